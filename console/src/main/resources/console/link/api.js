@@ -8,6 +8,8 @@ const ROUNDS = 4;
 
 let members = [location.origin];
 let current = location.origin;
+/** The id of the first cluster that served this page. Coordinators of any other refuse its requests. */
+let cluster = null;
 
 /** An RFC 9457 document, or the same shape for a cluster that cannot be reached. */
 export class Problem extends Error {
@@ -33,10 +35,16 @@ export function leave(failed) {
 /** One try at one coordinator. Throws a Problem unless the reply is a success. */
 export async function ask(origin, path, { headers, ...options }) {
   const { token } = session.get();
-  const response = await fetch(origin + path, { ...options, headers: { ...headers, Authorization: `Bearer ${token}` } });
-  if (response.ok) return response;
+  const response = await fetch(origin + path, { ...options, headers: { ...headers, ...(cluster && { 'Highwater-Cluster': cluster }), Authorization: `Bearer ${token}` } });
+  if (response.ok) {
+    cluster ??= response.headers.get('Highwater-Cluster');
+    return response;
+  }
   const problem = new Problem({ status: response.status, detail: response.statusText, ...(await response.json().catch(() => ({}))) });
-  if (response.status === 401 && session.get().token === token) signOut(problem.detail);
+  if ([401, 421].includes(response.status) && session.get().token === token) {
+    cluster = null;
+    signOut(problem.detail);
+  }
   throw problem;
 }
 

@@ -2,7 +2,6 @@ package org.highwater.agent;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
-import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +83,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final boolean live;
   private final SplittableRandom random;
   private final Clock clock;
-  private final PlanCache plan;
+  private final PlanCompiler compiler;
   private final PollSchedule pollSchedule;
   private final SocketMeter sockets;
   private final EventCounters events = new EventCounters();
@@ -104,6 +103,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
    */
   private final NavigableMap<Long, byte[]> heldSeals = new TreeMap<>();
 
+  private PlanCache plan;
   private boolean holdsSeal;
   private long incarnation;
   private @Nullable Tuning tuning;
@@ -140,6 +140,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
     clusterClock = new ClusterClock(clock);
+    this.compiler = compiler;
     plan = new PlanCache(compiler, clock, source.isLive());
     this.sockets = sockets;
     incarnation = random.nextLong();
@@ -214,23 +215,32 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
    * open epoch. Coordinators keep the frames of the two incarnations apart.
    */
   private void rewind() {
-    if (!cursor.rewind()) {
-      return;
+    if (cursor.rewind()) {
+      steppedEpoch = Epochs.at(clock.unixMs());
+      startOver(steppedEpoch + 1);
+      uplink.restart();
     }
+  }
+
+  @Override
+  public void changeCluster(String cluster) {
+    startOver(Math.max(epoch, Epochs.at(clock.unixMs())) + 1);
+    plan = new PlanCache(compiler.forCluster(cluster), clock, live);
+    tuning = null;
+  }
+
+  private void startOver(long firstEpoch) {
     if (open) {
       meter.seal(new InputQuality(false, InputSampling.NONE));
     }
     heldSeals.clear();
-    uplink.restart();
     incarnation = random.nextLong();
     open = false;
     readyMs = Long.MAX_VALUE;
     restUntilMs = 0;
     observedMs = 0;
-    long now = clock.unixMs();
-    steppedEpoch = Epochs.at(now);
-    skipTo(steppedEpoch + 1);
-    source.skipTo(now);
+    skipTo(firstEpoch);
+    source.skipTo(clock.unixMs());
   }
 
   private long measure(long now) {
@@ -438,8 +448,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   /** Keeps the revocations that it is told of across restarts. Call it before anything else. */
-  void keepRevocationsIn(Path file, List<String> firstAddresses) {
-    revocations.keepIn(file, firstAddresses);
+  void keepRevocationsIn(KnownRevocations known) {
+    revocations.keepIn(known);
   }
 
   /** Refuses coordinators that hold these certificates, beside those that it is told of. */

@@ -56,8 +56,10 @@ public final class SwitchHost implements AutoCloseable {
   public static SwitchHost start(List<SwitchSettings> switches, int threads, Clock clock)
       throws IOException {
     List<SslContext> contexts = new ArrayList<>();
+    List<KnownRevocations> revocations = new ArrayList<>();
     for (SwitchSettings settings : switches) {
       contexts.add(settings.credentials().clientContext());
+      revocations.add(new KnownRevocations(settings.revocationsFile(), settings.revokedSerials()));
     }
     SwitchHost host = new SwitchHost(switches.size(), threads, clock);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -66,8 +68,7 @@ public final class SwitchHost implements AutoCloseable {
     for (int i = 0; i < switches.size(); i++) {
       EventLoop thread = loops.get(switches.get(i).id() % threads);
       Switch node = host.create(switches.get(i), contexts.get(i), thread, secrets.nextLong());
-      node.keepRevocationsIn(switches.get(i).revocationsFile(), switches.get(i).coordinators());
-      node.revoke(switches.get(i).revokedSerials());
+      node.keepRevocationsIn(revocations.get(i));
       // Packed switches have one another to keep the cores busy.
       if (switches.size() == 1 && cores > 2) {
         node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));

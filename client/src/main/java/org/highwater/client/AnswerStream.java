@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
@@ -22,10 +24,15 @@ public final class AnswerStream implements AutoCloseable {
 
   private final ClientSettings settings;
   private final @Nullable SSLContext tls;
+  private final ClusterPin cluster;
   private final String path;
   private final AnswerListener listener;
   private final Thread thread;
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+  /** When each first said so, since the stream was last served. */
+  private final Map<URI, Long> ofOtherClusters = new HashMap<>();
+
   private volatile @Nullable String lastEventId;
   private volatile boolean closed;
 
@@ -35,11 +42,13 @@ public final class AnswerStream implements AutoCloseable {
   AnswerStream(
       ClientSettings settings,
       @Nullable SSLContext tls,
+      ClusterPin cluster,
       int firstCoordinator,
       StreamStart start,
       AnswerListener listener) {
     this.settings = settings;
     this.tls = tls;
+    this.cluster = cluster;
     this.path = start.path();
     this.lastEventId = start.lastEventId();
     this.listener = listener;
@@ -59,7 +68,8 @@ public final class AnswerStream implements AutoCloseable {
 
   /**
    * Completes after {@link #close}. Fails with a {@link ProblemException} if the stream cannot go
-   * on (a revoked token, a position past retention), or with what the listener threw.
+   * on (a revoked token, a position past retention, another cluster), or with what the listener
+   * threw.
    */
   public CompletableFuture<Void> ended() {
     return ended;
@@ -101,6 +111,10 @@ public final class AnswerStream implements AutoCloseable {
       if (status != 200) {
         return refusal(coordinator, status, connection.getErrorStream());
       }
+      if (!cluster.accepts(connection.getHeaderField(ClusterPin.HEADER))) {
+        return ClusterPin.MISMATCH;
+      }
+      ofOtherClusters.clear();
       read(coordinator, connection.getInputStream());
       return "it ended the stream";
     } catch (SocketTimeoutException e) {
@@ -124,6 +138,7 @@ public final class AnswerStream implements AutoCloseable {
     connection.setReadTimeout(timeoutMs);
     connection.setRequestProperty("Authorization", "Bearer " + settings.token());
     connection.setRequestProperty("Accept", "text/event-stream");
+    cluster.id().ifPresent(id -> connection.setRequestProperty(ClusterPin.HEADER, id));
     if (lastEventId != null) {
       connection.setRequestProperty("Last-Event-ID", lastEventId);
     }
@@ -131,14 +146,25 @@ public final class AnswerStream implements AutoCloseable {
   }
 
   /** A stream limit may be counting a connection that this stream has just left, so is retried. */
-  private static @Nullable String refusal(URI coordinator, int status, InputStream body)
+  private @Nullable String refusal(URI coordinator, int status, InputStream body)
       throws IOException {
     byte[] bytes = body == null ? new byte[0] : body.readNBytes(BUFFER_BYTES);
     ProblemException problem = new Reply(coordinator, status, bytes).problem();
-    if (status >= 200 && status < 500 && status != 429) {
+    boolean isFinal =
+        status == ClusterPin.OTHER_CLUSTER
+            ? isClusterGone(coordinator)
+            : status >= 200 && status < 500 && status != 429;
+    if (isFinal) {
       throw problem;
     }
     return problem.getMessage();
+  }
+
+  /** Those that do not reply may yet be of this stream's cluster, so they get a request's time. */
+  private boolean isClusterGone(URI ofAnother) {
+    long firstNanos = ofOtherClusters.computeIfAbsent(ofAnother, unused -> System.nanoTime());
+    return ofOtherClusters.keySet().containsAll(settings.coordinators())
+        || System.nanoTime() - firstNanos > settings.totalTimeout().toNanos();
   }
 
   private void read(URI coordinator, InputStream in) throws IOException {

@@ -40,12 +40,14 @@ final class Failover {
 
   private final ClientSettings settings;
   private final HttpClient http;
+  private final ClusterPin cluster;
 
   /** The last to reply. Starting there pays for a frozen coordinator once, not every time. */
   private volatile int preferred;
 
-  Failover(ClientSettings settings, @Nullable SSLContext tls) {
+  Failover(ClientSettings settings, @Nullable SSLContext tls, ClusterPin cluster) {
     this.settings = settings;
+    this.cluster = cluster;
     HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     this.http = (tls == null ? builder : builder.sslContext(tls)).build();
   }
@@ -69,6 +71,7 @@ final class Failover {
       long timeoutMs = (settings.attemptTimeout().toMillis() << Math.min(round, 4)) + sendingMs;
       long pauseMs = pauseMs(round);
       int untrusted = 0;
+      int ofOtherClusters = 0;
       for (int step = 0; step < coordinators.size(); step++) {
         int index = (first + step) % coordinators.size();
         URI coordinator = coordinators.get(index);
@@ -92,7 +95,16 @@ final class Failover {
             pauseMs += retryAfterMs;
             break; // A rate limit is waited out, not dodged by asking a neighbour.
           }
-          if (reply.status() < 500) {
+          if (reply.isSuccess()
+              && !cluster.accepts(response.headers().firstValue(ClusterPin.HEADER).orElse(null))) {
+            failures.put(coordinator, ClusterPin.MISMATCH);
+            continue;
+          }
+          if (reply.status() == ClusterPin.OTHER_CLUSTER) {
+            if (++ofOtherClusters == coordinators.size()) {
+              return reply;
+            }
+          } else if (reply.status() < 500) {
             preferred = index;
             return reply;
           }
@@ -122,6 +134,7 @@ final class Failover {
     HttpRequest.Builder builder =
         HttpRequest.newBuilder(URI.create(coordinator + request.path()))
             .header("Authorization", "Bearer " + settings.token());
+    cluster.id().ifPresent(id -> builder.header(ClusterPin.HEADER, id));
     if (request.body() == null) {
       builder.method(request.method(), BodyPublishers.noBody());
     } else {

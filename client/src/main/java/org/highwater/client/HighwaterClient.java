@@ -35,13 +35,14 @@ import org.jspecify.annotations.Nullable;
 public final class HighwaterClient implements AutoCloseable {
   private final ClientSettings settings;
   private final @Nullable SSLContext tls;
+  private final ClusterPin cluster = new ClusterPin();
   private final Failover failover;
   private final Set<AnswerStream> streams = ConcurrentHashMap.newKeySet();
 
   private HighwaterClient(ClientSettings settings) {
     this.settings = settings;
     this.tls = settings.authority() == null ? null : Authorities.trustingOnly(settings.authority());
-    this.failover = new Failover(settings, tls);
+    this.failover = new Failover(settings, tls, cluster);
   }
 
   /** Opens no connection until the first request. */
@@ -55,6 +56,14 @@ public final class HighwaterClient implements AutoCloseable {
 
   public ClientSettings settings() {
     return settings;
+  }
+
+  /**
+   * The id of the first cluster that served this client, which it never leaves. Once every
+   * coordinator belongs to another, calls fail with status 421, and only a new client can go on.
+   */
+  public Optional<String> cluster() {
+    return cluster.id();
   }
 
   /** Saves the query once, however many attempts it takes. A refusal has status 422. */
@@ -162,7 +171,7 @@ public final class HighwaterClient implements AutoCloseable {
   /** Starts at this index into the coordinators, modulo their number, to spread many streams. */
   public AnswerStream follow(int firstCoordinator, StreamStart start, AnswerListener listener) {
     int first = Math.floorMod(firstCoordinator, settings.coordinators().size());
-    AnswerStream stream = new AnswerStream(settings, tls, first, start, listener);
+    AnswerStream stream = new AnswerStream(settings, tls, cluster, first, start, listener);
     streams.add(stream);
     stream.ended().whenComplete((done, failure) -> streams.remove(stream));
     return stream.start();

@@ -23,6 +23,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.junit.jupiter.api.AfterEach;
@@ -209,5 +210,56 @@ class HighwaterClientTest {
       AnswerStream stream = client.follow(StreamStart.fromEpoch(5).after("9"), event -> {});
       assertThatThrownBy(stream.ended()::join).hasCauseInstanceOf(ProblemException.class);
     }
+  }
+
+  @Test
+  void aClientPassesOverAnotherClusterAndFailsOnceItsOwnIsGone() throws IOException {
+    AtomicReference<String> first = new AtomicReference<>("own");
+    AtomicReference<String> second = new AtomicReference<>("own");
+    try (var client = HighwaterClient.connect(List.of(member(first), member(second)), "t")) {
+      client.list();
+      first.set("other");
+      assertThat(client.call(Request.get("/v1/status")).path("cluster").asText()).isEqualTo("own");
+
+      second.set("other");
+      assertThat(client.send(Request.get("/v1/status")).status()).isEqualTo(421);
+      assertThat(client.cluster()).contains("own");
+    }
+  }
+
+  @Test
+  void aStreamEndsRatherThanResumeInAnotherCluster() throws IOException {
+    AtomicReference<String> cluster = new AtomicReference<>("own");
+    List<String> heard = new CopyOnWriteArrayList<>();
+    var settings =
+        ClientSettings.of(List.of(member(cluster), DEAD), "t")
+            .withTotalTimeout(Duration.ofMillis(300));
+    try (var client = HighwaterClient.connect(settings)) {
+      AnswerStream stream =
+          client.follow(
+              StreamStart.fromEpoch(5),
+              event -> {
+                heard.add(new String(event.data(), UTF_8));
+                cluster.set("other");
+              });
+      assertThatThrownBy(stream.ended()::join).hasCauseInstanceOf(ProblemException.class);
+      assertThat(heard).containsExactly("own");
+    }
+  }
+
+  /** A coordinator that replies with its cluster's id, as a document or as one event. */
+  private URI member(AtomicReference<String> cluster) throws IOException {
+    return serve(
+        exchange -> {
+          String id = cluster.get();
+          String wanted = exchange.getRequestHeaders().getFirst("Highwater-Cluster");
+          boolean isStream = exchange.getRequestURI().getPath().endsWith("stream");
+          exchange.getResponseHeaders().add("Highwater-Cluster", id);
+          begin(
+                  exchange,
+                  wanted == null || wanted.equals(id) ? 200 : 421,
+                  isStream ? "id: 1\ndata: " + id + "\n\n" : "{\"cluster\": \"" + id + "\"}")
+              .close();
+        });
   }
 }

@@ -12,37 +12,30 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
-import org.highwater.consensus.LogSettings;
-import org.highwater.consensus.raft.BootstrapRequests;
-import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
-import org.highwater.coordinator.maintenance.StartConfirmation;
-import org.highwater.coordinator.maintenance.StartNotes;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
@@ -95,23 +88,6 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  /**
-   * Has a coordinator begin a history from a copy of a snapshot when it next starts. The others
-   * will give up their logs for it, so the copy must be whole, and must hold a cluster.
-   */
-  public static void requestRestore(Path dataDir, Path copy) throws IOException {
-    if (!Snapshots.hasChecksums(copy)) {
-      throw new IOException(
-          copy + " is not a whole copy of a log/*/sm/TERM_INDEX: it has no checksums");
-    }
-    if (!ClusterState.isFormedIn(Snapshots.stateIn(copy.toRealPath()))) {
-      throw new IOException(
-          copy
-              + " is from before the cluster was formed, and holds nothing. Use a later snapshot or a backup, or `coordinator recover` on a disk that has the log");
-    }
-    new BootstrapRequests(dataDir).restoreFrom(copy);
-  }
-
   @Override
   public synchronized void close() {
     while (!parts.isEmpty()) {
@@ -151,8 +127,7 @@ public final class Coordinator implements AutoCloseable {
     Store store = owned(openStore());
     ClusterState state = new ClusterState(store, metrics);
     state.refuse(config.revokedSerials());
-    StartNotes.monotonicClockId().ifPresent(id -> StartNotes.keep(state, config.dataDir(), id));
-    RatisLog log = owned(RatisLog.start(logSettings(), state, metrics, clock));
+    RatisLog log = owned(RatisLog.start(config.logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     long retentionMs = config.retentionSeconds() * 1000L;
@@ -177,13 +152,8 @@ public final class Coordinator implements AutoCloseable {
             this::clusterTimeMs,
             fleet::knowsClusterTime,
             fleet::firstRevisableEpoch);
-    StartConfirmation confirmation =
-        new StartConfirmation(state, log, fleet, periodicCommands::leads, clock);
-    BooleanSupplier knowsTime = fleet::knowsClusterTime;
-    BooleanSupplier trustsTime = () -> knowsTime.getAsBoolean() && !confirmation.holdsUpChanges();
     CommandSubmitter submitter =
-        new CommandSubmitter(log, this::clusterTimeMs, trustsTime, timer, metrics);
-    submitter.onRestoreStamped(unixMs -> state.noteStart(unixMs, clock.monotonicMs()));
+        new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
     owned(
         ApiServer.start(
@@ -201,9 +171,10 @@ public final class Coordinator implements AutoCloseable {
           }
         };
     owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
+    MemberCertificate certificate = ownCertificate();
     var repeating =
         timer.scheduleWithFixedDelay(
-            () -> maintain(periodicCommands, confirmation, confirmer, state, log),
+            () -> maintain(periodicCommands, certificate, confirmer, state, log),
             0,
             MAINTENANCE_MS,
             TimeUnit.MILLISECONDS);
@@ -214,7 +185,7 @@ public final class Coordinator implements AutoCloseable {
   private Store openStore() throws IOException {
     for (boolean said = false; ; said = true) {
       try {
-        return new Store(config.dataDir().resolve("store"), metrics);
+        return new Store(config.storeDir(), metrics);
       } catch (IOException e) {
         if (!String.valueOf(e.getMessage()).contains("No space left")
             || Thread.currentThread().isInterrupted()) {
@@ -230,15 +201,16 @@ public final class Coordinator implements AutoCloseable {
 
   private void maintain(
       PeriodicCommands periodicCommands,
-      StartConfirmation confirmation,
+      MemberCertificate certificate,
       DeliveryConfirmer confirmer,
       ClusterState state,
       RatisLog log) {
     try {
-      confirmation.run();
+
       periodicCommands.run();
       confirmer.run();
-      periodicCommands.carry(log.revoked(), log.revokedTokens());
+      periodicCommands.carry(log.revoked());
+      periodicCommands.note(certificate);
       List<Member> members = state.catalog().members();
       // While the log is being replayed, these are the members of long ago.
       if (log.recovered() && !members.isEmpty() && !members.equals(membersGivenToLog)) {
@@ -250,20 +222,17 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
+  private MemberCertificate ownCertificate() throws IOException {
+    return MemberCertificate.newBuilder()
+        .setName(config.name())
+        .setSerial(config.tls().serial().toString(16))
+        .setLog(config.self().logAddress())
+        .build();
+  }
+
   /** The report path may propose before it has returned its fleet. */
   private long clusterTimeMs() {
     return fleet == null ? clock.unixMs() : fleet.clusterTimeMs();
-  }
-
-  private LogSettings logSettings() {
-    return new LogSettings(
-        config.name(),
-        config.dataDir(),
-        Optional.ofNullable(config.listen()),
-        config.coordinators(),
-        config.tls(),
-        config.revokedSerials()::contains,
-        config.observesCrashes());
   }
 
   private ReportPath.Settings reportSettings() {
@@ -271,7 +240,7 @@ public final class Coordinator implements AutoCloseable {
         config.name(),
         config.bindAddress(config.self().peerAddress()),
         config.bindAddress(config.self().switchAddress()),
-        config.dataDir().resolve("reports"),
+        config.reportsDir(),
         config.tls(),
         config.admission().timeBudget());
   }

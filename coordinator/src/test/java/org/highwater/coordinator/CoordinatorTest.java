@@ -27,6 +27,7 @@ import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.founding.StoppedCoordinator;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.Authority;
 import org.highwater.wire.disk.DurableFiles;
@@ -74,89 +75,76 @@ class CoordinatorTest {
   }
 
   @Test
-  void aTokenStaysRevokedAfterARestoreIfAnotherDiskRemembers() throws Exception {
-    configure();
-    startAll();
-    JsonNode leaked = issue("leaked");
-    String secret = leaked.get("token").asText();
-    String kept = issue("kept").get("token").asText();
-    await(200, 0, kept, "/v1/me");
-    Path snapshot = snapshotOfAForcedStart();
-    start(1);
-    start(2);
-    await(200, 1, secret, "/v1/me");
-    until(200, 0, "DELETE", "/v1/tokens/" + leaked.get("id").asText(), "");
-    await(401, 1, secret, "/v1/me");
-
-    restore(0, snapshot);
-    start(1);
-    for (int node = 0; node < 2; node++) {
-      await(401, node, secret, "/v1/me");
-      await(200, node, kept, "/v1/me");
-    }
-  }
-
-  @Test
   void aCoordinatorThatTheSnapshotLacksCanRestoreIt() throws Exception {
     configure();
     startAll();
     until(201, 0, "POST", "/v1/queries", QUERY);
-    until(200, 0, "DELETE", "/v1/coordinators/c2", "");
-    restore(2, snapshotOfAForcedStart());
-    await(200, 2, TOKEN, "/v1/queries/q-1");
-    start(0);
-    start(1);
+    Path snapshot = snapshotOfAForcedStart();
+    DurableFiles.delete(configs.get(2).dataDir());
+
+    String cluster;
+    try (var stopped = new StoppedCoordinator(configs.get(2), Clock.SYSTEM)) {
+      cluster = stopped.restore(snapshot, Secrets.sha256("restorer"));
+    }
+    for (int node = 0; node < 2; node++) {
+      try (var stopped = new StoppedCoordinator(configs.get(node), Clock.SYSTEM)) {
+        stopped.join(cluster);
+      }
+    }
+    startAll();
+
     for (int node = 0; node < 3; node++) {
-      await(200, node, TOKEN, "/readyz");
+      await(200, node, "restorer", "/readyz");
+      await(200, node, "restorer", "/v1/queries/q-1");
     }
   }
 
   @Test
-  void aSnapshotThatHoldsNoClusterOrCannotBeCheckedIsRefused() throws Exception {
+  void whatCannotFoundAClusterIsRefusedAndChangesNothing() throws Exception {
     configure();
     startAll();
     await(200, 0, TOKEN, "/readyz");
-    Path empty = directory.resolve("empty");
-    Path first = latestSnapshot();
-    assertThatIOException()
-        .isThrownBy(() -> Coordinator.requestRestore(empty, first))
-        .withMessageContaining("before the cluster was formed");
-    Path later = snapshotOfAForcedStart();
-    assertThatIOException()
-        .isThrownBy(() -> Coordinator.requestRestore(empty, later.resolve("state")))
-        .withMessageContaining("no checksums");
-    assertThat(new BootstrapRequests(empty).overriding()).isFalse();
-    Coordinator.requestRestore(empty, later);
-    assertThat(new BootstrapRequests(empty).overriding()).isTrue();
+    stopAll();
+    String hash = Secrets.sha256("restorer");
+    Path damaged = Files.writeString(directory.resolve("backup"), "{\"data\": \"AAAA\"}");
+    DurableFiles.delete(configs.get(2).dataDir());
+    try (var used = new StoppedCoordinator(configs.get(1), Clock.SYSTEM);
+        var empty = new StoppedCoordinator(configs.get(2), Clock.SYSTEM)) {
+      assertThatIOException().isThrownBy(used::resize).withMessageContaining("not sealed");
+      assertThatIOException().isThrownBy(() -> used.join("nonsense"));
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(latestSnapshot(), hash))
+          .withMessageContaining("before the cluster was formed");
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(latestSnapshot().resolve("state"), hash))
+          .withMessageContaining("no checksums");
+      assertThatIOException()
+          .isThrownBy(() -> empty.restore(damaged, hash))
+          .withMessageContaining("damaged");
+    }
+
+    startAll();
+    for (int node = 0; node < 3; node++) {
+      await(200, node, TOKEN, "/v1/queries");
+    }
   }
 
-  private JsonNode issue(String owner) throws Exception {
-    String body = "{\"owner\": \"%s\", \"role\": \"administrator\"}".formatted(owner);
-    return new JsonMapper().readTree(until(201, 0, "POST", "/v1/tokens", body).body());
-  }
-
-  /** The quickest way to a snapshot of all so far. Leaves only the first coordinator running. */
+  /** The quickest way to a snapshot of all so far. Its members are the first two coordinators. */
   private Path snapshotOfAForcedStart() throws Exception {
     stopAll();
-    new BootstrapRequests(configs.get(0).dataDir()).forceStart();
-    start(0);
-    await(200, 0, TOKEN, "/readyz");
+    String all = Files.readString(directory.resolve("0.yaml"));
+    Path two =
+        Files.writeString(
+            directory.resolve("two.yaml"), all.substring(0, all.indexOf("  - name: c2")));
+    try (var stopped = new StoppedCoordinator(CoordinatorConfig.load(two), Clock.SYSTEM)) {
+      stopped.recover(Secrets.sha256("founder"));
+    }
     return latestSnapshot();
   }
 
   private Path latestSnapshot() throws IOException {
     LogDisk disk = new LogDisk(configs.get(0).dataDir(), Clock.SYSTEM);
     return disk.snapshots().latest().orElseThrow().directory();
-  }
-
-  private void restore(int node, Path snapshot) throws Exception {
-    stopAll();
-    Path fresh = directory.resolve("fresh");
-    Coordinator.requestRestore(fresh, snapshot);
-    DurableFiles.delete(configs.get(node).dataDir());
-    Files.move(fresh, configs.get(node).dataDir());
-    start(node);
-    await(200, node, TOKEN, "/readyz");
   }
 
   private void await(int status, int node, String token, String path) throws Exception {

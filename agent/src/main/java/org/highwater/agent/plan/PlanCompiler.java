@@ -51,11 +51,19 @@ public final class PlanCompiler {
 
   private final Map<Long, WeakReference<ListBuffer>> listBuffers = new HashMap<>();
   private final PairLevels levels = new PairLevels();
+  private final Map<String, PlanCompiler> laterClusters = new LinkedHashMap<>();
   private long compiledBaseVersion;
   private @Nullable Plan lastPlan;
   private long lastEpoch;
   private @Nullable CompiledPlan lastCompiled;
   private boolean lastSuitsEverySwitch;
+
+  /** For switches that move to another cluster, whose versions and ids may mean other things. */
+  public synchronized PlanCompiler forCluster(String cluster) {
+    PlanCompiler compiler = laterClusters.computeIfAbsent(cluster, unused -> new PlanCompiler());
+    keepNewest(laterClusters, 1);
+    return compiler;
+  }
 
   /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
   public synchronized Plan apply(Plan held, PlanUpdate update) {

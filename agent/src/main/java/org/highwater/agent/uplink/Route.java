@@ -3,6 +3,7 @@ package org.highwater.agent.uplink;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.Greeting;
 import org.jspecify.annotations.Nullable;
 
 /** A switch's connection to one coordinator, and what it last heard from there. */
@@ -19,6 +20,7 @@ final class Route {
 
   final String address;
   @Nullable Connection connection;
+  Greeting greeting = Greeting.getDefaultInstance();
   boolean open;
   boolean heard;
   boolean serving;
@@ -132,6 +134,7 @@ final class Route {
       connection.close();
     }
     connection = null;
+    greeting = Greeting.getDefaultInstance();
     open = false;
     heard = false;
     serving = false;

@@ -51,6 +51,9 @@ public final class Uplink implements Connection.Listener {
 
     /** From any coordinator: even one without a majority may know a newer plan. */
     void hear(Downstream downstream);
+
+    /** The switch works for another cluster from now on, and must drop the last one's plan. */
+    default void changeCluster(String cluster) {}
   }
 
   private final Connection.Dialer dialer;
@@ -59,6 +62,7 @@ public final class Uplink implements Connection.Listener {
   private final Owner owner;
   private final EventCounters events;
   private final Pacer pacer = new Pacer();
+  private final ClusterChoice cluster = new ClusterChoice();
   private final Routes routes;
   private final long startedMs;
 
@@ -126,7 +130,9 @@ public final class Uplink implements Connection.Listener {
       // This switch stood still, so the silence was not the coordinators'.
       events.count("stalls");
       routes.forEach(route -> route.heardMs = now);
+      cluster.ignoreSilenceUntil(now);
     }
+    cluster.moveIfDue(now).ifPresent(this::changeCluster);
     polledMs = now;
     pacer.observe(now);
     keepConnections(now);
@@ -134,6 +140,21 @@ public final class Uplink implements Connection.Listener {
       return 0;
     }
     return now > homeDueMs() ? budget.suspicionMs() / 2 : homeDueMs() - now + 1;
+  }
+
+  private void changeCluster(String next) {
+    events.count("cluster_changes");
+    close();
+    owner.changeCluster(next);
+    restart();
+  }
+
+  /** Of another cluster, only the revocations count: the authority is the same. */
+  private Downstream heeded(Route route, Downstream said, long now) {
+    route.greeting = said.hasGreeting() ? said.getGreeting() : route.greeting;
+    return cluster.hear(route.greeting, said.getServing(), now)
+        ? said
+        : Downstream.newBuilder().addAllRevokedSerials(said.getRevokedSerialsList()).build();
   }
 
   /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */
@@ -297,7 +318,7 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     long now = clock.monotonicMs();
-    Downstream downstream = Messages.parseControl(message, Downstream.parser());
+    Downstream downstream = heeded(route, Messages.parseControl(message, Downstream.parser()), now);
     route.hear(downstream, now);
     routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
     if (route == home) {

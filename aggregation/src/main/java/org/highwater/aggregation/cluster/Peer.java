@@ -11,6 +11,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.PeerMessage;
@@ -92,6 +93,7 @@ final class Peer implements Connection.Listener {
 
   long statsAcknowledged;
 
+  private final Greeting greeting;
   private final Clock clock;
   private final Consumer<Peer> onReset;
   private final List<Connection> inbound = new ArrayList<>();
@@ -121,7 +123,8 @@ final class Peer implements Connection.Listener {
   /**
    * @param onReset told whenever messages to or from the peer may have been lost
    */
-  Peer(Member member, Clock clock, Consumer<Peer> onReset) {
+  Peer(Member member, Greeting greeting, Clock clock, Consumer<Peer> onReset) {
+    this.greeting = greeting;
     this.member = member;
     this.clock = clock;
     this.onReset = onReset;
@@ -312,7 +315,10 @@ final class Peer implements Connection.Listener {
     if (outbound.contains(connection)) {
       if (peer.role() != Identity.Role.COORDINATOR || !peer.name().equals(member.name())) {
         disconnect();
-      } else if (++opened == Channel.values().length) {
+        return;
+      }
+      connection.send(Messages.control(PeerMessage.newBuilder().setGreeting(greeting).build()));
+      if (++opened == Channel.values().length) {
         dialedMs = clock.monotonicMs();
         onReset.accept(this);
       }

@@ -26,6 +26,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.frame.ReplicatedFrame;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.LinkState;
 import org.highwater.wire.message.MergeMessage;
@@ -96,11 +97,13 @@ public final class PeerMesh implements Connection.Listener {
   private final Counter mergeBytes;
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
+  private final Map<Connection, Identity> ungreeted = new HashMap<>();
   private final Map<String, Heard> linkStates = new HashMap<>();
 
   /** By when each ended. */
   private final NavigableMap<Long, Integer> recentStallsMs = new TreeMap<>();
 
+  private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
   private List<String> switchAddresses = List.of();
   private List<String> excludedAddresses = List.of();
@@ -181,6 +184,17 @@ public final class PeerMesh implements Connection.Listener {
     majority = new MajorityTracker(clock);
   }
 
+  /** Call it before the first catalog is set. The arguments are those of a {@link Greeting}. */
+  public void belongTo(String cluster, String predecessor) {
+    if (!cluster.equals(greeting.getCluster()) || !predecessor.equals(greeting.getPredecessor())) {
+      greeting = Greeting.newBuilder().setCluster(cluster).setPredecessor(predecessor).build();
+    }
+  }
+
+  public Greeting greeting() {
+    return greeting;
+  }
+
   public void setCatalog(Catalog next) {
     catalog = next;
     inbound.forEach(this::closeIfUnwelcome);
@@ -199,7 +213,8 @@ public final class PeerMesh implements Connection.Listener {
       if (member.name().equals(name)) {
         self = member;
       } else {
-        peers.computeIfAbsent(member.name(), unused -> new Peer(member, clock, this::onReset));
+        peers.computeIfAbsent(
+            member.name(), unused -> new Peer(member, greeting, clock, this::onReset));
       }
     }
     switchAddresses = next.members().stream().map(Member::switchAddress).sorted().toList();
@@ -744,6 +759,16 @@ public final class PeerMesh implements Connection.Listener {
   @Override
   public void opened(Connection connection, Identity identity) {
     if (!closeIfUnwelcome(connection, identity)) {
+      ungreeted.put(connection, identity);
+    }
+  }
+
+  /** A coordinator of another cluster may have a peer's name, and must not displace its links. */
+  private void onGreeting(Connection connection, Identity identity, byte[] message) {
+    PeerMessage first = Messages.parseControl(message, PeerMessage.parser());
+    if (!first.hasGreeting() || !first.getGreeting().getCluster().equals(greeting.getCluster())) {
+      connection.close();
+    } else if (!closeIfUnwelcome(connection, identity)) {
       inbound.put(connection, identity);
       requireNonNull(peers.get(identity.name())).addInbound(connection);
     }
@@ -762,8 +787,11 @@ public final class PeerMesh implements Connection.Listener {
 
   @Override
   public void received(Connection connection, byte[] message) {
+    Identity newcomer = ungreeted.remove(connection);
     Peer peer = peerOf(connection);
-    if (peer == null) {
+    if (newcomer != null) {
+      onGreeting(connection, newcomer, message);
+    } else if (peer == null) {
       connection.close();
     } else if (Messages.isFrame(message)) {
       link.onCopy(message.length, clock.monotonicMs());
@@ -827,6 +855,7 @@ public final class PeerMesh implements Connection.Listener {
   @Override
   public void closed(Connection connection) {
     Peer peer = peerOf(connection);
+    ungreeted.remove(connection);
     inbound.remove(connection);
     if (peer != null) {
       peer.closeInbound();

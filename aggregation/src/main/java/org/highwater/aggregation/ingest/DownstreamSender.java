@@ -200,6 +200,10 @@ final class DownstreamSender {
 
   private void send(SwitchSession session, Downstream.Builder news) {
     session.unacknowledgedBytes = 0;
+    if (!session.toldGreeting.equals(mesh.greeting())) {
+      session.toldGreeting = mesh.greeting();
+      news.setGreeting(session.toldGreeting);
+    }
     session.toldServing = mesh.keepsSwitches();
     session.toldPaced = mesh.link().isPaced();
     news.setPaced(session.toldPaced).setCreditBytes(session.credit);

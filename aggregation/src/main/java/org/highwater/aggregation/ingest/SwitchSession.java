@@ -4,6 +4,7 @@ import java.util.List;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.CreditRequest;
+import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +60,7 @@ final class SwitchSession {
 
   boolean toldPaced;
   boolean toldServing;
+  Greeting toldGreeting = Greeting.getDefaultInstance();
   List<String> toldExcluded = List.of();
 
   /** Of its late backlog, what it has not been given credit for. */

@@ -8,12 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.highwater.aggregation.cluster.Peer;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Clock;
@@ -41,7 +44,6 @@ final class FleetRegistry implements Fleet {
   private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
-  private volatile List<Long> otherClocksMs = List.of();
 
   /** Until the report path knows better, every epoch may be revisable. */
   private volatile long firstRevisableEpoch = 1;
@@ -208,15 +210,6 @@ final class FleetRegistry implements Fleet {
   @Override
   public boolean knowsClusterTime() {
     return mesh.knowsClusterTime();
-  }
-
-  void setOtherClocks(List<Long> offsetsMs) {
-    otherClocksMs = offsetsMs;
-  }
-
-  @Override
-  public List<Long> otherClocksMs() {
-    return otherClocksMs;
   }
 
   @Override

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
@@ -161,7 +160,10 @@ public final class ReportNode {
   /** Call every {@link #TICK_MS}. A node that has not caught up only stores frames. */
   public void tick() {
     long now = clock.monotonicMs();
-    if (log.caughtUp() && !log.catalog().members().isEmpty()) {
+    // In this order, so that a node that has caught up greets others with its cluster.
+    boolean caughtUp = log.caughtUp();
+    mesh.belongTo(log.cluster(), log.predecessor());
+    if (caughtUp && !log.catalog().members().isEmpty()) {
       // In this order, so that the catalog is no older than the proof that it is current.
       boolean inTouch = log.inTouch();
       followCatalog();
@@ -188,7 +190,7 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
-      if (!log.awaitsClocks()) {
+      if (log.takesAnswers()) {
         scheduler.tick(catalog);
         lastResort.tick(catalog, inTouch, scheduler.leavesFirstAnswersToLastResort());
       }
@@ -331,10 +333,6 @@ public final class ReportNode {
         epoch -> scheduler.owesRevision(epoch, catalog));
     locations.forgetBefore(watermark.windowStart());
     fleet.refresh(catalog, watermark.windowStart());
-    fleet.setOtherClocks(
-        log.awaitsClocks()
-            ? Stream.concat(ingest.clocksMs(), mesh.clocksMs()).toList()
-            : List.of());
   }
 
   private boolean send(String to, MergeMessage message) {

@@ -60,7 +60,7 @@ public final class BackupCommand {
     protected int run(HighwaterClient client, Output output) throws IOException {
       JsonNode reply = client.call(Request.post("/v1/restore", read()));
       output.done(
-          "Restored %s, answered from epoch %s on.%s"
+          "Restored %s, answered from epoch %s on. Its tokens are suspended until 'token enable'.%s"
               .formatted(
                   Figures.count(reply.path("queries").asLong(), "query", "queries"),
                   reply.path("first_epoch"),

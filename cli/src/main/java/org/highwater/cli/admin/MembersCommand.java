@@ -21,7 +21,8 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       MembersCommand.ListAll.class,
       MembersCommand.Add.class,
-      MembersCommand.Remove.class
+      MembersCommand.Remove.class,
+      MembersCommand.Seal.class
     })
 public final class MembersCommand {
   private static int print(JsonNode reply, Output output) {
@@ -60,7 +61,9 @@ public final class MembersCommand {
     }
   }
 
-  @Command(name = "add", description = "Add a coordinator, or change one's addresses or vote.")
+  @Command(
+      name = "add",
+      description = "Add a coordinator without a vote, or change any one's addresses.")
   static final class Add extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "As in its certificate and configuration.")
     String name;
@@ -105,7 +108,9 @@ public final class MembersCommand {
     }
   }
 
-  @Command(name = "remove", description = "Remove a coordinator. Its work moves to the others.")
+  @Command(
+      name = "remove",
+      description = "Remove a coordinator that has no vote, and revoke its certificate.")
   static final class Remove extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "As 'members list' shows it.")
     String name;
@@ -113,6 +118,26 @@ public final class MembersCommand {
     @Override
     protected int run(HighwaterClient client, Output output) {
       return print(client.call(Request.delete(path(name))), output);
+    }
+  }
+
+  @Command(
+      name = "seal",
+      description =
+          "Stop saving and publishing for good, so that 'coordinator resize' loses nothing.")
+  static final class Seal extends RemoteCommand {
+    @Option(names = "--accept-downtime", required = true, description = "Say that you know.")
+    boolean accepted;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      JsonNode reply = client.call(Request.post("/v1/seal", object()));
+      output.done(
+          "Sealed %s. Stop every coordinator, and run 'coordinator resize' on one."
+              .formatted(reply.path("cluster").asText()),
+          reply,
+          Column.text("CLUSTER", "cluster"));
+      return 0;
     }
   }
 }

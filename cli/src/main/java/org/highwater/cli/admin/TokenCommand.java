@@ -1,6 +1,7 @@
 package org.highwater.cli.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import picocli.CommandLine.Parameters;
       TokenCommand.Issue.class,
       TokenCommand.ListAll.class,
       TokenCommand.Revoke.class,
+      TokenCommand.Enable.class,
       TokenCommand.WhoAmI.class
     })
 public final class TokenCommand {
@@ -35,7 +37,8 @@ public final class TokenCommand {
           Column.number("MAX QUERIES", "max_queries"),
           Column.percent("MAX SHARE", "max_share"),
           Column.time("EXPIRES", "expires_at_ms"),
-          Column.time("REVOKED", "revoked_at_ms"));
+          Column.time("REVOKED", "revoked_at_ms"),
+          Column.yesOrNo("SUSPENDED", "suspended"));
 
   enum Role {
     VIEWER,
@@ -118,6 +121,26 @@ public final class TokenCommand {
     protected int run(HighwaterClient client, Output output) {
       JsonNode token = client.call(Request.delete("/v1/tokens/" + Request.escape(id)));
       output.done("Revoked " + id + ".", token, COLUMNS.toArray(Column[]::new));
+      return 0;
+    }
+  }
+
+  @Command(
+      name = "enable",
+      description = "Enable tokens that a forced start or a restore suspended.")
+  static final class Enable extends RemoteCommand {
+    @Parameters(paramLabel = "ID", arity = "1..*", description = "As 'token list' shows it.")
+    List<String> ids;
+
+    @Override
+    protected int run(HighwaterClient client, Output output) {
+      ObjectNode reply = object();
+      ArrayNode tokens = reply.putArray("tokens");
+      for (String id : ids) {
+        tokens.add(
+            client.call(Request.post("/v1/tokens/" + Request.escape(id) + "/enable", object())));
+      }
+      output.table(reply, tokens, COLUMNS);
       return 0;
     }
   }

@@ -8,9 +8,15 @@ import org.highwater.cli.exit.CommandException;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.coordinator.Coordinator;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.founding.StoppedCoordinator;
+import org.highwater.core.time.Clock;
+import org.highwater.identity.AdminToken;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** Runs a coordinator until it is told to stop. */
 @Command(
@@ -22,7 +28,9 @@ import picocli.CommandLine.Option;
     subcommands = {
       CoordinatorCommand.Init.class,
       CoordinatorCommand.Recover.class,
-      CoordinatorCommand.Restore.class
+      CoordinatorCommand.Restore.class,
+      CoordinatorCommand.Resize.class,
+      CoordinatorCommand.Join.class
     })
 public final class CoordinatorCommand implements Callable<Integer> {
   private static final String CONFIG = "Its configuration, in YAML.";
@@ -73,54 +81,102 @@ public final class CoordinatorCommand implements Callable<Integer> {
     }
   }
 
-  @Command(
-      name = "recover",
-      description = {
-        "Have this coordinator go on from its own disk, as the only voter until others rejoin.",
-        "Whatever only other disks hold is lost. Use it only when they are gone for good."
-      })
-  static final class Recover implements Callable<Integer> {
+  /** A command on the data directory of a coordinator that is stopped. */
+  abstract static class Offline implements Callable<Integer> {
+    @Spec CommandSpec spec;
+
     @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG)
     Path file;
 
+    abstract void run(StoppedCoordinator coordinator) throws IOException;
+
+    @Override
+    public final Integer call() throws IOException {
+      try (var coordinator = new StoppedCoordinator(CoordinatorConfig.load(file), Clock.SYSTEM)) {
+        run(coordinator);
+      }
+      return 0;
+    }
+
+    void founded(String cluster) {
+      spec.commandLine().getOut().println("cluster: " + cluster);
+      note(
+          "Run \"highwater coordinator join %s\" on every other coordinator that has a disk. Then start them all."
+              .formatted(cluster));
+    }
+
+    void founded(String cluster, String token) {
+      founded(cluster);
+      spec.commandLine().getOut().println("token: " + token);
+      note(
+          "Keep this administrator's token now. All others are suspended until \"highwater token enable\".");
+    }
+
+    void note(String sentence) {
+      spec.commandLine().getErr().println(sentence);
+    }
+  }
+
+  @Command(
+      name = "recover",
+      description = {
+        "Found a new cluster from this stopped coordinator's disk, with the members in its file.",
+        "Whatever only other disks hold is lost. Use it only when they are gone for good."
+      })
+  static final class Recover extends Offline {
     @Option(names = "--accept-data-loss", required = true, description = "Say that you know.")
     boolean accepted;
 
     @Override
-    public Integer call() throws IOException {
-      CoordinatorConfig config = CoordinatorConfig.load(file);
-      new BootstrapRequests(config.dataDir()).forceStart();
-      System.out.println(
-          config.name()
-              + " will go on from its own disk, now or when it starts, unless it finds a majority at"
-              + " work or a newer log. Its output will say which.");
-      return 0;
+    void run(StoppedCoordinator coordinator) throws IOException {
+      String token = AdminToken.generate();
+      founded(coordinator.recover(AdminToken.sha256(token)), token);
     }
   }
 
   @Command(
       name = "restore",
-      description = {
-        "Have this coordinator, whose disk is empty, form a new cluster from a copy of a snapshot.",
-        "The others give up their own logs when they meet it."
-      })
-  static final class Restore implements Callable<Integer> {
-    @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG)
-    Path file;
-
+      description =
+          "Found a new cluster on this coordinator's empty disk, with the members in its file.")
+  static final class Restore extends Offline {
     @Option(
         names = "--from",
         required = true,
-        paramLabel = "DIR",
-        description = "A copy of a data directory's log/*/sm/TERM_INDEX.")
-    Path snapshot;
+        paramLabel = "PATH",
+        description = "A backup, or a copy of a data directory's log/*/sm/TERM_INDEX.")
+    Path source;
 
     @Override
-    public Integer call() throws IOException {
-      CoordinatorConfig config = CoordinatorConfig.load(file);
-      Coordinator.requestRestore(config.dataDir(), snapshot);
-      System.out.println(config.name() + " will form a new cluster from " + snapshot + ".");
-      return 0;
+    void run(StoppedCoordinator coordinator) throws IOException {
+      String token = AdminToken.generate();
+      founded(coordinator.restore(source, AdminToken.sha256(token)), token);
+    }
+  }
+
+  @Command(
+      name = "resize",
+      description = {
+        "Found a new cluster from this stopped coordinator's disk, with the voters in its file.",
+        "It needs 'members seal' first, and loses nothing."
+      })
+  static final class Resize extends Offline {
+    @Override
+    void run(StoppedCoordinator coordinator) throws IOException {
+      founded(coordinator.resize());
+    }
+  }
+
+  @Command(
+      name = "join",
+      description = "Have this stopped coordinator set its log aside, and join another cluster.")
+  static final class Join extends Offline {
+    @Parameters(paramLabel = "ID", description = "As 'recover', 'restore' or 'resize' printed it.")
+    String cluster;
+
+    @Override
+    void run(StoppedCoordinator coordinator) throws IOException {
+      coordinator.join(cluster);
+      note("It will join " + cluster + " when it starts.");
     }
   }
 }

@@ -59,12 +59,13 @@ final class Authorizer {
         .state()
         .tokens()
         .withHash(hash.get())
+        .filter(token -> !token.getSuspended())
         .map(CompletableFuture::completedFuture)
         .orElseGet(() -> findOnceCaughtUp(hash.get()))
         .thenApply(token -> check(token, endpoint));
   }
 
-  /** The token may have been issued a moment ago, by way of another coordinator. */
+  /** The token may have been issued or enabled a moment ago, by way of another coordinator. */
   private CompletableFuture<Token> findOnceCaughtUp(String hash) {
     if (!backend.isReady()) {
       return failedFuture(backend.notReady());
@@ -90,6 +91,11 @@ final class Authorizer {
   }
 
   private Token check(Token token, Endpoint endpoint) {
+    if (token.getSuspended()) {
+      throw unauthenticated(
+          "this token is suspended since the cluster was recovered or restored: ask an administrator to run \"highwater token enable %s\""
+              .formatted(token.getId()));
+    }
     // The status says why a coordinator is not ready, so for that its own clock must do.
     boolean needsTime =
         token.getExpiresAtMs() != 0

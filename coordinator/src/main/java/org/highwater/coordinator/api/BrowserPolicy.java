@@ -45,14 +45,14 @@ final class BrowserPolicy implements Handler<RoutingContext> {
     }
     response
         .putHeader("Access-Control-Allow-Origin", origin)
-        .putHeader("Access-Control-Expose-Headers", "Location, Retry-After")
+        .putHeader("Access-Control-Expose-Headers", "Highwater-Cluster, Location, Retry-After")
         .putHeader("Vary", "Origin");
     if (routing.request().method().equals(HttpMethod.OPTIONS)) {
       response
           .putHeader("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
           .putHeader(
               "Access-Control-Allow-Headers",
-              "Authorization, Content-Type, Idempotency-Key, Highwater-Last-Change, Last-Event-ID")
+              "Authorization, Content-Type, Idempotency-Key, Highwater-Cluster, Highwater-Last-Change, Last-Event-ID")
           .putHeader("Access-Control-Max-Age", "600")
           .setStatusCode(204)
           .end();

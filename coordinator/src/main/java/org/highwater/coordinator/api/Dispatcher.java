@@ -11,12 +11,15 @@ import io.vertx.ext.web.RoutingContext;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Postponed;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
@@ -41,6 +44,9 @@ final class Dispatcher {
   /** No endpoint that is open to all reads a body, but a stray one should still get its 404. */
   private static final int MAX_BYTES_WITHOUT_TOKEN = 1_024;
 
+  /** In a reply, the cluster that gave it. In a request, the only cluster that may serve it. */
+  private static final String CLUSTER = "Highwater-Cluster";
+
   private final Backend backend;
   private final Authorizer authorizer;
   private final Workers workers;
@@ -54,6 +60,7 @@ final class Dispatcher {
   Router router(Vertx vertx, List<Endpoint> endpoints) {
     Router router = Router.router(vertx);
     router.route().handler(new BrowserPolicy(backend));
+    router.route().handler(this::nameCluster);
     for (Endpoint endpoint : endpoints) {
       router
           .route(endpoint.method(), endpoint.path().replaceAll("\\{(\\w+)}", ":$1"))
@@ -65,6 +72,32 @@ final class Dispatcher {
       router.errorHandler(status, routing -> unroutable(routing, status));
     }
     return router;
+  }
+
+  private void nameCluster(RoutingContext routing) {
+    // Only at the end, since a node with an empty disk may learn its cluster meanwhile.
+    routing.addHeadersEndHandler(
+        end -> backend.log().cluster().ifPresent(id -> routing.response().putHeader(CLUSTER, id)));
+    routing.next();
+  }
+
+  private CompletableFuture<Token> admit(MultiMap headers, Endpoint endpoint) {
+    String wanted = headers.get(CLUSTER);
+    Optional<String> own = backend.log().cluster();
+    if (wanted == null || own.equals(Optional.of(wanted))) {
+      return authorizer.identify(headers, endpoint);
+    }
+    return CompletableFuture.failedFuture(
+        own.map(Dispatcher::otherCluster).orElseGet(backend::notReady));
+  }
+
+  private static Problem otherCluster(String own) {
+    return new Problem(
+            Problem.Kind.OTHER_CLUSTER,
+            "this is another cluster, "
+                + own
+                + ": an operator has forced a start, restored or resized")
+        .with(Json.object().put("cluster", own));
   }
 
   private static Endpoint fallback(
@@ -102,8 +135,7 @@ final class Dispatcher {
     String address = request.remoteAddress().hostAddress();
     Connections.Client client = Connections.of(request);
     Exchange exchange = new Exchange(request, client);
-    authorizer
-        .identify(request.headers(), endpoint)
+    admit(request.headers(), endpoint)
         .whenComplete(
             (token, failure) ->
                 exchange.resume(

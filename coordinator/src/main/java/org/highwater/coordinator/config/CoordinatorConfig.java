@@ -7,11 +7,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.aggregation.report.ReportPath;
+import org.highwater.consensus.LogSettings;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.TimeBudget;
@@ -45,8 +47,7 @@ public record CoordinatorConfig(
     ApiConfig api,
     int retentionSeconds,
     int retentionMegabytes,
-    AdmissionSettings admission,
-    boolean observesCrashes) {
+    AdmissionSettings admission) {
 
   /** Answers must outlive the minute in which they can still be revised. */
   private static final int MIN_RETENTION_SECONDS = 60;
@@ -93,12 +94,24 @@ public record CoordinatorConfig(
         ApiConfig.read(root.get("api")),
         root.get("retention_seconds").integer(3600, MIN_RETENTION_SECONDS),
         root.get("retention_megabytes").integer(0, 0),
-        admission(root.get("admission"), timeBudget(root.get("network"))),
-        root.get("network").get("observe_crashes").or(true, Setting::flag));
+        admission(root.get("admission"), timeBudget(root.get("network"))));
   }
 
   public Member self() {
     return coordinators.stream().filter(member -> member.name().equals(name)).findAny().get();
+  }
+
+  public Path storeDir() {
+    return dataDir.resolve("store");
+  }
+
+  public Path reportsDir() {
+    return dataDir.resolve("reports");
+  }
+
+  public LogSettings logSettings() {
+    return new LogSettings(
+        name, dataDir, Optional.ofNullable(listen), coordinators, tls, revokedSerials::contains);
   }
 
   /** Where to bind one of this coordinator's own {@code host:port} addresses. */
@@ -128,6 +141,7 @@ public record CoordinatorConfig(
   }
 
   private static TimeBudget timeBudget(Setting network) {
+    // observe_crashes has no effect. It is allowed so that files which set it still load.
     network.allowing("round_trip_ms", "link_bits_per_second", "observe_crashes");
     int roundTripMs = network.get("round_trip_ms").integer(TimeBudget.DEFAULT.roundTripMs(), 0);
     if (roundTripMs > TimeBudget.MAX_ROUND_TRIP_MS) {

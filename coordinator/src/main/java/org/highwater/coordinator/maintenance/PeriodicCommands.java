@@ -14,17 +14,19 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.machine.SecretRotation;
+import org.highwater.state.message.Begin;
 import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
+import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.submit.Retention;
 
 /**
- * The commands that nobody asks for: forming the cluster, a tick each epoch, new hash secrets and
- * larger envelopes. Run it a few times a second, from one thread.
+ * The commands that nobody asks for: forming or beginning the cluster, a tick each epoch, new hash
+ * secrets and larger envelopes. Run it a few times a second, from one thread.
  */
 public final class PeriodicCommands implements Runnable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
@@ -61,7 +63,7 @@ public final class PeriodicCommands implements Runnable {
 
   @Override
   public void run() {
-    if (!pending.isDone() || !log.inTouch()) {
+    if (!maySend()) {
       return;
     }
     // In this order, since the time may become known in between.
@@ -74,6 +76,8 @@ public final class PeriodicCommands implements Runnable {
       command.clearTimestampMs().setForm(form().setUnixMs(nowMs));
     } else if (!leads) {
       return;
+    } else if (state.awaitsBegin()) {
+      command.setBegin(Begin.getDefaultInstance());
     } else if (epoch != tickedEpoch) {
       tickedEpoch = epoch;
       command.setTick(
@@ -95,23 +99,33 @@ public final class PeriodicCommands implements Runnable {
     pending = log.append(command.build().toByteArray(), TIMEOUT);
   }
 
-  /**
-   * Saves again the revocations that this node knows of, and a forced start or restore has lost.
-   */
-  public void carry(Set<BigInteger> known, Set<String> tokens) {
-    if (!pending.isDone() || !log.inTouch() || !knowsTime.getAsBoolean() || !state.isFormed()) {
-      return;
-    }
+  /** Saves the revocations that this node heard of in an earlier cluster, and the state lacks. */
+  public void carry(Set<BigInteger> known) {
     Set<BigInteger> saved = state.revoked();
     CarryRevocations.Builder lost = CarryRevocations.newBuilder();
     known.stream()
         .filter(one -> !saved.contains(one))
         .forEach(one -> lost.addSerials(one.toString(16)));
-    tokens.stream().filter(state.tokens()::canRevoke).sorted().forEach(lost::addTokens);
-    if (lost.getSerialsCount() > 0 || lost.getTokensCount() > 0) {
-      Command.Builder command = Command.newBuilder().setTimestampMs(clusterTimeMs.getAsLong());
-      pending = log.append(command.setCarryRevocations(lost).build().toByteArray(), TIMEOUT);
+    if (lost.getSerialsCount() > 0) {
+      sendWithoutTime(Command.newBuilder().setCarryRevocations(lost));
     }
+  }
+
+  /** Records this node's certificate, so that its removal or replacement can revoke it. */
+  public void note(MemberCertificate own) {
+    if (state.lacks(own)) {
+      sendWithoutTime(Command.newBuilder().setNoteCertificate(own));
+    }
+  }
+
+  private void sendWithoutTime(Command.Builder command) {
+    if (maySend() && state.isFormed() && !state.awaitsBegin()) {
+      pending = log.append(command.build().toByteArray(), TIMEOUT);
+    }
+  }
+
+  private boolean maySend() {
+    return pending.isDone() && log.inTouch() && !state.isSealed();
   }
 
   /** Whether this coordinator is the one that gives such commands. Safe for any thread. */

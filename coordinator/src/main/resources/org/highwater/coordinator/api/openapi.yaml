@@ -6,7 +6,8 @@ info:
     Standing threshold queries over a whole network's traffic, answered every 5-second epoch.
     Every coordinator serves all of this. After a 503, ask another. x-role is the least role that
     may call an operation. Every change takes the headers that components.parameters describes as
-    IdempotencyKey and LastChange. Later versions may add fields to any reply.
+    IdempotencyKey and LastChange. Later versions may add fields to any reply. The header
+    Highwater-Cluster has the cluster's id in every reply. A request that has it gets a 421 from any other cluster.
 security: [{bearer: []}]
 
 paths:
@@ -407,7 +408,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     put:
       operationId: putCoordinator
-      summary: Add a coordinator, or change its addresses or its vote
+      summary: Add a coordinator without a vote, or change any one's addresses; a change of the voters is a 409
       x-role: administrator
       requestBody:
         required: true
@@ -427,10 +428,22 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: removeCoordinator
-      summary: Remove a coordinator
+      summary: Remove a coordinator that has no vote, and revoke its certificates
       x-role: administrator
       responses:
         "200": {$ref: "#/components/responses/Coordinators"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/seal:
+    post:
+      operationId: sealCluster
+      summary: Stop saving and publishing for good, so that a cluster with other voters can carry on
+      x-role: administrator
+      responses:
+        "200":
+          description: It is sealed.
+          content:
+            application/json:
+              schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
     get:
@@ -504,6 +517,15 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tokens/{id}/enable:
+    post:
+      operationId: enableToken
+      summary: Enable a token that a forced start or a restore suspended
+      x-role: administrator
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      responses:
+        "200": {$ref: "#/components/responses/Token"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
       operationId: readAudit
@@ -535,7 +557,7 @@ paths:
   /v1/restore:
     post:
       operationId: restoreBackup
-      summary: Load a backup into a cluster that has had no query
+      summary: Load a backup into a cluster that has had no query; its tokens are suspended
       x-role: administrator
       requestBody:
         required: true
@@ -844,6 +866,7 @@ components:
         revision: {type: integer}
         status: {enum: [ok, degraded, no_data]}
         reason: {type: string, description: "Why it is degraded, or why it was published without the switches of other coordinators."}
+        cluster: {type: string, description: "The id of the cluster that published it. Answers from a log of format 2 have none."}
         published_at_ms: {type: integer}
         late: {type: boolean}
         contributors: {type: string, examples: ["0-1711,1713-3999"]}
@@ -947,6 +970,7 @@ components:
       properties:
         name: {type: string}
         ready: {type: boolean}
+        cluster: {type: [string, "null"]}
         waiting_for: {type: [string, "null"]}
         leader: {type: [string, "null"]}
         time_ms: {type: integer, description: By the median of the coordinators' clocks.}
@@ -1019,6 +1043,7 @@ components:
         created_at_ms: {type: integer}
         expires_at_ms: {type: integer}
         revoked_at_ms: {type: integer}
+        suspended: {type: boolean}
         usage:
           type: object
           description: Only in /v1/me.
@@ -1052,7 +1077,7 @@ components:
         status: {type: integer}
         code:
           enum: [malformed, unauthenticated, forbidden, over_quota, not_found, method_not_allowed, conflict, gone,
-                 superseded, too_large, does_not_fit, rate_limited, too_many_streams, internal, unavailable, overloaded]
+                 superseded, too_large, other_cluster, does_not_fit, rate_limited, too_many_streams, internal, unavailable, overloaded]
         detail: {type: string}
         field: {type: string, description: "In a 400: the one at fault."}
         line: {type: integer, description: "This and the next four: for a mistake in query text."}
@@ -1061,6 +1086,7 @@ components:
         mistake: {type: string}
         suggestion: {type: string}
         oldest_epoch: {type: integer, description: In a 410.}
+        cluster: {type: string, description: "In a 421: this coordinator's."}
         last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}
         budget: {type: string, description: "This and what follows: in a 422."}
         unit: {type: string}

@@ -2,16 +2,19 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
+import static org.highwater.traffic.Ipfix.PLAIN;
 
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.state.machine.TokenState;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("LiteProtoToString") // The tests are never minified.
@@ -86,6 +89,9 @@ class AdministrationTest extends TwoNodes {
       assertThat(fresh.send(ADMIN, "POST", "/v1/restore", damaged).status()).isEqualTo(400);
       Response restored = fresh.send(ADMIN, "POST", "/v1/restore", backup);
       assertThat(restored.number("queries")).isEqualTo(30);
+      assertThat(fresh.send(ana, "GET", "/v1/me", null).status()).isEqualTo(401);
+      fresh.send(
+          ADMIN, "POST", "/v1/tokens/" + TokenState.idFor(Secrets.sha256(ana)) + "/enable", null);
       Response query = fresh.send(ana, "GET", "/v1/queries/q-30", null);
       assertThat(query.text("name")).isEqualTo("big");
       assertThat(query.number("first_epoch")).isEqualTo(restored.number("first_epoch"));

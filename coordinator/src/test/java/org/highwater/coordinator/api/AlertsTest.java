@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.traffic.Ipfix.PLAIN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;
@@ -15,16 +16,16 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.Node.Response;
-import org.highwater.coordinator.maintenance.StartConfirmation;
-import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -100,22 +101,19 @@ class AlertsTest extends TwoNodes {
   @Test
   void aRuleThatIsRestoredByAFastClockFiresOnceThatIsPutRight() throws Exception {
     a.send(Node.ADMIN, "POST", RULES, RULE);
-    String backup = a.get("/v1/backup").raw().body();
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       fleet.nowMs += 86_400_000;
-      fresh.send(Node.ADMIN, "POST", "/v1/restore", backup);
+      Form.Builder form = Form.newBuilder().setAdminTokenSha256(Secrets.sha256(Node.FOUNDER));
+      fresh
+          .backend
+          .state()
+          .foundFromBackup(form.setUnixMs(fleet.nowMs).build(), a.backend.state().backup());
       try (Alerter leader = lead(fresh, true)) {
         // Time to note its progress by that clock, if it does so.
         Thread.sleep(500);
         fleet.nowMs -= 86_400_000;
-        fleet.otherClocksMs = List.of(0L);
-        StartConfirmation confirmation =
-            new StartConfirmation(
-                fresh.backend.state(), fresh.log(), fleet, () -> true, Clock.of(() -> fleet.nowMs));
-        for (int second = 0; second < 4; second++, fleet.nowMs += 1_000) {
-          confirmation.run();
-        }
-        long epoch = Epochs.at(fleet.nowMs) + 1;
+        fresh.beginAt(fleet.nowMs);
+        long epoch = Epochs.at(fleet.nowMs + 2_500) + 1;
         fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
         assertThat(accepted.poll(30, TimeUnit.SECONDS)).isNotNull();
       }
@@ -138,13 +136,6 @@ class AlertsTest extends TwoNodes {
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       long epoch = fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).number("first_epoch");
       try (Alerter leader = lead(fresh, true)) {
-        fleet.otherClocksMs = List.of(0L);
-        StartConfirmation confirmation =
-            new StartConfirmation(
-                fresh.backend.state(), fresh.log(), fleet, () -> true, Clock.of(() -> fleet.nowMs));
-        for (int second = 0; second < 4; second++, fleet.nowMs += 1_000) {
-          confirmation.run();
-        }
         fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
         JsonNode resolved = accepted.poll(30, TimeUnit.SECONDS);
         assertThat(resolved.path("state").asText()).isEqualTo("resolved");

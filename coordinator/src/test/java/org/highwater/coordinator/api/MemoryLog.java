@@ -20,6 +20,7 @@ final class MemoryLog implements ReplicatedLog {
   private final ReplicatedState state;
   private int applied;
 
+  volatile String cluster = "00000000000000aa";
   volatile boolean cutOff;
 
   /** This many appends commit, and then report failure. */
@@ -87,10 +88,14 @@ final class MemoryLog implements ReplicatedLog {
     return !cutOff;
   }
 
-  /** The voters never change here, so those of the catalog count. */
   @Override
   public Set<String> voters() {
-    return Set.of();
+    return Set.of("a");
+  }
+
+  @Override
+  public Optional<String> cluster() {
+    return Optional.of(cluster);
   }
 
   @Override

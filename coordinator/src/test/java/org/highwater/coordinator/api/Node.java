@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,12 +30,16 @@ import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
-import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
-import org.highwater.core.time.Clock;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.machine.MembershipState;
+import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.Begin;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.SavedCluster;
 import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
@@ -43,6 +49,7 @@ import org.highwater.state.submit.Retention;
 /** The real API, admission, state and store of one coordinator, over a log in memory. */
 final class Node implements AutoCloseable {
   static final String ADMIN = "the-first-token";
+  static final String FOUNDER = "the-founders-token";
   static final String NEIGHBOUR = "http://127.0.0.1:1";
   static final String QUERY =
       """
@@ -119,8 +126,7 @@ final class Node implements AutoCloseable {
             api,
             60,
             0,
-            admissionSettings,
-            true);
+            admissionSettings);
     PrometheusMeterRegistry metrics = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     store = new Store(directory.resolve(name), metrics);
     ClusterState state = new ClusterState(store, metrics);
@@ -156,16 +162,26 @@ final class Node implements AutoCloseable {
     return (MemoryLog) backend.log();
   }
 
-  /** A switch whose clock agrees is heard for 2 s. */
-  void confirmStart() {
-    StillFleet fleet = (StillFleet) backend.fleet();
-    fleet.otherClocksMs = List.of(0L);
-    StartConfirmation confirmation =
-        new StartConfirmation(
-            backend.state(), log(), fleet, () -> true, Clock.of(() -> fleet.nowMs));
-    confirmation.run();
-    fleet.nowMs += 2_000;
-    confirmation.run();
+  /** Makes this node's state that of a new cluster, as a forced start does. */
+  void found() {
+    log().cluster = "00000000000000bb";
+    Form.Builder form =
+        Form.newBuilder()
+            .setUnixMs(backend.fleet().clusterTimeMs())
+            .setAdminTokenSha256(Secrets.sha256(FOUNDER))
+            .setCluster(
+                SavedCluster.newBuilder()
+                    .addMembers(MembershipState.saved(backend.config().coordinators().get(0))));
+    backend.state().foundFromOwnState(form.build());
+  }
+
+  /** Lets the new cluster begin at this time, and enables the first token again. */
+  void beginAt(long unixMs) {
+    Command.Builder begin = Command.newBuilder().setBegin(Begin.getDefaultInstance());
+    log().append(begin.setTimestampMs(unixMs).build().toByteArray(), Duration.ZERO).join();
+    String first = TokenState.idFor(Secrets.sha256(ADMIN));
+    assertThat(send(FOUNDER, "POST", "/v1/tokens/" + first + "/enable", null).status())
+        .isEqualTo(200);
   }
 
   int port() {

@@ -2,7 +2,10 @@ package org.highwater.coordinator.api;
 
 import java.util.List;
 import java.util.Map;
+import org.highwater.aggregation.cluster.Peer;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -16,7 +19,6 @@ final class StillFleet implements Fleet {
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
-  volatile List<Long> otherClocksMs = List.of();
 
   @Override
   public List<Device> devices() {
@@ -81,11 +83,6 @@ final class StillFleet implements Fleet {
       afterDenyingTime.run();
     }
     return knew;
-  }
-
-  @Override
-  public List<Long> otherClocksMs() {
-    return otherClocksMs;
   }
 
   @Override

@@ -6,7 +6,6 @@ import static org.highwater.state.machine.Samples.answer;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -14,8 +13,6 @@ import org.highwater.coordinator.api.Follower.Event;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
-import org.highwater.state.message.Command;
-import org.highwater.state.message.ConfirmStart;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -47,41 +44,32 @@ class StreamsTest extends TwoNodes {
   }
 
   @Test
-  void oneThatIsOpenDuringAForcedStartEndsAndItsClientIsToldOfTheGap() throws IOException {
+  void oneThatResumesAfterAForcedStartIsToldOfTheGap() throws IOException {
     publish(first, 1);
+    long lastId;
     try (Follower open = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
-      long lastId = open.take(3).get(2).id();
-      long beganMs = Epochs.startMs(first + 9);
-      a.backend.state().beginHistory(beganMs);
-      Command.Builder confirm =
-          Command.newBuilder().setConfirmStart(ConfirmStart.newBuilder().setBeganMs(beganMs));
-      a.log().append(confirm.build().toByteArray(), Duration.ZERO).join();
-      List<String> later = publish(first + 10, 1);
-      for (String line; (line = open.line()) != null; ) {
-        assertThat(line).doesNotStartWith("id:");
-      }
-      try (Follower resumed = new Follower(a, ADMIN, "", lastId);
-          Follower fresh = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
-        assertThat(resumed.status).isEqualTo(410);
-        assertThat(fresh.take(6)).extracting(Event::data).endsWith(later.get(2));
-      }
+      lastId = open.take(3).get(2).id();
+    }
+    a.found();
+    a.beginAt(Epochs.startMs(first + 9));
+    List<String> later = publish(first + 10, 1);
+    try (Follower resumed = new Follower(a, ADMIN, "", lastId);
+        Follower fresh = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
+      assertThat(resumed.status).isEqualTo(410);
+      assertThat(fresh.take(6)).extracting(Event::data).endsWith(later.get(2));
     }
   }
 
   @Test
-  void oneThatAsksForTheSurvivingAnswersGetsAllThoughTheStartIsConfirmedMeanwhile()
-      throws IOException {
+  void oneThatAsksForTheAnswersThatSurvivedAForcedStartGetsAll() throws IOException {
     for (int epoch = 0; epoch < 40; epoch++) {
       publish(first + epoch, 2_000);
     }
     long beganMs = Epochs.startMs(first + 50);
-    a.backend.state().beginHistory(beganMs);
+    a.found();
+    a.beginAt(beganMs);
     try (Follower slow = new Follower(a, ADMIN, "from_epoch=" + first, null)) {
-      slow.take(1);
-      ConfirmStart.Builder wrong = ConfirmStart.newBuilder().setBeganMs(beganMs).setWasWrong(true);
-      Command.Builder confirm = Command.newBuilder().setTimestampMs(beganMs).setConfirmStart(wrong);
-      a.log().append(confirm.build().toByteArray(), Duration.ZERO).join();
-      assertThat(slow.take(119)).hasSize(119);
+      assertThat(slow.take(120)).hasSize(120);
     }
   }
 

@@ -71,9 +71,8 @@ class CoordinatorConfigTest {
   }
 
   @Test
-  void crashesAreObservedUnlessThatIsTurnedOff() throws IOException {
-    assertThat(load(GOOD).observesCrashes()).isTrue();
-    assertThat(load(GOOD + "network: {observe_crashes: false}\n").observesCrashes()).isFalse();
+  void aFileThatSetsObserveCrashesStillLoads() throws IOException {
+    assertThat(load(GOOD + "network: {observe_crashes: false}\n")).isEqualTo(load(GOOD));
   }
 
   @Test

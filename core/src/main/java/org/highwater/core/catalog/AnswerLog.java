@@ -46,11 +46,20 @@ public interface AnswerLog {
   CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy);
 
   /**
-   * Whether a forced start or a restore waits for other clocks to say when it was. Until then the
-   * log keeps no answer.
+   * False until a cluster that was founded from another's state has begun, and once it is sealed.
    */
-  default boolean awaitsClocks() {
-    return false;
+  default boolean takesAnswers() {
+    return true;
+  }
+
+  /** The cluster's id; empty while this node does not know it. */
+  default String cluster() {
+    return "";
+  }
+
+  /** The id of the sealed cluster that this one carries on from; empty if there is none. */
+  default String predecessor() {
+    return "";
   }
 
   /** How many keys an epoch the log has room to keep. It binds only while a disk is filling. */

@@ -69,14 +69,6 @@ public interface Fleet {
   /** False from the start until a majority's clocks have been heard, while only its own counts. */
   boolean knowsClusterTime();
 
-  /**
-   * While {@link AnswerLog#awaitsClocks}: for each switch and other coordinator that it hears now,
-   * that one's Unix time less this process's monotonic time.
-   */
-  default List<Long> otherClocksMs() {
-    return List.of();
-  }
-
   /** Whether it reaches a majority of the voters on their peer ports, as publishing needs. */
   boolean hasMajority();
 

@@ -33,6 +33,11 @@ public final class AnswerJson {
 
   /** {@code reason} appears only if there is one, and {@code late} only if true. */
   public static byte[] write(Answer answer) {
+    return write(answer, "");
+  }
+
+  /** As a cluster publishes it, with its id unless that is empty. */
+  public static byte[] write(Answer answer, String cluster) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(320 + 96 * answer.keys().size());
     try (JsonGenerator json = JSON.getFactory().createGenerator(bytes)) {
       json.writeStartObject();
@@ -42,6 +47,9 @@ public final class AnswerJson {
       json.writeStringField("status", answer.status().name().toLowerCase(Locale.ROOT));
       if (answer.reason() != null) {
         json.writeStringField("reason", answer.reason());
+      }
+      if (!cluster.isEmpty()) {
+        json.writeStringField("cluster", cluster);
       }
       json.writeNumberField("published_at_ms", answer.publishedAtMs());
       if (answer.late()) {

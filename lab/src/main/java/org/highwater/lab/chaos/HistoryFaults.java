@@ -1,19 +1,24 @@
 package org.highwater.lab.chaos;
 
-import static java.util.Objects.requireNonNull;
 import static org.highwater.lab.chaos.ProcessFaults.names;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.highwater.consensus.raft.BootstrapRequests;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.founding.StoppedCoordinator;
+import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.history.Fault.Forgetful;
+import org.highwater.state.machine.TokenState;
 
 /** Coordinators that are forced to begin a history of their own, rightly or not. */
 final class HistoryFaults {
@@ -44,9 +49,15 @@ final class HistoryFaults {
               Forgetful.NO,
               () -> {
                 stage.cluster.kill(names(others));
-                force(stage, forced.get(0));
-                stage.awaitReady(forced);
+                String token = AdminToken.generate();
+                String id = force(stage, forced.get(0), token);
+                for (String other : others) {
+                  try (StoppedCoordinator coordinator = stopped(stage, other)) {
+                    coordinator.join(id);
+                  }
+                }
                 stage.cluster.restart(names(others));
+                enableLabToken(stage, token);
               });
         });
     stage.operators().releaseChurn();
@@ -77,7 +88,7 @@ final class HistoryFaults {
             String moved = "$1:" + free.getLocalPort();
             Files.writeString(file, configuration.replaceFirst("(listen: \\S+)" + port, moved));
           }
-          force(stage, revoked);
+          force(stage, revoked, AdminToken.generate());
           Thread.sleep(START_MS);
           stage.impair(honest, Forgetful.NO, () -> stage.cluster.restart(names(honest)));
           stage.awaitReady(honest);
@@ -89,9 +100,26 @@ final class HistoryFaults {
         });
   }
 
-  private static void force(FaultContext stage, String name) throws IOException {
-    String disk = requireNonNull(stage.cluster.process(name).dataDir());
-    new BootstrapRequests(Path.of(disk)).forceStart();
+  /** Returns the new cluster's id. */
+  private static String force(FaultContext stage, String name, String token) throws IOException {
+    String id;
+    try (StoppedCoordinator coordinator = stopped(stage, name)) {
+      id = coordinator.recover(AdminToken.sha256(token));
+    }
     stage.cluster.restart(name);
+    return id;
+  }
+
+  private static StoppedCoordinator stopped(FaultContext stage, String name) throws IOException {
+    return new StoppedCoordinator(
+        CoordinatorConfig.load(stage.cluster.configuration(name)), Clock.SYSTEM);
+  }
+
+  private static void enableLabToken(FaultContext stage, String foundersToken) {
+    String id = TokenState.idFor(AdminToken.sha256(stage.cluster.token()));
+    try (HighwaterClient founder = HighwaterClient.connect(stage.cluster.apis(), foundersToken)) {
+      founder.call(
+          Request.post("/v1/tokens/" + id + "/enable", JsonNodeFactory.instance.objectNode()));
+    }
   }
 }

@@ -83,6 +83,17 @@ public final class Cluster implements AutoCloseable {
     return file.token();
   }
 
+  /** Replaces that token, here and in {@code cluster.json}, as after founding a new cluster. */
+  public synchronized void useToken(String token) throws IOException {
+    file = new ClusterFile(token, file.workload(), file.processes());
+    file.write(directory());
+  }
+
+  /** A coordinator's configuration file. */
+  public Path configuration(String name) {
+    return directory.configuration(name);
+  }
+
   /** Empty if the switches replay traces. */
   public Optional<Workload> workload() {
     return Optional.ofNullable(file.workload()).map(Workload::parse);

@@ -55,12 +55,14 @@ public final class AnswerBatchCodec {
     unpack(pack(List.of(empty)).get(0));
   }
 
-  /** With their {@link Premises}, which the log checks. */
-  public static List<AnswerBatch> pack(List<Answer> answers, Catalog madeBy) {
+  /**
+   * With their {@link Premises}, which the log checks, and the id of the cluster that made them.
+   */
+  public static List<AnswerBatch> pack(List<Answer> answers, Catalog madeBy, String cluster) {
     Map<Long, PlannedQuery> queries = new HashMap<>();
     madeBy.plan().queries().forEach(query -> queries.put(query.number(), query));
     List<AnswerBatch> batches = new ArrayList<>();
-    for (AnswerBatch plain : pack(answers)) {
+    for (AnswerBatch plain : render(answers, cluster)) {
       AnswerBatch.Builder batch = plain.toBuilder().setFleetChangedMs(madeBy.fleetChangedMs());
       for (int i = 0; i < plain.getHeadsCount(); i++) {
         AnswerHead.Builder head = plain.getHeads(i).toBuilder();
@@ -76,6 +78,10 @@ public final class AnswerBatchCodec {
 
   /** Without premises, as the entries of earlier releases are. */
   static List<AnswerBatch> pack(List<Answer> answers) {
+    return render(answers, "");
+  }
+
+  private static List<AnswerBatch> render(List<Answer> answers, String cluster) {
     List<AnswerBatch> batches = new ArrayList<>();
     for (int next = 0; next < answers.size(); ) {
       AnswerBatch.Builder batch = AnswerBatch.newBuilder();
@@ -83,7 +89,7 @@ public final class AnswerBatchCodec {
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
       while (next < answers.size() && json.size() < FULL_BYTES) {
         Answer answer = answers.get(next++);
-        byte[] rendered = AnswerJson.write(answer);
+        byte[] rendered = AnswerJson.write(answer, cluster);
         json.writeBytes(rendered);
         batch.addHeads(
             AnswerHead.newBuilder()

@@ -155,7 +155,7 @@ public final class AnswerState {
   }
 
   /** While there is one, it is not known how far the lost history went, so no answer is kept. */
-  public Optional<UnconfirmedStart> unconfirmedStart() {
+  Optional<UnconfirmedStart> unconfirmedStart() {
     return Optional.ofNullable(unconfirmed);
   }
 

@@ -4,21 +4,17 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Consumer;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
@@ -27,10 +23,11 @@ import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
-import org.highwater.state.store.NoTables;
 import org.highwater.state.store.Tables;
 import org.highwater.wire.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -46,26 +43,19 @@ public final class ClusterState implements ReplicatedState {
   /** The edition of the rules for requests that every new one names. */
   public static final int RULES = 4;
 
-  /** A new history is safe as it is if the clock that began it was behind by no more than this. */
-  public static final long START_TOLERANCE_MS = RequestApplier.NOTICE_MS;
-
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
 
   private static final byte[] NO_REPLY = {};
 
-  /** Each attempt at a restore has a time of its own, and any of them may be the one to commit. */
-  private static final int STARTS_NOTED = 64;
-
   private final Tables store;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
-  private final Map<Long, Long> startsNoted = new LinkedHashMap<>();
+
   private final Counter kept;
   private final Counter rejected;
   private final Timer applying;
   private final Timer saving;
   private volatile StateParts parts;
-  private volatile Consumer<Map<Long, Long>> startNoted = notes -> {};
 
   /** These two are this node's own, and so affect only the catalog. */
   private volatile Set<BigInteger> configuredRevoked = Set.of();
@@ -97,13 +87,6 @@ public final class ClusterState implements ReplicatedState {
         .register(metrics);
   }
 
-  /** A state that keeps no answers and no audit log, to see what commands decide. */
-  static ClusterState withoutTables(Snapshot snapshot) {
-    ClusterState state = new ClusterState(new NoTables(), new SimpleMeterRegistry());
-    state.parts = new StateParts(snapshot, state.store);
-    return state;
-  }
-
   Snapshot snapshot() {
     return parts.save();
   }
@@ -119,6 +102,28 @@ public final class ClusterState implements ReplicatedState {
 
   public boolean isFormed() {
     return catalog != Catalog.EMPTY;
+  }
+
+  /** Whether the cluster has yet to learn its first epoch, after a forced start or a restore. */
+  public boolean awaitsBegin() {
+    StateParts current = parts;
+    return current.lifecycle.getAwaitsBegin() || current.answers.unconfirmedStart().isPresent();
+  }
+
+  /** Whether the state takes no more commands, so that another cluster can carry on from it. */
+  public boolean isSealed() {
+    return !parts.lifecycle.getSealedAs().isEmpty();
+  }
+
+  /** The id of the sealed cluster that this one carries on from; empty if there is none. */
+  public String predecessor() {
+    return parts.lifecycle.getPredecessor();
+  }
+
+  /** Whether this is a member's certificate that the state has yet to record. */
+  public boolean lacks(MemberCertificate certificate) {
+    return catalog.members().stream().anyMatch(one -> one.name().equals(certificate.getName()))
+        && !parts.cluster.certificates().contains(certificate);
   }
 
   public QueryState queries() {
@@ -220,9 +225,18 @@ public final class ClusterState implements ReplicatedState {
       long lostHistoryEndedMs = parts.timeMs;
       parts = StateParts.formed(command.getForm(), command.getTimestampMs(), store);
       if (lostHistoryEndedMs != 0) {
-        beginHistory(lostHistoryEndedMs);
+        // Only a log of format 2 can have been forced to start before it was formed.
+        parts.closeLostEpochs(lostHistoryEndedMs);
+        parts.answers.awaitConfirmation(parts.queries.plan(), lostHistoryEndedMs);
       }
       refreshCatalog();
+    }
+    if (!takes(command)) {
+      return new CommandRejectedException(
+              Outcome.Code.NOT_IN_SERVICE,
+              isSealed() ? "this cluster is sealed" : "this cluster has yet to begin")
+          .outcome()
+          .toByteArray();
     }
     parts.timeMs = Math.max(parts.timeMs, command.getTimestampMs());
     switch (command.getKindCase()) {
@@ -249,6 +263,13 @@ public final class ClusterState implements ReplicatedState {
         new RequestApplier(parts).rotateSecret(command);
         refreshCatalog();
       }
+      case BEGIN -> new Succession(parts).begin(command.getTimestampMs(), this::refreshCatalog);
+      case NOTE_CERTIFICATE -> {
+        if (parts.cluster.note(command.getNoteCertificate())) {
+          parts.queries.rotation.expose();
+          refreshCatalog();
+        }
+      }
       case CONFIRM_START -> {
         parts.confirmStart(command.getConfirmStart(), command.getTimestampMs());
         refreshCatalog();
@@ -271,6 +292,14 @@ public final class ClusterState implements ReplicatedState {
       }
     }
     return NO_REPLY;
+  }
+
+  private boolean takes(Command command) {
+    if (parts.lifecycle.getAwaitsBegin()) {
+      return command.hasBegin();
+    }
+    // A retry of the seal itself must still succeed.
+    return !isSealed() || command.hasSeal();
   }
 
   private void publish(Publish publish, long timestampMs) {
@@ -308,64 +337,27 @@ public final class ClusterState implements ReplicatedState {
     store.discard();
   }
 
-  /** Nothing that the lost history may have given out is given out again with a new meaning. */
-  @Override
-  public synchronized void beginHistory(long unixMs) {
-    if (parts.isFormed()) {
-      long firstEpoch = parts.leaveLostHistory(unixMs);
-      boolean isIdle = parts.queries.plan().queries().isEmpty();
-      if (isIdle && parts.answers.revisions.finalizedBelowEpoch() == 0) {
-        // As in a new cluster, ticks close nothing before the first query.
-        parts.answers.skipPositions(unixMs);
-      } else {
-        // With no query there is nothing to publish again, but ticks by a fast clock would still
-        // close epochs and drop answers.
-        parts.answers.beginHistory(isIdle ? 0 : firstEpoch, unixMs);
-      }
-      parts.answers.awaitConfirmation(parts.queries.plan(), unixMs);
-      // The lost history may have dismissed a node that knows the secrets.
-      parts.queries.rotation.expose();
-      refreshCatalog();
-    } else {
-      // The lost history may have been formed all the same. Nothing else sets an unformed time.
-      parts.timeMs = unixMs;
-    }
+  /**
+   * Makes this the first state of a new cluster, which names no epoch until it commits {@code
+   * Begin}. The old cluster may have gone further, so its tokens are suspended. Like the next two
+   * methods, it is for a state that no log is running on.
+   */
+  public synchronized void foundFromOwnState(Form form) {
+    new Succession(parts).afterLoss(form);
+    refreshCatalog();
   }
 
-  @Override
-  public void noteStart(long unixMs, long monotonicMs) {
-    synchronized (startsNoted) {
-      startsNoted.put(unixMs, monotonicMs);
-      if (startsNoted.size() > STARTS_NOTED) {
-        startsNoted.remove(startsNoted.keySet().iterator().next());
-      }
-      startNoted.accept(Collections.unmodifiableMap(startsNoted));
-    }
+  /** As {@link #foundFromOwnState}, for an empty state. */
+  public synchronized void foundFromBackup(Form form, Backup backup) {
+    parts = StateParts.formed(form, 0, store);
+    new Succession(parts).fromBackup(backup);
+    refreshCatalog();
   }
 
-  /** At each new note, the listener is shown them all: monotonic by Unix time, oldest first. */
-  public void onStartNoted(Consumer<Map<Long, Long>> listener) {
-    startNoted = listener;
-  }
-
-  /** By the monotonic clock, if this node has noted that it gave a start this time. */
-  public Optional<Long> whenStamped(long beganMs) {
-    synchronized (startsNoted) {
-      return Optional.ofNullable(startsNoted.get(beganMs));
-    }
-  }
-
-  @Override
-  public synchronized void includeMember(Member self) {
-    if (parts.isFormed()) {
-      parts.cluster.include(self);
-      refreshCatalog();
-    }
-  }
-
-  /** Whether what {@link #saveTo} wrote there is from after the cluster was formed. */
-  public static boolean isFormedIn(Path directory) throws IOException {
-    return savedIn(directory).getQueries().getVersion() != 0;
+  /** Makes this sealed state the first of a cluster with other members, which loses nothing. */
+  public synchronized void foundFromSeal(List<Member> members) {
+    new Succession(parts).afterSeal(members);
+    refreshCatalog();
   }
 
   private static Snapshot savedIn(Path directory) throws IOException {
@@ -375,29 +367,6 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public Set<BigInteger> revoked() {
     return parts.cluster.revokedSerials();
-  }
-
-  @Override
-  public Set<BigInteger> revokedIn(Path directory, Commands later) throws IOException {
-    return scan(directory, later).serials();
-  }
-
-  @Override
-  public Set<String> revokedTokensIn(Path directory, Commands later) throws IOException {
-    try {
-      RevocationScan.AfterReplay replay = new RevocationScan.AfterReplay(savedIn(directory));
-      later.forEach(replay::read);
-      return replay.tokenIds();
-    } catch (RuntimeException cannotBeApplied) {
-      // Such a log must not keep this node out of the history that replaces it.
-      return scan(directory, later).tokenIds();
-    }
-  }
-
-  private static RevocationScan scan(Path directory, Commands later) throws IOException {
-    RevocationScan scan = new RevocationScan(savedIn(directory));
-    later.forEach(scan::read);
-    return scan;
   }
 
   @Override

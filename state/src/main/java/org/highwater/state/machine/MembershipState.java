@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
 import org.highwater.state.message.DeviceName;
+import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
@@ -40,7 +42,10 @@ public final class MembershipState {
 
   private volatile Set<BigInteger> revokedSerials = Set.of();
 
+  private volatile List<MemberCertificate> certificates;
+
   MembershipState(SavedCluster saved) {
+    certificates = saved.getCertificatesList();
     removed = saved.getRemovedMembersList().stream().map(MembershipState::member).toList();
     saved.getMembersList().forEach(member -> members.put(member.getName(), member));
     List<Long> changesMs = new ArrayList<>(saved.getEarlierFleetChangesMsList());
@@ -166,20 +171,62 @@ public final class MembershipState {
     members.put(member.getName(), member);
   }
 
+  void replaceMembers(List<SavedMember> next) {
+    members.clear();
+    removed = List.of();
+    next.forEach(member -> members.put(member.getName(), member));
+  }
+
+  /** Other members stay without a vote, unless one of these has taken their address. */
+  void replaceVoters(List<SavedMember> listed) {
+    Stream<SavedMember> others =
+        members.values().stream()
+            .filter(old -> listed.stream().noneMatch(one -> one.getLog().equals(old.getLog())))
+            .map(old -> old.toBuilder().setVoter(false).build());
+    replaceMembers(Stream.concat(others, listed.stream()).toList());
+  }
+
+  List<MemberCertificate> certificates() {
+    return certificates;
+  }
+
   /**
-   * Adds a coordinator that begins a history, unless it is a member. It takes the place of one that
-   * had its address.
+   * Records a member's certificate. A new certificate at a new address means that its machine was
+   * replaced, so those of the old machine are revoked. Returns whether that happened.
    */
-  void include(Member self) {
-    if (!members.containsKey(self.name())) {
-      members.values().removeIf(other -> other.getLog().equals(self.logAddress()));
-      boolean hasVoter = members.values().stream().anyMatch(SavedMember::getVoter);
-      members.put(self.name(), saved(self.withVote(self.voter() || !hasVoter)));
+  boolean note(MemberCertificate used) {
+    if (!members.containsKey(used.getName())
+        || certificates.contains(used)
+        || revokedSerials.contains(new BigInteger(used.getSerial(), 16))) {
+      return false;
     }
+    List<MemberCertificate> earlier = certificatesOf(used.getName());
+    boolean isReplaced =
+        !earlier.isEmpty()
+            && earlier.stream()
+                .noneMatch(
+                    one ->
+                        one.getSerial().equals(used.getSerial())
+                            || one.getLog().equals(used.getLog()));
+    if (isReplaced) {
+      revokeCertificatesOf(used.getName());
+    }
+    certificates = Stream.concat(certificates.stream(), Stream.of(used)).toList();
+    return isReplaced;
+  }
+
+  private List<MemberCertificate> certificatesOf(String name) {
+    return certificates.stream().filter(one -> one.getName().equals(name)).toList();
+  }
+
+  private void revokeCertificatesOf(String name) {
+    revoke(certificatesOf(name).stream().map(MemberCertificate::getSerial).toList());
+    certificates = certificates.stream().filter(one -> !one.getName().equals(name)).toList();
   }
 
   void remove(String name) {
     requireVoterBesides(name);
+    revokeCertificatesOf(name);
     SavedMember leaving = members.remove(name);
     if (leaving != null) {
       List<Member> next = new ArrayList<>(removed);
@@ -226,6 +273,7 @@ public final class MembershipState {
                             .build())
                 .toList())
         .addAllMembers(members.values())
+        .addAllCertificates(certificates)
         .addAllRemovedMembers(removed.stream().map(MembershipState::saved).toList())
         .addAllRevokedSerials(
             revokedSerials.stream().sorted().map(serial -> serial.toString(16)).toList())

@@ -63,6 +63,8 @@ final class RequestApplier {
       EnumSet.of(
           Command.KindCase.CANCEL,
           Command.KindCase.REVOKE_TOKEN,
+          Command.KindCase.ENABLE_TOKEN,
+          Command.KindCase.SEAL,
           Command.KindCase.REVOKE_CERTIFICATE);
 
   private final StateParts parts;
@@ -255,6 +257,9 @@ final class RequestApplier {
               command.getRemoveDestination(), parts.queries, command.getCaller().getRules() >= 4);
       case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());
       case REVOKE_TOKEN -> parts.tokens.revoke(command.getRevokeToken(), nowMs);
+      case ENABLE_TOKEN -> parts.tokens.enable(command.getEnableToken());
+      case SEAL ->
+          parts.lifecycle = parts.lifecycle.toBuilder().setSealedAs(command.getSeal()).build();
       case ENROL -> {
         parts.cluster.enrol(command.getEnrol());
         noteForARestore(command);
@@ -340,6 +345,15 @@ final class RequestApplier {
     }
   }
 
+  /** Restores the backup that the cluster was founded from. */
+  void restoreAt(Backup backup, long nowMs) {
+    Caller.Builder founder = Caller.newBuilder().setRules(ClusterState.RULES);
+    restore(
+        backup.toBuilder().setIdsFromClock(true).build(),
+        Command.newBuilder().setTimestampMs(nowMs).setCaller(founder).build());
+    parts.queries.setSwitches(parts.cluster.enrolled().size(), nowMs);
+  }
+
   /** Whatever this cluster has acknowledged is newer than the backup, and stays. */
   private void restore(Backup backup, Command command) {
     long firstEpoch = firstEpoch(command);
@@ -415,6 +429,8 @@ final class RequestApplier {
         yield issued.getId() + " for " + issued.getOwner() + " as " + role;
       }
       case REVOKE_TOKEN -> command.getRevokeToken();
+      case ENABLE_TOKEN -> command.getEnableToken();
+      case SEAL -> command.getSeal();
       case ENROL -> command.getEnrol();
       case RETIRE -> command.getRetire();
       case PUT_MEMBER -> command.getPutMember().getName();

@@ -7,6 +7,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
+import org.highwater.state.message.Lifecycle;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.SavedQueries;
@@ -38,7 +39,10 @@ final class StateParts {
   /** The latest timestamp of any command, unless a tick has shown that one to be wrong. */
   long timeMs;
 
+  volatile Lifecycle lifecycle;
+
   StateParts(Snapshot saved, Tables store) {
+    lifecycle = saved.getLifecycle();
     timeMs = saved.getTimeMs();
     cluster = new MembershipState(saved.getCluster());
     queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
@@ -149,6 +153,21 @@ final class StateParts {
     return Epochs.at(noticeMs) + 1;
   }
 
+  /** Nothing that a cluster gave out before this time is given out again with a new meaning. */
+  void closeLostEpochs(long nowMs) {
+    long firstEpoch = leaveLostHistory(nowMs);
+    boolean isIdle = queries.plan().queries().isEmpty();
+    if (isIdle && answers.revisions.finalizedBelowEpoch() == 0) {
+      // As in a new cluster, ticks close nothing before the first query.
+      answers.skipPositions(nowMs);
+    } else {
+      // With no query there is nothing to publish again.
+      answers.beginHistory(isIdle ? 0 : firstEpoch, nowMs);
+    }
+    // The old cluster may have dismissed a node that knows the secrets.
+    queries.rotation.expose();
+  }
+
   /** Does nothing if the command is a second copy, or is about an earlier start. */
   void confirmStart(ConfirmStart confirm, long nowMs) {
     UnconfirmedStart start = answers.unconfirmedStart().orElse(null);
@@ -162,7 +181,7 @@ final class StateParts {
       return;
     }
     if (confirm.getBringsForward()) {
-      bringForward(start, nowMs);
+      bringForward(start.getBeganMs(), nowMs);
     }
     if (confirm.getWasWrong()) {
       long firstEpoch = leaveLostHistory(nowMs);
@@ -193,11 +212,11 @@ final class StateParts {
    * Has whatever a fast clock gave a distant first epoch begin as if it had been saved now. No
    * history can have published the epochs that it gains, since they are still to come.
    */
-  private void bringForward(UnconfirmedStart start, long nowMs) {
+  void bringForward(long beganMs, long nowMs) {
     long epoch =
         Math.max(Epochs.at(nowMs + RequestApplier.NOTICE_MS) + 1, answers.highestEpoch() + 2);
     // Restored lists keep the times at which they were first saved.
-    long savedAfterMs = start.getBeganMs() > nowMs ? Long.MIN_VALUE : nowMs + Epochs.LENGTH_MS;
+    long savedAfterMs = beganMs > nowMs ? Long.MIN_VALUE : nowMs + Epochs.LENGTH_MS;
     if (queries.bringForward(epoch, savedAfterMs, nowMs)) {
       alerts.bringForward(epoch);
     }
@@ -213,6 +232,7 @@ final class StateParts {
         .setQueries(queries.save())
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
+        .setLifecycle(lifecycle)
         .setStamps(stamps.save())
         .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.state.message.Backup;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
@@ -33,6 +34,7 @@ public final class TokenState {
 
   public static boolean isValid(Token token, long nowMs) {
     return token.getRevokedAtMs() == 0
+        && !token.getSuspended()
         && (token.getExpiresAtMs() == 0 || nowMs < token.getExpiresAtMs());
   }
 
@@ -54,16 +56,43 @@ public final class TokenState {
   }
 
   void revoke(String id, long nowMs) {
-    Token token =
-        withId(id)
-            .orElseThrow(() -> new CommandRejectedException(Code.NOT_FOUND, "no token " + id));
+    Token token = require(id);
     if (isLastAdministrator(token)) {
       throw new CommandRejectedException(
           Code.CONFLICT, "this is the last administrator's token without an expiry; issue another");
     }
     if (token.getRevokedAtMs() == 0) {
-      put(token.toBuilder().setRevokedAtMs(nowMs).build());
+      put(token.toBuilder().clearSuspended().setRevokedAtMs(nowMs).build());
     }
+  }
+
+  /** The backup with its tokens suspended, since any of them may have been revoked after it. */
+  public static Backup suspendedIn(Backup backup) {
+    return backup.toBuilder()
+        .clearTokens()
+        .addAllTokens(backup.getTokensList().stream().map(TokenState::suspended).toList())
+        .build();
+  }
+
+  void suspendAll() {
+    all().forEach(token -> put(suspended(token)));
+  }
+
+  private static Token suspended(Token token) {
+    return token.toBuilder().setSuspended(token.getRevokedAtMs() == 0).build();
+  }
+
+  void enable(String id) {
+    Token token = require(id);
+    if (token.getRevokedAtMs() != 0) {
+      throw new CommandRejectedException(Code.CONFLICT, id + " is revoked, which is for good");
+    }
+    put(token.toBuilder().clearSuspended().build());
+  }
+
+  private Token require(String id) {
+    return withId(id)
+        .orElseThrow(() -> new CommandRejectedException(Code.NOT_FOUND, "no token " + id));
   }
 
   /** Whether this token is here, is not revoked, and could be without locking everyone out. */
@@ -73,7 +102,7 @@ public final class TokenState {
         .isPresent();
   }
 
-  /** For revocations that a lost history had saved. */
+  /** For the revocations that a log of format 2 carried over a forced start. */
   void revokeAgain(List<String> ids, long nowMs) {
     for (String id : ids) {
       if (canRevoke(id)) {
@@ -114,9 +143,10 @@ public final class TokenState {
         && byId.values().stream().filter(TokenState::isLastingAdministrator).count() == 1;
   }
 
-  static boolean isLastingAdministrator(Token token) {
+  public static boolean isLastingAdministrator(Token token) {
     return token.getRole() == Role.ADMINISTRATOR
         && token.getRevokedAtMs() == 0
+        && !token.getSuspended()
         && token.getExpiresAtMs() == 0;
   }
 

@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
@@ -123,8 +124,18 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
-  public boolean awaitsClocks() {
-    return state.answers().unconfirmedStart().isPresent();
+  public boolean takesAnswers() {
+    return !state.awaitsBegin() && !state.isSealed();
+  }
+
+  @Override
+  public String cluster() {
+    return log.cluster().orElse("");
+  }
+
+  @Override
+  public String predecessor() {
+    return state.predecessor();
   }
 
   @Override
@@ -155,7 +166,7 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy) {
     List<Waiting> parts =
-        AnswerBatchCodec.pack(answers, madeBy).stream()
+        AnswerBatchCodec.pack(answers, madeBy, cluster()).stream()
             .map(batch -> new Waiting(batch, new CompletableFuture<>()))
             .toList();
     synchronized (this) {

@@ -8,9 +8,9 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 
 /**
- * The catalog with the voters that the log has, in place of those that an administrator wants. The
- * log changes its voters later, and only when a working majority remains. The report path counts
- * the same voters, so that it has a majority whenever the log has. Safe for any thread.
+ * The catalog with the log's seats as its voters, so that the report path has a majority whenever
+ * the log has. The two differ only in a cluster that was upgraded from format 2 while a change of
+ * its voters was still waiting. Safe for any thread.
  */
 final class CatalogInForce {
   private Catalog wanted = Catalog.EMPTY;

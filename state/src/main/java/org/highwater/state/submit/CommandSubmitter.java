@@ -5,7 +5,6 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.EnumSet;
-import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.highwater.consensus.ReplicatedLog;
@@ -72,7 +70,7 @@ public final class CommandSubmitter {
   private final ScheduledExecutorService timer;
   private final Counter retries;
   private final Lock turns = new ReentrantLock(true);
-  private volatile LongConsumer restoreStamped = timestampMs -> {};
+
   private boolean catchingUp;
   private @Nullable CompletableFuture<Void> nextCatchUp;
 
@@ -92,32 +90,18 @@ public final class CommandSubmitter {
             .register(metrics);
   }
 
-  /** The listener is told the timestamp of each attempt at a restore, as that is given. */
-  public void onRestoreStamped(LongConsumer listener) {
-    restoreStamped = listener;
-  }
-
   /**
    * Has a person's command applied at most once, however often it has to be sent.
    *
    * @param caller gets a random id, unless it has one from an idempotency key
    */
   public CompletableFuture<Outcome> request(Command.Builder command, Caller.Builder caller) {
-    return request(command, caller, Optional::empty);
-  }
-
-  /**
-   * @param obstacle why the command may not be sent now. It is asked before every attempt, since
-   *     the log may have begun a new history while the command waited
-   */
-  public CompletableFuture<Outcome> request(
-      Command.Builder command, Caller.Builder caller, Supplier<Optional<String>> obstacle) {
     if (caller.getRequest().isEmpty()) {
       caller.setRequest(UUID.randomUUID().toString());
     }
     command.setCaller(caller.setRules(ClusterState.RULES).setRoomBytes(ROOM_BYTES));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    attempt(command, obstacle, outcome, 0, 0);
+    attempt(command, outcome, 0, 0);
     return outcome;
   }
 
@@ -176,32 +160,19 @@ public final class CommandSubmitter {
   }
 
   private void attempt(
-      Command.Builder command,
-      Supplier<Optional<String>> obstacle,
-      CompletableFuture<Outcome> outcome,
-      int sent,
-      int paused) {
+      Command.Builder command, CompletableFuture<Outcome> outcome, int sent, int paused) {
+
     boolean isTimeKnown = knowsTime.getAsBoolean();
-    // In this order, since a new history is in the state before the log is in touch again.
-    boolean isInTouch = log.inTouch();
-    Optional<String> refusal = obstacle.get();
     String consequence = sent == 0 ? "nothing was saved" : "it is not known whether this was saved";
-    if (refusal.isPresent()) {
-      outcome.completeExceptionally(new NoQuorumException(consequence + ": " + refusal.get()));
-    } else if (sent == ATTEMPTS || paused == PAUSES) {
+    if (sent == ATTEMPTS || paused == PAUSES) {
       outcome.completeExceptionally(noQuorum(consequence));
-    } else if (!isInTouch || !(isTimeKnown || TIMELESS.contains(command.getKindCase()))) {
+    } else if (!log.inTouch() || !(isTimeKnown || TIMELESS.contains(command.getKindCase()))) {
       // Sent now, it might commit much later, with a stale timestamp, or have a wrong clock's.
       timer.schedule(
-          () -> attempt(command, obstacle, outcome, sent, paused + 1),
-          PAUSE_MS,
-          TimeUnit.MILLISECONDS);
+          () -> attempt(command, outcome, sent, paused + 1), PAUSE_MS, TimeUnit.MILLISECONDS);
     } else {
       retries.increment(sent == 0 ? 0 : 1);
       long nowMs = isTimeKnown ? clusterTimeMs.getAsLong() : 0;
-      if (command.hasRestore()) {
-        restoreStamped.accept(nowMs);
-      }
       log.append(command.setTimestampMs(nowMs).build().toByteArray(), ATTEMPT)
           .thenApply(CommandSubmitter::parse)
           .whenComplete(
@@ -209,7 +180,7 @@ public final class CommandSubmitter {
                 if (failure == null) {
                   outcome.complete(reply);
                 } else {
-                  attempt(command, obstacle, outcome, sent + 1, paused);
+                  attempt(command, outcome, sent + 1, paused);
                 }
               });
     }
@@ -219,8 +190,7 @@ public final class CommandSubmitter {
     String otherwise =
         knowsTime.getAsBoolean()
             ? "the log did not reply in time"
-            : "waiting to hear the clocks of a majority of the voters, on their peer ports, and most switches' if those disagree."
-                + " After a forced start or a restore, this coordinator's clock may seem fast: see its output";
+            : "waiting to hear the clocks of a majority of the voters, on their peer ports, and most switches' if those disagree";
     return new NoQuorumException(consequence + ": " + log.waitingFor().orElse(otherwise));
   }
 

@@ -33,11 +33,7 @@ public final class DeliveryConfirmer implements Runnable {
 
   @Override
   public synchronized void run() {
-    if (!inFlight.isDone() || !log.inTouch() || !fleet.knowsClusterTime()) {
-      return;
-    }
-    if (state.answers().unconfirmedStart().isPresent()) {
-      // A first epoch is fixed for good, so it must not come from one clock that may be wrong.
+    if (!inFlight.isDone() || !log.inTouch() || !fleet.knowsClusterTime() || state.awaitsBegin()) {
       return;
     }
     Fleet.Delivery delivery = fleet.delivered();

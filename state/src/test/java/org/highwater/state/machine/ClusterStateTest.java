@@ -225,8 +225,8 @@ class ClusterStateTest {
     replica.run(3);
     long lost = state.answers().lastPosition() + 500;
     replica.nowMs += 1_000;
-    state.beginHistory(replica.nowMs);
-    replica.confirmStart(false);
+    replica.found();
+    replica.begin();
     replica.run(2);
 
     Plan plan = state.catalog().plan();

@@ -16,9 +16,9 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
+import org.highwater.state.message.Begin;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
-import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
@@ -41,6 +41,7 @@ public final class Replica implements AutoCloseable {
   private final Store store;
   public long nowMs = START_MS;
   long retentionMs = RETENTION_MS;
+  private String adminHash = ADMIN_HASH;
 
   public Replica(Path directory) throws IOException {
     store = new Store(directory, new SimpleMeterRegistry());
@@ -84,7 +85,7 @@ public final class Replica implements AutoCloseable {
         .setRules(ClusterState.RULES)
         .setLastChange(state.stamps().last())
         .setRequest("r" + commands.size())
-        .setToken(TokenState.idFor(ADMIN_HASH));
+        .setToken(TokenState.idFor(adminHash));
   }
 
   /** Issues an operator's token if there is none. */
@@ -133,12 +134,15 @@ public final class Replica implements AutoCloseable {
                 Publish.newBuilder().addAllBatches(AnswerBatchCodec.pack(List.of(answers)))));
   }
 
-  /** Of the forced start or the restore that waits for it. */
-  void confirmStart(boolean wasWrong) {
-    long beganMs = state.answers().unconfirmedStart().orElseThrow().getBeganMs();
-    apply(
-        Command.newBuilder()
-            .setConfirmStart(ConfirmStart.newBuilder().setBeganMs(beganMs).setWasWrong(wasWrong)));
+  /** As a forced start or the restore of a snapshot does. Requests then use the new token. */
+  void found() {
+    adminHash = "%012x".formatted(commands.size()) + "0".repeat(52);
+    state.foundFromOwnState(
+        Form.newBuilder().setUnixMs(nowMs).setAdminTokenSha256(adminHash).build());
+  }
+
+  void begin() {
+    apply(Command.newBuilder().setBegin(Begin.getDefaultInstance()));
   }
 
   void tick() {

@@ -13,7 +13,6 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Command;
-import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedList;
@@ -90,12 +89,10 @@ class StaleAnswersTest {
   void soIsOneThatMissedAnEnrolmentAfterAFastStartHadStampedAnother() {
     long trueMs = replica.nowMs;
     replica.nowMs += 86_400_000;
-    ConfirmStart.Builder confirm = ConfirmStart.newBuilder().setBeganMs(replica.nowMs);
-    replica.state.beginHistory(replica.nowMs);
     replica.request(Command.newBuilder().setEnrol("16"));
+    replica.found();
     replica.nowMs = trueMs;
-    replica.apply(
-        Command.newBuilder().setConfirmStart(confirm.setWasWrong(true).setBringsForward(true)));
+    replica.begin();
     before = replica.state.catalog();
     replica.request(Command.newBuilder().setEnrol("17"));
 

@@ -1,252 +1,311 @@
 package org.highwater.system.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.highwater.system.operators.Operator.A;
+import static org.highwater.system.operators.Operator.B;
+import static org.highwater.system.operators.Operator.C;
+import static org.highwater.system.operators.Operator.answerPath;
+import static org.highwater.system.operators.Operator.path;
 import static org.highwater.system.support.Shell.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import org.highwater.consensus.storage.LogDisk;
+import org.highwater.client.AnswerStream;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import org.highwater.client.StreamStart;
+import org.highwater.consensus.LogSettings;
+import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.founding.StoppedCoordinator;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.identity.AdminToken;
+import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.launch.Cluster;
-import org.highwater.lab.launch.LabProcess;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** What clients see when a coordinator is forced to start, on the whole product. */
+/** What clients see when an operator founds a new cluster, rightly or not, on the whole product. */
 @Timeout(240)
 class HistoriesIT {
-  private final HttpClient http = HttpClient.newHttpClient();
+  private static final long DAY_MS = 86_400_000;
 
-  @TempDir Path directory;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path directory;
+
+  private Operator operator;
   private Cluster cluster;
-  private LabProcess a;
-  private LabProcess b;
-  private LabProcess c;
-
-  private record Reply(int status, String body) {
-    JsonNode json() throws IOException {
-      return new JsonMapper().readTree(body);
-    }
-  }
 
   @BeforeEach
   void up() throws IOException {
-    cluster = RotatingPortTraffic.up(directory, 3);
-    a = cluster.coordinators().get(0);
-    b = cluster.coordinators().get(1);
-    c = cluster.coordinators().get(2);
+    operator = new Operator(directory, 3);
+    cluster = operator.cluster;
   }
 
   @AfterEach
   void down() throws IOException {
-    cluster.close();
+    operator.close();
   }
 
   @Test
   void aForcedStartGivesNoIdOrEpochANewMeaningAndItsQueriesAreMeasured() throws Exception {
-    String standing = add(a, "standing").path("id").asText();
-    read(c, "/v1/queries/" + standing);
-    cluster.kill(c.name());
-    JsonNode lost = add(a, "lost");
-    String published = answerPath(standing, lost.path("first_epoch").asLong());
-    read(a, published);
-    Run.on(cluster, "query cancel", standing).ok();
-    // The switches have heard of the cancel by the time that they seal another epoch.
-    read(a, answerPath(lost.path("id").asText(), Epochs.at(System.currentTimeMillis())));
-    cluster.kill(a.name(), b.name());
+    JsonNode standing = operator.add(A, "standing");
+    operator.read(C, path(standing));
+    cluster.kill(C);
+    JsonNode lost = operator.add(A, "lost");
+    long published = lost.path("first_epoch").asLong();
+    try (HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
+      AnswerStream stream = client.follow(StreamStart.fromEpoch(published), event -> {});
+      operator.read(A, answerPath(standing, published));
+      Run.on(cluster, "query cancel", standing.path("id").asText()).ok();
+      // The switches have heard of the cancel by the time that they seal another epoch.
+      operator.read(A, answerPath(lost, Epochs.at(System.currentTimeMillis())));
+      String oldToken = operator.read(A, "/v1/me").path("id").asText();
+      cluster.kill(A, B);
 
-    force(c);
-    JsonNode alone = add(c, "alone");
-    cluster.restart(a.name(), b.name());
-    read(a, "/readyz");
-    read(b, "/readyz");
-    JsonNode added = add(c, "added");
-    assertThat(alone.path("id")).isNotEqualTo(lost.path("id"));
-    long epoch = added.path("first_epoch").asLong() + 1;
-    assertThat(added.path("id")).isNotEqualTo(lost.path("id"));
-    for (String id : List.of(standing, added.path("id").asText())) {
-      assertThat(read(a, answerPath(id, epoch)).at("/keys/0/key/0").asInt())
-          .isEqualTo(RotatingPortTraffic.portOf(epoch));
+      String id = operator.recover(C);
+      operator.join(id, A, B);
+      operator.start(A, B, C);
+      Run.on(cluster, "token enable", oldToken).ok();
+
+      JsonNode added = operator.add(C, "added");
+      assertThat(added.path("id")).isNotEqualTo(lost.path("id"));
+      for (JsonNode query : List.of(standing, added)) {
+        operator.assertWhole(A, query, added.path("first_epoch").asLong() + 1, id);
+      }
+      assertThat(operator.status(C, answerPath(standing, published))).isEqualTo(410);
+      assertThat(client.send(Request.get("/v1/queries")).status()).isEqualTo(421);
+      assertThatThrownBy(stream.ended()::get).hasMessageContaining("another cluster, " + id);
     }
-    assertThat(get(c, published).status()).isEqualTo(410);
   }
 
   @Test
   void theSwitchesKeepASlowClockFromPublishingAnEpochAgain() throws Exception {
-    String standing = add(a, "standing").path("id").asText();
-    long lost = loseAnAnswerAndForceWithClockBehind(standing, 25_000);
+    JsonNode standing = operator.add(A, "standing");
+    long lost = loseAnAnswer(standing);
+    operator.unlist(C, A, B);
+    recoverWithClockAhead(-25_000);
+    operator.start(C);
 
     await(
         "a later answer",
-        () -> read(c, "/v1/status").path("newest_published_epoch").asLong() >= lost);
-    assertThat(get(c, answerPath(standing, lost)).status()).isEqualTo(410);
+        () -> operator.read(C, "/v1/status").path("newest_published_epoch").asLong() >= lost);
+
+    assertThat(operator.status(C, answerPath(standing, lost))).isEqualTo(410);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY_MS, DAY_MS})
+  void answersGoOnWhenTheOthersOutvoteTheFoundersClock(long aheadMs) throws Exception {
+    JsonNode standing = operator.add(A, "standing");
+    long lost = loseAnAnswer(standing);
+    String id = recoverWithClockAhead(aheadMs);
+    cluster.restart(C);
+    await("its API", () -> operator.get(C, "/readyz").status() == 503);
+    assertThat(operator.send(C, "DELETE", path(standing), cluster.token()).status()).isEqualTo(503);
+
+    operator.join(id, A, B);
+    operator.start(A, B);
+
+    operator.assertWhole(A, standing, operator.nextEpochWithSwitches(A), id);
+    assertThat(operator.status(A, answerPath(standing, lost))).isEqualTo(410);
   }
 
   @Test
-  void andAnswersGoOnOnceTheOthersOutvoteThatClock() throws Exception {
-    assertAnswersGoOnWithTheOthers(86_400_000);
+  void anEpochThatIsPublishedAgainAfterEveryClockWentBackIsAnotherClusters() throws Exception {
+    JsonNode standing = operator.add(A, "standing");
+    String old = operator.idOf(A);
+    long lost = loseAnAnswer(standing);
+    String switches = cluster.switchProcesses().get(0).name();
+    cluster.setClockOffset(switches, -45_000);
+    cluster.restart(switches);
+    operator.unlist(C, A, B);
+    String id = recoverWithClockAhead(-45_000);
+    operator.start(C);
+
+    assertThat(operator.read(C, answerPath(standing, lost)).path("cluster").asText())
+        .isEqualTo(id)
+        .isNotEqualTo(old);
   }
 
   @Test
-  void asTheyDoAfterAFastOne() throws Exception {
-    assertAnswersGoOnWithTheOthers(-86_400_000);
-  }
-
-  @Test
-  void aBackupThatASoleFastClockRestoredIsAnsweredOnceThatIsPutRight() throws Exception {
-    String standing = add(a, "standing").path("id").asText();
+  void aBackupThatASoleFastClockRestoresBeginsByTheSwitchesTime() throws Exception {
+    JsonNode standing = operator.add(A, "standing");
     Path backup = directory.resolve("backup");
     Run.on(cluster, "backup save", backup).ok();
-    cluster.close();
-    cluster = RotatingPortTraffic.up(directory.resolve("new"), 1);
-    LabProcess sole = cluster.coordinators().get(0);
-    restartWithClockAhead(sole, 86_400_000);
-    Run.on(cluster, "backup restore", backup).ok();
-    restartWithClockAhead(sole, 0);
-
-    await("an answer", () -> read(sole, "/v1/status").path("newest_published_epoch").asLong() > 0);
-    long epoch = Epochs.at(System.currentTimeMillis());
-    assertThat(read(sole, answerPath(standing, epoch)).at("/keys/0/key/0").asInt())
-        .isEqualTo(RotatingPortTraffic.portOf(epoch));
-  }
-
-  private void restartWithClockAhead(LabProcess coordinator, long aheadMs) throws Exception {
-    cluster.kill(coordinator.name());
-    cluster.setClockOffset(coordinator.name(), aheadMs);
-    cluster.restart(coordinator.name());
-    read(coordinator, "/readyz");
-  }
-
-  private void assertAnswersGoOnWithTheOthers(long behindMs) throws Exception {
-    String standing = add(a, "standing").path("id").asText();
-    long lost = loseAnAnswerAndForceWithClockBehind(standing, behindMs);
-    if (behindMs < 0) {
-      await(
-          "changes to wait for the clock",
-          () -> {
-            Reply reply = send(c, "DELETE", "/v1/lists/absent");
-            return reply.status() == 503 && reply.body().contains("clock may seem fast");
-          });
-      Reply cancel = send(c, "DELETE", "/v1/queries/" + standing);
-      assertThat(cancel.status()).isEqualTo(503);
-      assertThat(cancel.body()).contains("confirm the time");
+    cluster.kill(A, B);
+    cluster.wipe(C);
+    operator.unlist(C, A, B);
+    String id;
+    try (StoppedCoordinator founder = withClockAhead(DAY_MS)) {
+      id = founder.restore(backup, AdminToken.sha256(cluster.token()));
     }
+    operator.start(C);
 
-    cluster.restart(a.name(), b.name());
-    await(
-        "a later answer",
-        () -> read(a, "/v1/status").path("newest_published_epoch").asLong() >= lost);
-    long epoch = Epochs.at(System.currentTimeMillis());
-    assertThat(read(a, answerPath(standing, epoch)).at("/keys/0/key/0").asInt())
-        .isEqualTo(RotatingPortTraffic.portOf(epoch));
-    assertThat(get(a, answerPath(standing, lost)).status()).isEqualTo(410);
+    long told = operator.read(C, path(standing)).path("first_epoch").asLong();
+    assertThat(Epochs.startMs(told)).isLessThan(System.currentTimeMillis() + 10_000);
+    operator.read(C, answerPath(standing, told));
+    cluster.setClockOffset(C, 0);
+    operator.start(C);
+    assertThat(operator.read(C, path(standing)).path("first_epoch").asLong()).isEqualTo(told);
+    operator.assertWhole(C, standing, operator.nextEpochWithSwitches(C), id);
   }
 
-  private long loseAnAnswerAndForceWithClockBehind(String query, long behindMs) throws Exception {
-    long epoch = read(c, "/v1/queries/" + query).path("first_epoch").asLong();
-    cluster.kill(c.name());
-    read(a, answerPath(query, epoch));
-    cluster.kill(a.name(), b.name());
-    cluster.setClockOffset(c.name(), -behindMs);
-    force(c);
-    return epoch;
+  @Test
+  void aRebootJustAfterAForcedStartCostsNoEpoch() throws Exception {
+    JsonNode standing = operator.add(C, "standing");
+    String switches = cluster.switchProcesses().get(0).name();
+    cluster.kill(A, B, C);
+    cluster.pause(switches);
+    operator.unlist(C, A, B);
+    String id = operator.recover(C);
+    operator.start(C);
+    long first = Epochs.at(System.currentTimeMillis() + 2_500) + 1;
+
+    cluster.kill(C);
+    Files.deleteIfExists(
+        LogSettings.markFile(
+            LogSettings.defaultMarkDir(), C, Path.of(cluster.process(C).dataDir())));
+    await("an epoch to pass", () -> System.currentTimeMillis() > Epochs.closeMs(first));
+    cluster.resume(switches);
+    operator.start(C);
+
+    long last = operator.nextEpochWithSwitches(C);
+    operator.assertWhole(C, standing, last, id);
+    for (long epoch = first; epoch < last; epoch++) {
+      operator.read(C, answerPath(standing, epoch));
+    }
+  }
+
+  /** The stray runs at a member's address, under its name, and is a majority by itself. */
+  @Test
+  void nobodyJoinsAnotherClusterWithoutAnOrder() throws Exception {
+    JsonNode standing = operator.add(C, "standing");
+    String own = operator.idOf(A);
+    String token = cluster.token();
+    cluster.kill(C);
+    JsonNode later = operator.add(A, "later");
+    String listsAll = Files.readString(cluster.configuration(C));
+    operator.edit(
+        C,
+        text ->
+            text.replaceFirst("voter: true", "voter: false")
+                .replaceFirst("voter: true", "voter: false"));
+    String stray = operator.recover(C);
+    operator.start(C);
+    assertThat(operator.idOf(C)).isEqualTo(stray);
+    cluster.useToken(token);
+
+    operator.assertWhole(A, later, operator.nextEpochWithSwitches(A), own);
+    operator.start(A, B);
+    assertThat(List.of(operator.idOf(A), operator.idOf(B))).containsOnly(own);
+
+    cluster.kill(C);
+    operator.edit(C, text -> listsAll);
+    operator.join(own, C);
+    operator.start(C);
+    operator.read(C, path(later));
+    operator.assertWhole(C, standing, operator.nextEpochWithSwitches(C), own);
   }
 
   @Test
   void aRevokedCoordinatorTakesOverNothingAndARestoreKeepsItsRevocation() throws Exception {
-    read(c, "/readyz");
-    cluster.kill(c.name());
-    Path certificate = cluster.directory().resolve("tls").resolve(c.name() + ".pem");
-    Run.on(cluster, "members remove", c.name()).ok();
+    operator.read(C, "/readyz");
+    String own = operator.idOf(A);
+    String token = cluster.token();
+    cluster.kill(C);
+    Path certificate = cluster.directory().resolve("tls").resolve(C + ".pem");
     Run.on(cluster, "cert revoke", certificate).ok();
-    String saved = "/v1/queries/" + add(a, "saved").path("id").asText();
-    JsonNode revocations = read(b, "/v1/revocations");
-    force(c);
-    Path snapshot =
-        new LogDisk(Path.of(c.dataDir()), Clock.SYSTEM).snapshots().latest().get().directory();
+    JsonNode saved = operator.add(A, "saved");
+    JsonNode revocations = operator.read(B, "/v1/revocations");
+    String listsAll = Files.readString(cluster.configuration(C));
+    operator.unlist(C, A, B);
+    operator.recover(C);
+    Path snapshot = operator.latestSnapshot(C);
+    operator.start(C);
+    String thiefsToken = cluster.token();
+    cluster.useToken(token);
 
-    // The revocation is then only in the log, as in a data directory of an earlier release.
-    cluster.kill(a.name());
-    Files.delete(Path.of(a.dataDir(), "revoked"));
-    cluster.restart(a.name());
-    read(a, saved);
-    cluster.kill(b.name());
-    cluster.wipe(b.name());
-    cluster.restart(b.name());
-    read(b, saved);
-    assertThat(read(b, "/v1/revocations")).isEqualTo(revocations);
+    // Meanwhile only the thief serves, and the switches restart too.
+    cluster.kill(A, B);
+    cluster.restart(cluster.switchProcesses().get(0).name());
+    Path output = Path.of(cluster.switchProcesses().get(0).log());
+    int before = Files.readString(output).length();
+    await("a refusal", () -> Files.readString(output).indexOf("Refusing " + C, before) >= 0);
+    assertThat(
+            operator
+                .send(C, "GET", "/v1/status", thiefsToken)
+                .json()
+                .at("/switches/connected")
+                .asInt(-1))
+        .isZero();
+    operator.start(A, B);
+    operator.assertWhole(B, saved, operator.nextEpochWithSwitches(B), own);
+    assertThat(operator.read(B, "/v1/revocations")).isEqualTo(revocations);
 
-    cluster.kill(a.name(), b.name(), c.name());
-    cluster.wipe(a.name());
-    Run.of("coordinator", "restore", "--from", "" + snapshot, "--config", configuration(a)).ok();
-    cluster.restart(a.name());
-    read(a, "/readyz");
-    cluster.restart(b.name());
-    await("the revocation", () -> read(a, "/v1/revocations").equals(revocations));
+    cluster.kill(B, C);
+    cluster.wipe(A);
+    operator.join(operator.found(A, "restore", "--from=" + snapshot), B);
+    cluster.wipe(C);
+    operator.edit(C, text -> listsAll);
+    Run.of("cert", "rotate", "--dir=" + certificate.getParent(), certificate.toString()).ok();
+    operator.start(A, B, C);
+    await("the revocation", () -> operator.read(C, "/v1/revocations").equals(revocations));
   }
 
-  private static String configuration(LabProcess coordinator) {
-    List<String> command = coordinator.command();
-    return command.get(command.indexOf("--config") + 1);
+  @Test
+  void aClusterThatIsFoundedAfterATheftHasTheRevocationFromItsStart() throws Exception {
+    JsonNode saved = operator.add(A, "saved");
+    Path certificate = cluster.directory().resolve("tls").resolve(C + ".pem");
+    String serial = NodeCertificate.read(certificate).identity().serial().toString(16);
+    cluster.kill(A, B, C);
+    operator.unlist(C, A, B);
+    operator.recover(C);
+    operator.start(C);
+    operator.nextEpochWithSwitches(C);
+
+    operator.edit(A, text -> text.replace("tls:\n", "tls:\n  revoked: ['" + serial + "']\n"));
+    operator.unlist(A, C);
+    operator.unlist(B, C);
+    String id = operator.recover(A);
+    operator.join(id, B);
+    operator.start(A, B);
+
+    assertThat(operator.read(B, "/v1/revocations").at("/serials/0").asText()).isEqualTo(serial);
+    operator.assertWhole(B, saved, operator.nextEpochWithSwitches(B), id);
   }
 
-  private JsonNode add(LabProcess through, String name) throws Exception {
-    Run.on(cluster, "query add -n " + name, RotatingPortTraffic.QUERY).ok();
-    for (JsonNode query : read(through, "/v1/queries").path("queries")) {
-      if (name.equals(query.findValuesAsText("name").get(0))) {
-        return query;
-      }
+  /** Leaves every coordinator stopped. Returns an epoch whose answer only the first two hold. */
+  private long loseAnAnswer(JsonNode query) throws Exception {
+    long epoch = operator.read(C, path(query)).path("first_epoch").asLong();
+    cluster.kill(C);
+    operator.read(A, answerPath(query, epoch));
+    cluster.kill(A, B);
+    return epoch;
+  }
+
+  private String recoverWithClockAhead(long aheadMs) throws IOException {
+    try (StoppedCoordinator founder = withClockAhead(aheadMs)) {
+      return founder.recover(AdminToken.sha256(cluster.token()));
     }
-    throw new AssertionError(name + " is not listed");
   }
 
-  private void force(LabProcess coordinator) throws Exception {
-    Run.of("coordinator", "recover", "--accept-data-loss", "--config", configuration(coordinator))
-        .ok();
-    cluster.restart(coordinator.name());
-    read(coordinator, "/readyz");
-  }
-
-  private static String answerPath(String query, long epoch) {
-    return "/v1/queries/" + query + "/answers/" + epoch;
-  }
-
-  private JsonNode read(LabProcess coordinator, String path) throws Exception {
-    await(path + " on " + coordinator.name(), () -> get(coordinator, path).status() == 200);
-    Reply reply = get(coordinator, path);
-    return reply.status() == 200 ? reply.json() : read(coordinator, path);
-  }
-
-  private Reply get(LabProcess coordinator, String path) throws InterruptedException {
-    return send(coordinator, "GET", path);
-  }
-
-  private Reply send(LabProcess coordinator, String method, String path)
-      throws InterruptedException {
-    HttpRequest request =
-        HttpRequest.newBuilder(URI.create(coordinator.api() + path))
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .header("Authorization", "Bearer " + cluster.token())
-            .timeout(Duration.ofSeconds(10))
-            .build();
-    try {
-      HttpResponse<String> reply = http.send(request, HttpResponse.BodyHandlers.ofString());
-      return new Reply(reply.statusCode(), reply.body());
-    } catch (IOException notListening) {
-      return new Reply(0, "");
-    }
+  /** The command line would run on this test's clock, and not on that coordinator's. */
+  private StoppedCoordinator withClockAhead(long aheadMs) throws IOException {
+    cluster.setClockOffset(C, aheadMs);
+    cluster.useToken(AdminToken.generate());
+    return new StoppedCoordinator(
+        CoordinatorConfig.load(cluster.configuration(C)),
+        Clock.of(() -> System.currentTimeMillis() + aheadMs));
   }
 }

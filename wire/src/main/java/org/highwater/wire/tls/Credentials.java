@@ -4,7 +4,13 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 
 /** PEM files: the cluster's authority, and this node's certificate and PKCS #8 key. */
 public record Credentials(Path authority, Path certificate, Path key) {
@@ -29,5 +35,15 @@ public record Credentials(Path authority, Path certificate, Path key) {
         .protocols(PROTOCOL)
         .applicationProtocolConfig(WireVersion.NEGOTIATION)
         .build();
+  }
+
+  /** The serial number of the certificate that the file holds now. */
+  public BigInteger serial() throws IOException {
+    try (InputStream pem = Files.newInputStream(certificate)) {
+      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem))
+          .getSerialNumber();
+    } catch (CertificateException e) {
+      throw new IOException(certificate + " holds no certificate", e);
+    }
   }
 }

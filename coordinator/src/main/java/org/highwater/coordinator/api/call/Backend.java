@@ -2,9 +2,7 @@ package org.highwater.coordinator.api.call;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -38,10 +36,6 @@ public record Backend(
 
   private static final String LAST_CHANGE = "Highwater-Last-Change";
 
-  /** The replies to these name an epoch, which a retry must name too. */
-  private static final Set<Command.KindCase> NAMING_EPOCHS =
-      EnumSet.of(Command.KindCase.SUBMIT, Command.KindCase.CANCEL, Command.KindCase.PUT_LIST);
-
   /** Each lost race means that another change got in, at another coordinator or at a first try. */
   private static final int RACES = 200;
 
@@ -60,24 +54,37 @@ public record Backend(
    * Whether the replicated state has caught up since the start. It may have fallen behind again.
    */
   public boolean recovered() {
-    return log.recovered() && state.isFormed();
+    return log.recovered() && hasBegun();
   }
 
   public boolean isReady() {
-    return log.inTouch() && state.isFormed() && state.writeError().isEmpty();
+    return log.inTouch() && hasBegun() && state.writeError().isEmpty();
   }
 
   public Optional<String> waitingFor() {
     return state
         .writeError()
         .or(log::waitingFor)
-        .or(() -> Optional.of("the cluster to be formed").filter(why -> !state.isFormed()));
+        .or(() -> Optional.of("the cluster to be formed").filter(why -> !state.isFormed()))
+        .or(
+            () ->
+                Optional.of(
+                        "the voters' and the switches' clocks to agree on when this cluster begins")
+                    .filter(why -> state.awaitsBegin()));
+  }
+
+  private boolean hasBegun() {
+    return state.isFormed() && !state.awaitsBegin();
   }
 
   /** Why a load balancer should pass this node over: it is behind, or can see nothing published. */
   public Optional<String> unfitBecause() {
     if (!isReady()) {
       return waitingFor().or(() -> Optional.of("it is catching up"));
+    }
+    if (state.isSealed()) {
+      return Optional.of(
+          "this cluster is sealed: stop it, and run \"highwater coordinator resize\"");
     }
     if (!fleet.hasMajority()) {
       return Optional.of("waiting for a majority of the voters to answer on their peer ports");
@@ -260,14 +267,7 @@ public record Backend(
       throw new Problem(Problem.Kind.UNAVAILABLE, "the client has given up");
     }
     caller.setToken(call.token().getId()).setAddress(call.address());
-    return await(submitter.request(command, caller, () -> obstacleTo(command.getKindCase())));
-  }
-
-  private Optional<String> obstacleTo(Command.KindCase kind) {
-    return NAMING_EPOCHS.contains(kind) && state.answers().unconfirmedStart().isPresent()
-        ? Optional.of(
-            "after a forced start or a restore, this waits for a switch or another coordinator to confirm the time")
-        : Optional.empty();
+    return await(submitter.request(command, caller));
   }
 
   private static <T> T await(CompletableFuture<T> future) {

@@ -22,6 +22,7 @@ public final class Problem extends RuntimeException implements Reply {
     GONE(410, "Past retention"),
     SUPERSEDED(412, "Another change came first"),
     TOO_LARGE(413, "The request is too large"),
+    OTHER_CLUSTER(421, "This coordinator belongs to another cluster"),
     DOES_NOT_FIT(422, "The request does not fit the budgets"),
     RATE_LIMITED(429, "Too many requests"),
     TOO_MANY_STREAMS(429, "Too many open streams"),
@@ -77,7 +78,7 @@ public final class Problem extends RuntimeException implements Reply {
               throw new Problem(Kind.SUPERSEDED, outcome.getDetail())
                   .with(Json.object().put("last_change", outcome.getLastChange()));
           case TOO_MANY_KEYS -> Kind.RATE_LIMITED;
-          case CAPACITY_CHANGED, UNRECOGNIZED -> Kind.UNAVAILABLE;
+          case CAPACITY_CHANGED, NOT_IN_SERVICE, UNRECOGNIZED -> Kind.UNAVAILABLE;
         };
     if (kind != null) {
       throw new Problem(kind, outcome.getDetail());

@@ -2,12 +2,13 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -15,12 +16,14 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.state.machine.ClusterState;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.state.machine.SizeLimits;
+import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.RestorePart;
+import org.highwater.state.message.Token;
 import org.highwater.state.model.RequestIds;
 
 /** The saved state as one JSON document, and back. */
@@ -66,13 +69,13 @@ public final class Backups {
 
   /** One at a time, since an attempt that was given up may still be being read. */
   synchronized Reply restore(Call call) {
-    Backup whole = parse(call);
+    Backup whole = TokenState.suspendedIn(parse(call));
+    requireAnAdministratorLeftBy(whole);
     Backup backup =
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
     Backup.Builder rest =
         backup.getSerializedSize() > PART_BYTES ? sendAhead(call, backup) : backup.toBuilder();
-    boolean isSmall = backend.log().voters().size() < 3;
-    rest.setIdsFromClock(true).setNeedsConfirming(isSmall).setNeedsConfirmingIfIdle(isSmall);
+    rest.setIdsFromClock(true);
     backend.change(call, Command.newBuilder().setRestore(rest));
     backend.catchUp();
     ObjectNode json =
@@ -84,10 +87,7 @@ public final class Backups {
     return Reply.json(callerRevoked ? json.put("revoked_token", call.token().getId()) : json);
   }
 
-  /**
-   * Sends most of a backup in parts, and returns the rest. That has the revoked certificates, which
-   * a starting coordinator must find in the log without applying it.
-   */
+  /** Sends most of a backup in parts, and returns the rest. */
   private Backup.Builder sendAhead(Call call, Backup backup) {
     byte[] bulk = backup.toBuilder().clearCluster().build().toByteArray();
     long digest = RequestIds.digestOf(bulk);
@@ -141,17 +141,27 @@ public final class Backups {
     if (data == null) {
       throw Problem.malformed("data", "must be a string");
     }
-    if (!Secrets.sha256(data).equals(fields.get("sha256"))) {
-      throw Problem.malformed("data", "does not match its checksum: the backup is damaged");
-    }
     try {
-      Backup backup = Backup.parseFrom(Base64.getDecoder().decode(data));
-      if (backup.getFormat() != ClusterState.BACKUP_FORMAT) {
-        throw Problem.malformed("data", "is in format " + backup.getFormat() + ", not known here");
-      }
-      return backup;
-    } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
-      throw Problem.malformed("data", "is not a backup");
+      return BackupFile.decode(data, fields.get("sha256"));
+    } catch (IllegalArgumentException e) {
+      throw Problem.malformed("data", String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A new cluster is often formed with the old one's first token, which may have leaked since. */
+  private void requireAnAdministratorLeftBy(Backup backup) {
+    backend.catchUp();
+    Set<String> revoked =
+        backup.getTokensList().stream()
+            .filter(token -> token.getRevokedAtMs() != 0)
+            .map(Token::getId)
+            .collect(Collectors.toSet());
+    if (backend.state().tokens().all().stream()
+        .filter(TokenState::isLastingAdministrator)
+        .allMatch(token -> revoked.contains(token.getId()))) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "the backup lists this cluster's administrator's token as revoked. Issue another without an expiry, and restore with that");
     }
   }
 }

@@ -85,6 +85,7 @@ public final class Health {
     ObjectNode json =
         Json.object()
             .put("name", backend.config().name())
+            .put("cluster", backend.log().cluster().orElse(null))
             .put("ready", backend.unfitBecause().isEmpty())
             .put("waiting_for", backend.unfitBecause().orElse(null))
             .put("leader", backend.log().leader().orElse(null))

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.math.BigInteger;
+import java.util.Set;
+import java.util.TreeSet;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -70,11 +72,32 @@ final class Membership {
             .setSwitches(address(body, "switches"))
             .setApi(body.text("api", "a URL such as https://host:8400", Addresses::baseUrl))
             .setVoter(body.flag("voter", true));
+    requireSameVoters(member.getName(), member.getVoter());
     return coordinators(after(call, Command.newBuilder().setPutMember(member)));
   }
 
   Reply remove(Call call) {
+    requireSameVoters(name(call), false);
     return coordinators(after(call, Command.newBuilder().setRemoveMember(name(call))));
+  }
+
+  Reply seal(Call call) {
+    String cluster = backend.log().cluster().orElseThrow(backend::notReady);
+    after(call, Command.newBuilder().setSeal(cluster));
+    return Reply.json(Json.object().put("cluster", cluster));
+  }
+
+  private void requireSameVoters(String name, boolean votes) {
+    Set<String> seats = backend.log().voters();
+    if (seats.isEmpty()) {
+      throw backend.notReady();
+    }
+    if (seats.contains(name) != votes) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "the voters are fixed, as %s. Replace a machine under its old name, add a coordinator without a vote, or see \"Change the voters\" in the runbook"
+              .formatted(String.join(", ", new TreeSet<>(seats))));
+    }
   }
 
   Reply revoke(Call call) {

@@ -100,14 +100,26 @@ public final class Tokens {
   }
 
   Reply revoke(Call call) {
+    return after(call, Command.newBuilder().setRevokeToken(id(call)));
+  }
+
+  Reply enable(Call call) {
+    return after(call, Command.newBuilder().setEnableToken(id(call)));
+  }
+
+  private Reply after(Call call, Command.Builder command) {
+    backend.change(call, command);
+    backend.catchUp();
+    return Reply.json(view(backend.state().tokens().withId(id(call)).orElseThrow()));
+  }
+
+  private static String id(Call call) {
     String id = call.pathParameter("id");
     if (!id.matches("t-\\p{XDigit}{12}")) {
       // Not repeated in the reply or the audit log, as it may be a secret given by mistake.
       throw Problem.malformed("id", "must be a token's id, such as t-0123456789ab");
     }
-    backend.change(call, Command.newBuilder().setRevokeToken(id));
-    backend.catchUp();
-    return Reply.json(view(backend.state().tokens().withId(id).orElseThrow()));
+    return id;
   }
 
   /** Oldest first; without {@code after}, the newest entries. */
@@ -158,6 +170,9 @@ public final class Tokens {
     }
     if (token.getExpiresAtMs() != 0) {
       json.put("expires_at_ms", token.getExpiresAtMs());
+    }
+    if (token.getSuspended()) {
+      json.put("suspended", true);
     }
     if (token.getRevokedAtMs() != 0) {
       json.put("revoked_at_ms", token.getRevokedAtMs());

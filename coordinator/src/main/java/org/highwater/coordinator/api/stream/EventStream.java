@@ -45,12 +45,6 @@ final class EventStream {
 
   private long position;
 
-  /** Of the plan, when the position was last known to be of the state's own history. */
-  private long baseVersion;
-
-  /** The state's, at that time. A new history raises it, and a mere new base does not. */
-  private long goneThroughPosition;
-
   /** Whether a disk read, a full socket or a queued task will call {@link #resume}. */
   private boolean suspended;
 
@@ -72,8 +66,6 @@ final class EventStream {
     this.diskReaders = diskReaders;
     this.meters = meters;
     this.position = position;
-    this.baseVersion = state.catalog().plan().baseVersion();
-    this.goneThroughPosition = state.answers().goneThroughPosition();
     this.selection = selection;
     this.excerpt = excerpt;
     this.tokenIsValid = tokenIsValid;
@@ -155,7 +147,7 @@ final class EventStream {
       return;
     }
     // Only after the page was read: a revocation that came before any of it has then been applied.
-    if (!tokenIsValid.getAsBoolean() || isOfALostHistory()) {
+    if (!tokenIsValid.getAsBoolean()) {
       drop();
       return;
     }
@@ -178,16 +170,6 @@ final class EventStream {
       suspended = true;
       loop.runOnContext(nothing -> resume());
     }
-  }
-
-  /** Then it would go on past epochs that are lost, where one that resumes is told of the gap. */
-  private boolean isOfALostHistory() {
-    long base = state.catalog().plan().baseVersion();
-    long gone = state.answers().goneThroughPosition();
-    boolean isLost = base != baseVersion && gone != goneThroughPosition && position < gone;
-    baseVersion = base;
-    goneThroughPosition = gone;
-    return isLost;
   }
 
   private void resume() {

@@ -1,0 +1,57 @@
+package org.highwater.agent.uplink;
+
+import java.util.Optional;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.message.Greeting;
+
+/**
+ * Which cluster a switch works for. It hears two only after an operator has founded a new one. It
+ * works for one at a time, so that no report is counted by a plan other than the one that made it.
+ *
+ * <p>It takes the first cluster that serves it, and stays for as long as that one serves.
+ */
+final class ClusterChoice {
+  /**
+   * Longer than an election, so that a stray coordinator takes no switch from a working cluster.
+   */
+  static final int PATIENCE_MS = Epochs.LENGTH_MS;
+
+  /** Empty until a cluster has served the switch. */
+  private String cluster = "";
+
+  private long servedMs;
+  private Optional<String> other = Optional.empty();
+
+  /** Notes a coordinator's message, and returns whether the switch is to act on it. */
+  boolean hear(Greeting sender, boolean serving, long nowMs) {
+    if (serving && (cluster.isEmpty() || cluster.equals(sender.getPredecessor()))) {
+      cluster = sender.getCluster();
+    }
+    boolean isOwn =
+        cluster.isEmpty()
+            || cluster.equals(sender.getCluster())
+            || cluster.equals(sender.getPredecessor());
+    if (serving && isOwn) {
+      servedMs = nowMs;
+    } else if (serving) {
+      other = Optional.of(sender.getCluster());
+    }
+    return isOwn;
+  }
+
+  /** The switch stood still, so the silence until now was its own. */
+  void ignoreSilenceUntil(long nowMs) {
+    servedMs = nowMs;
+  }
+
+  /** Moves to another cluster that has just served, if its own has long ceased to, and names it. */
+  Optional<String> moveIfDue(long nowMs) {
+    Optional<String> next = nowMs - servedMs > PATIENCE_MS ? other : Optional.empty();
+    other = Optional.empty();
+    if (next.isPresent()) {
+      cluster = next.get();
+      servedMs = nowMs;
+    }
+    return next;
+  }
+}

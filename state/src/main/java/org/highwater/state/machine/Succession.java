@@ -1,0 +1,78 @@
+package org.highwater.state.machine;
+
+import java.util.List;
+import org.highwater.core.catalog.Member;
+import org.highwater.state.message.Backup;
+import org.highwater.state.message.ConfirmStart;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.Lifecycle;
+import org.highwater.state.message.UnconfirmedStart;
+
+/**
+ * Turns one cluster's state into the first state of the next.
+ *
+ * <p>The founder's clock names no epoch. Whatever depends on the time waits for {@link #begin},
+ * whose timestamp the new cluster's voters and switches have agreed on.
+ */
+final class Succession {
+  private final StateParts parts;
+
+  Succession(StateParts parts) {
+    this.parts = parts;
+  }
+
+  void afterLoss(Form form) {
+    parts.cluster.replaceMembers(form.getCluster().getMembersList());
+    parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
+    parts.tokens.suspendAll();
+    parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
+    // A backup that was waiting for Begin goes on waiting.
+    parts.lifecycle =
+        parts.lifecycle.toBuilder().setAwaitsBegin(true).clearSealedAs().clearPredecessor().build();
+  }
+
+  /** The switches are enrolled at once, since their clocks are needed. */
+  void fromBackup(Backup backup) {
+    parts.cluster.restore(backup.getCluster());
+    parts.lifecycle =
+        Lifecycle.newBuilder()
+            .setAwaitsBegin(true)
+            .setBackup(TokenState.suspendedIn(backup))
+            .build();
+  }
+
+  void afterSeal(List<Member> members) {
+    parts.cluster.replaceVoters(members.stream().map(MembershipState::saved).toList());
+    parts.lifecycle = Lifecycle.newBuilder().setPredecessor(parts.lifecycle.getSealedAs()).build();
+  }
+
+  /**
+   * Does nothing if the cluster has begun.
+   *
+   * @param publish shows the new plan to readers, before they are told that the cluster has begun
+   */
+  void begin(long nowMs, Runnable publish) {
+    parts.answers.unconfirmedStart().ifPresent(start -> confirm(start, nowMs));
+    if (parts.lifecycle.hasBackup()) {
+      new RequestApplier(parts).restoreAt(parts.lifecycle.getBackup(), nowMs);
+    } else if (parts.lifecycle.getAwaitsBegin()) {
+      parts.correctTime(nowMs);
+      parts.bringForward(nowMs, nowMs);
+      parts.closeLostEpochs(nowMs);
+    }
+    publish.run();
+    parts.lifecycle = parts.lifecycle.toBuilder().clearAwaitsBegin().clearBackup().build();
+  }
+
+  /** For a cluster that was upgraded while its forced start was waiting for other clocks. */
+  private void confirm(UnconfirmedStart start, long nowMs) {
+    parts.confirmStart(
+        ConfirmStart.newBuilder()
+            .setBeganMs(start.getBeganMs())
+            .setWasWrong(true)
+            .setBringsForward(true)
+            .setPostponesPending(true)
+            .build(),
+        nowMs);
+  }
+}

@@ -1,0 +1,206 @@
+package org.highwater.state.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.List;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Form;
+import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Token;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a new cluster takes over from an old one, and what it does not. */
+class SuccessionTest {
+  private static final Member A = member("a", true);
+  private static final Member B = member("b", true);
+
+  @TempDir Path directory;
+  private Replica replica;
+
+  @BeforeEach
+  void form() throws IOException {
+    replica = new Replica(directory.resolve("store")).formed(7);
+    put(A);
+    put(B);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void tokensThatWereRevokedAfterTheSnapshotAreRefusedAndSoIsTheLastAdministrators()
+      throws IOException {
+    String first = replica.administrator().getToken();
+    String operator = replica.operator("ann").getToken();
+    replica.state.saveTo(directory.resolve("snapshot"));
+    Token.Builder second =
+        Token.newBuilder().setId("t-2").setSha256("2").setRole(Role.ADMINISTRATOR);
+    replica.request(Command.newBuilder().setIssueToken(second));
+    replica.request(Command.newBuilder().setRevokeToken(operator));
+    assertThat(replica.request(Command.newBuilder().setRevokeToken(first)).getCode())
+        .isEqualTo(Outcome.Code.DONE);
+
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    replica.found();
+    replica.begin();
+
+    assertThat(submitWith(first)).isEqualTo(Outcome.Code.UNAUTHENTICATED);
+    assertThat(submitWith(operator)).isEqualTo(Outcome.Code.UNAUTHENTICATED);
+    assertThat(
+            replica
+                .request(Command.newBuilder().setRevokeToken(replica.administrator().getToken()))
+                .getCode())
+        .as("a suspended administrator is no successor")
+        .isEqualTo(Outcome.Code.CONFLICT);
+  }
+
+  @Test
+  void aSuspendedTokenCanBeEnabledButARevokedOneCannot() {
+    String kept = replica.operator("ann").getToken();
+    String revoked = replica.operator("bob").getToken();
+    replica.request(Command.newBuilder().setRevokeToken(revoked));
+    replica.found();
+    replica.begin();
+
+    replica.request(Command.newBuilder().setEnableToken(kept));
+    replica.request(Command.newBuilder().setEnableToken(revoked));
+
+    assertThat(submitWith(kept)).isEqualTo(Outcome.Code.DONE);
+    assertThat(submitWith(revoked)).isEqualTo(Outcome.Code.UNAUTHENTICATED);
+  }
+
+  @Test
+  void nothingChangesBeforeBeginAndASecondBeginChangesNothing() {
+    replica.submit();
+    replica.run(3);
+    replica.found();
+    assertTakesNothing();
+
+    replica.begin();
+    Catalog begun = replica.state.catalog();
+    long firstEpoch = replica.state.firstUnpublishedEpoch();
+    replica.nowMs += 60_000;
+    replica.begin();
+
+    assertThat(replica.state.catalog()).isEqualTo(begun);
+    assertThat(replica.state.firstUnpublishedEpoch()).isEqualTo(firstEpoch);
+  }
+
+  @Test
+  void aSealedStateTakesNothingAndItsSuccessorOwesEveryEpoch() {
+    String operator = replica.operator("ann").getToken();
+    long query = replica.submit().number();
+    replica.run(3);
+    Plan plan = replica.state.catalog().plan();
+    long owed = replica.state.firstUnpublishedEpoch();
+    long position = replica.state.answers().lastPosition();
+    replica.request(Command.newBuilder().setSeal("old"));
+    assertTakesNothing();
+    assertThat(replica.request(Command.newBuilder().setSeal("old")).getCode())
+        .isEqualTo(Outcome.Code.DONE);
+
+    replica.state.foundFromSeal(List.of(A, member("c", true)));
+
+    assertThat(replica.state.predecessor()).isEqualTo("old");
+    assertThat(replica.state.catalog().plan()).isEqualTo(plan);
+    assertThat(replica.state.catalog().members())
+        .containsExactly(A, B.withVote(false), member("c", true));
+    replica.publish(
+        Samples.answer(query, owed, 0, "3"), Samples.answer(query, owed - 1, 1, "0-15"));
+    assertThat(replica.state.answers().lastPosition()).isEqualTo(position + 2);
+    assertThat(submitWith(operator)).isEqualTo(Outcome.Code.DONE);
+  }
+
+  @Test
+  void aBackupBeginsByTheClustersTimeWhateverItsFoundersClockSaid() throws IOException {
+    long query = replica.submit().number();
+    try (Replica fresh = new Replica(directory.resolve("fresh"))) {
+      Form form =
+          Form.newBuilder()
+              .setUnixMs(fresh.nowMs + 86_400_000)
+              .setAdminTokenSha256("cd".repeat(32))
+              .build();
+      fresh.state.foundFromBackup(form, replica.state.backup());
+      fresh.state.saveTo(directory.resolve("first"));
+      fresh.state.loadFrom(directory.resolve("first"));
+      assertThat(fresh.state.catalog().enrolled()).hasToString("0-15");
+      fresh.nowMs += 600_000;
+      fresh.begin();
+
+      long firstEpoch = fresh.state.queries().find(query).orElseThrow().planned().firstEpoch();
+      assertThat(Epochs.startMs(firstEpoch) - fresh.nowMs).isBetween(0L, 10_000L);
+      assertThat(fresh.state.catalog().plan().switches()).isEqualTo(16);
+      fresh.run(3);
+      assertThat(fresh.state.answers().read(query, firstEpoch, 0)).isNotNull();
+    }
+  }
+
+  @Test
+  void removingAMemberRevokesEveryCertificateThatItHasUsed() {
+    note("b", "b1", "b:1");
+    note("b", "b2", "b:1");
+    note("a", "a1", "a:1");
+    assertThat(replica.state.revoked()).as("after a renewal").isEmpty();
+
+    replica.request(Command.newBuilder().setRemoveMember("b"));
+
+    assertThat(replica.state.revoked())
+        .containsOnly(BigInteger.valueOf(0xb1), BigInteger.valueOf(0xb2));
+  }
+
+  @Test
+  void aNewMachineWithANewCertificateRevokesTheOldOne() {
+    note("b", "b1", "b:1");
+    note("b", "b1", "moved:1");
+    assertThat(replica.state.revoked()).as("after a move with the same certificate").isEmpty();
+
+    note("b", "b2", "new:1");
+    note("b", "b1", "moved:1");
+
+    assertThat(replica.state.catalog().revokedSerials()).containsOnly(BigInteger.valueOf(0xb1));
+  }
+
+  private void assertTakesNothing() {
+    Snapshot before = replica.state.snapshot();
+    replica.run(30);
+    assertThat(replica.request(replica.submission("", 1_000)).getCode())
+        .isEqualTo(Outcome.Code.NOT_IN_SERVICE);
+    assertThat(replica.state.snapshot()).isEqualTo(before);
+  }
+
+  private Outcome.Code submitWith(String token) {
+    return replica
+        .apply(replica.submission("", 1_000).setCaller(replica.administrator().setToken(token)))
+        .getCode();
+  }
+
+  private void note(String name, String serial, String log) {
+    replica.apply(
+        Command.newBuilder()
+            .setNoteCertificate(
+                MemberCertificate.newBuilder().setName(name).setSerial(serial).setLog(log)));
+  }
+
+  private void put(Member member) {
+    replica.request(Command.newBuilder().setPutMember(MembershipState.saved(member)));
+  }
+
+  private static Member member(String name, boolean voter) {
+    return new Member(name, name + ":1", name + ":2", name + ":3", "http://" + name, voter);
+  }
+}
