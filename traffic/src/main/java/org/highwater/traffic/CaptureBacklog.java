@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.OptionalLong;
-import org.highwater.traffic.live.Collector;
+import org.highwater.traffic.collector.Collector;
 
 /**
  * Finds the times at which a live capture's buffer may have overflowed, which pcap does not record.

@@ -23,7 +23,7 @@ import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.export.PipeRecords;
 import org.highwater.traffic.export.PipeSequences;
 import org.highwater.traffic.ipfix.IpfixDecoder;
-import org.highwater.traffic.live.Collector;
+import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.PipeInput;
 import org.highwater.traffic.live.RecordQueue;

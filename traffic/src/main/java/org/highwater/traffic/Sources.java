@@ -17,8 +17,8 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.export.Protocol;
-import org.highwater.traffic.live.CollectorSettings;
-import org.highwater.traffic.live.KnownStreams;
+import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.collector.KnownStreams;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,7 +130,7 @@ public final class Sources {
           "two routers on " + spec + " have an exporter's address in common");
     }
     port.exporters().addAll(settings.exporters());
-    return new UdpSource(port.listener(), settings, known, new LocalProbes(probes::find), clock);
+    return new ExportSource(port.listener(), settings, known, new LocalProbes(probes::find), clock);
   }
 
   private static CollectorSettings settings(

@@ -12,11 +12,11 @@ import java.nio.channels.Selector;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.highwater.core.time.Clock;
-import org.highwater.traffic.live.Collector;
+import org.highwater.traffic.collector.Collector;
 import org.jspecify.annotations.Nullable;
 
 /** A socket and its thread, which give each datagram to the {@link Collector} of its router. */
-final class UdpListener {
+final class UdpListener implements ExportFeed {
   /**
    * Linux grants no more than {@code net.core.rmem_max}. At 200,000 records a second this holds a
    * few seconds.
@@ -61,20 +61,21 @@ final class UdpListener {
     return channel.socket().getLocalPort();
   }
 
-  /** Null unless the thread has ended by itself. */
-  @Nullable TraceException failure() {
+  @Override
+  public @Nullable TraceException failure() {
     return failure;
   }
 
-  /** It listens from the first collector's arrival until the last one's removal. */
-  synchronized void add(Collector collector) {
+  @Override
+  public synchronized void add(Collector collector) {
     collectors.add(collector);
     if (thread.getState() == Thread.State.NEW) {
       thread.start();
     }
   }
 
-  synchronized void remove(Collector collector) {
+  @Override
+  public synchronized void remove(Collector collector) {
     if (!collectors.remove(collector) || !collectors.isEmpty()) {
       return;
     }

@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import org.highwater.traffic.export.ExportedFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -171,8 +172,8 @@ class RealCapturesIT {
     ExportSink sink =
         new ExportSink() {
           @Override
-          public void flow(RecordBatch one, long durationMs, int samplingRate) {
-            packet(one, samplingRate);
+          public void flow(RecordBatch one, ExportedFlow flow) {
+            packet(one, flow.samplingRate());
           }
 
           @Override

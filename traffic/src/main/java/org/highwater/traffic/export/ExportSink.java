@@ -22,9 +22,6 @@ public interface ExportSink {
   ExportSink NOWHERE =
       new ExportSink() {
         @Override
-        public void flow(RecordBatch one, long durationMs, int samplingRate) {}
-
-        @Override
         public void packet(RecordBatch one, int samplingRate) {}
 
         @Override
@@ -32,20 +29,15 @@ public interface ExportSink {
 
         @Override
         public void loseSamples(Counter why, long samples) {}
-
-        @Override
-        public void timeout(long timeoutMs, boolean includesActive) {}
       };
 
   /**
    * @param one a batch of one record, with the flow's end and its counts as exported; the sink may
    *     change it
-   * @param durationMs {@link #NO_TIME} if the record states no start
-   * @param samplingRate n, if packets were sampled 1 in n
    */
-  void flow(RecordBatch one, long durationMs, int samplingRate);
+  default void flow(RecordBatch one, ExportedFlow flow) {}
 
-  /** The same for one packet, which was exported as it passed. */
+  /** Takes one packet, which was sampled 1 in so many and exported as it passed. */
   void packet(RecordBatch one, int samplingRate);
 
   /** An unknown amount of traffic may have been missed, up to now. */
@@ -60,28 +52,10 @@ public interface ExportSink {
    *
    * @param includesActive false if it has stated only its inactive timeout
    */
-  void timeout(long timeoutMs, boolean includesActive);
+  default void timeout(long timeoutMs, boolean includesActive) {}
 
   /** Comes before the datagram's records, with the time in its header, cut to seconds. */
   default void exported(long exportMs) {}
-
-  /**
-   * Comes before each {@link #flow}.
-   *
-   * @param startStamp the same in any two records that state the same start
-   * @param endReason flowEndReason (element 136), or 0 if it is not stated
-   * @param absentFields the {@link UnknownFields} that the record has no place for
-   */
-  default void describeFlow(long startStamp, int endReason, int absentFields) {}
-
-  /** May follow {@link #describeFlow}. If that flow is TCP or UDP, its packets did have ports. */
-  default void notALaterFragment() {}
-
-  /** May follow {@link #describeFlow}. That flow's start or end is cut to seconds. */
-  default void timedInWholeSeconds() {}
-
-  /** May follow {@link #describeFlow}. Receive offload may have merged that flow's packets. */
-  default void mayBeMerged() {}
 
   /** In place of {@link #packet}, for one that was cut off before these {@link UnknownFields}. */
   default void cutPacket(RecordBatch one, int samplingRate, int cutFields) {

@@ -87,8 +87,7 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
-      sink.describeFlow(first, 0, UnknownFields.NONE);
-      sink.flow(one, FlowClock.plausible(last - first), rate);
+      sink.flow(one, new ExportedFlow(FlowClock.plausible(last - first), rate, first, 0, UnknownFields.NONE, true, false, false));
     }
     return count > 0;
   }

@@ -58,7 +58,7 @@ public final class EpochLossTracker {
     }
   }
 
-  void markIncompleteThrough(long last, Counter why) {
+  public void markIncompleteThrough(long last, Counter why) {
     if (last > incompleteThrough) {
       incompleteThrough = last;
       lastingGap = why;
@@ -70,7 +70,7 @@ public final class EpochLossTracker {
    *
    * @param jumboBytes its bytes after scaling, if it may have had a jumbo packet; otherwise 0
    */
-  void record(long epoch, int rate, long jumboBytes) {
+  public void record(long epoch, int rate, long jumboBytes) {
     Entry entry = entry(epoch);
     entry.rate = Math.max(entry.rate, rate);
     entry.jumboBytes += Math.min(jumboBytes, Long.MAX_VALUE / 2 - entry.jumboBytes);
@@ -79,24 +79,24 @@ public final class EpochLossTracker {
   }
 
   /** Notes the end of a flow that has a part in this epoch. */
-  void flowEnds(long epoch, long endMs) {
+  public void flowEnds(long epoch, long endMs) {
     Entry entry = entry(epoch);
     entry.latestEndMs = Math.max(entry.latestEndMs, endMs);
   }
 
   /** The epoch's parts of flows rest on what was sampled until then. */
-  long latestEndMs(long epoch) {
+  public long latestEndMs(long epoch) {
     return find(epoch).latestEndMs;
   }
 
   /** Notes a sampler that runs in this epoch, whether or not it picks anything. */
-  void sampler(long epoch, int rate) {
+  public void sampler(long epoch, int rate) {
     Entry entry = entry(epoch);
     entry.rate = Math.max(entry.rate, rate);
     lastRate = Math.max(lastRate, rate);
   }
 
-  void loseSamples(long first, long last, long samples, Counter why) {
+  public void loseSamples(long first, long last, long samples, Counter why) {
     for (long epoch = Math.max(first, last - REMEMBERED_EPOCHS); epoch <= last; epoch++) {
       Entry entry = entry(epoch);
       entry.lostSamples = Math.min(Integer.MAX_VALUE, entry.lostSamples + samples);
@@ -105,12 +105,12 @@ public final class EpochLossTracker {
   }
 
   /** Whether so many samples are over three standard deviations of the epoch's number. */
-  boolean exceedsChance(long epoch, double samples) {
+  public boolean exceedsChance(long epoch, double samples) {
     Entry entry = find(epoch);
     return samples > 3 * Math.sqrt(entry.samples * (1 - 1.0 / Math.max(1, entry.rate)));
   }
 
-  long lostSamples(long epoch) {
+  public long lostSamples(long epoch) {
     return find(epoch).lostSamples;
   }
 
@@ -130,7 +130,7 @@ public final class EpochLossTracker {
     return unbounded ? entry.lossCause : null;
   }
 
-  InputSampling sampling(long epoch, int largestPacketBytes) {
+  public InputSampling sampling(long epoch, int largestPacketBytes) {
     int rate = samplingRate(epoch);
     if (rate == 1) {
       return InputSampling.NONE;

@@ -19,7 +19,7 @@ public final class LossLog {
   private final Map<Counter, String> lines = new EnumMap<>(Counter.class);
 
   /** Notes a cause with its usual advice. */
-  void note(Counter why, @Nullable Object about, long nowMs) {
+  public void note(Counter why, @Nullable Object about, long nowMs) {
     note(why, nowMs, () -> about + ": " + advice(why));
   }
 
@@ -33,7 +33,7 @@ public final class LossLog {
   }
 
   /** Notes samples that the certificate does not allow, with the command that would allow them. */
-  void noteSamplingNotAllowed(@Nullable Object about, int rate, long nowMs) {
+  public void noteSamplingNotAllowed(@Nullable Object about, int rate, long nowMs) {
     note(
         Counter.RECORDS_SAMPLING_NOT_ALLOWED,
         nowMs,

@@ -42,16 +42,16 @@ public final class RecentMaximum {
   }
 
   /** Takes back whatever was larger. */
-  void limit(long value) {
+  public void limit(long value) {
     present = Math.min(present, value);
     earlier = Math.min(earlier, value);
   }
 
-  long count() {
+  public long count() {
     return presentCount + earlierCount;
   }
 
-  double valuesPerMs() {
+  public double valuesPerMs() {
     return count() / (double) Math.max(1, lastMs - earlierFromMs);
   }
 }

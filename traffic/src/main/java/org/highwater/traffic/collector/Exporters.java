@@ -1,5 +1,8 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
+import org.highwater.traffic.export.Protocol;
+import org.highwater.core.flow.RecordBatch;
+import java.util.stream.Stream;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,43 +33,13 @@ final class Exporters {
   static final class Exporter {
     final StreamId id;
     final ExportStream stream;
+    final StreamIntake intake;
 
     /** Where its last datagram came from; null if it is only remembered. */
     @Nullable InetSocketAddress from;
 
-    /** Its last datagram arrived no earlier than this, though it may have been read much later. */
-    long heardMs;
-
-    /** All that it had sent by this time has been read or is known to be lost. */
-    long passedMs = Long.MIN_VALUE;
-
-    /** The longest that it has been seen to hold traffic when nothing was wrong. */
-    long shownHoldMs;
-
-    /** The longest timeout that its options records state at present. */
-    long statedHoldMs;
-
-    /** Flows that began before this may have been sampled at an earlier rate. */
-    long rateChangedMs = Long.MIN_VALUE;
-
-    /** How far its headers' times trail their arrival, if its records are stamped by arrival. */
-    long clockLagMs;
-
-    final StallDetector stalls = new StallDetector();
-
     /** A stream of nothing but options or counters is not waited for. */
     boolean carriesTraffic;
-
-    /** Packet samples are exported as they pass, so only flows need a known timeout. */
-    boolean carriesFlows;
-
-    /** Whether its options records have stated an active timeout. */
-    boolean statedTimeout;
-
-    /** Whether the detector has seen it apply an active timeout that can be waited for. */
-    boolean showedTimeout;
-
-    final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
 
     /** It is known from before the switch started, and has not been heard since. */
     boolean remembered;
@@ -84,9 +57,15 @@ final class Exporters {
     private long firstDatagram;
     private long lastDatagram;
 
-    private Exporter(StreamId id, ExportStream stream) {
+    private Exporter(StreamId id, ExportStream stream, StreamIntake intake) {
       this.id = id;
       this.stream = stream;
+      this.intake = intake;
+    }
+
+    /** Its last datagram arrived no earlier than this, though it may have been read much later. */
+    long heardMs() {
+      return intake.earliestArrivalMs();
     }
 
     private boolean isAwaited() {
@@ -95,11 +74,12 @@ final class Exporters {
   }
 
   private final Map<StreamId, Exporter> byId = new HashMap<>();
-  private final Function<StreamId, ExportStream> newStream;
+  private final RecordBatch scratch = new RecordBatch();
+  private final Router router;
   private long datagrams;
 
-  Exporters(Function<StreamId, ExportStream> newStream) {
-    this.newStream = newStream;
+  Exporters(Router router) {
+    this.router = router;
   }
 
   /** Waits for a stream that carried traffic before the switch started. */
@@ -114,7 +94,8 @@ final class Exporters {
   }
 
   private Exporter newExporter(StreamId id) {
-    ExportStream stream = newStream.apply(id);
+    Protocol protocol = router.settings.protocol();
+ExportStream stream = protocol.newStream(id, router.settings.edges(), router.counters, scratch);
     byId.values().stream()
         .filter(each -> each.id.differsOnlyInDomain(id))
         .findAny()
@@ -122,7 +103,8 @@ final class Exporters {
     byId.values().stream()
         .filter(each -> each.id.sender().equals(id.sender()))
         .forEach(sibling -> stream.joinSender(sibling.stream));
-    return new Exporter(id, stream);
+    StreamIntake intake = protocol == Protocol.SFLOW ? new SampleIntake(router, id) : new FlowIntake(router, id, stream);
+return new Exporter(id, stream, intake);
   }
 
   /** The streams that are waited for, with their preambles. */
@@ -191,33 +173,20 @@ final class Exporters {
         .ifPresent(quietest -> quietest.superseded = true);
   }
 
-  /** A stream that is waited for and meets the condition; null if there is none. */
-  @Nullable Exporter awaited(Predicate<Exporter> condition) {
-    for (Exporter each : byId.values()) {
-      if (each.isAwaited() && condition.test(each)) {
-        return each;
-      }
-    }
-    return null;
+  Stream<Exporter> awaited() {
+    return byId.values().stream().filter(Exporter::isAwaited);
   }
 
-  /** The longest that any stream is known to hold traffic, of the times that are at most this. */
-  long longestHoldMs(long atMostMs) {
-    long longestMs = 0;
-    for (Exporter each : byId.values()) {
-      if (!each.superseded) {
-        longestMs = Math.max(longestMs, each.shownHoldMs);
-        longestMs = Math.max(longestMs, each.statedHoldMs <= atMostMs ? each.statedHoldMs : 0);
-      }
-    }
-    return longestMs;
+  /** The longest that any stream is known to hold traffic, of the times that can be waited for. */
+  long longestHoldMs() {
+    return byId.values().stream().filter(each -> !each.superseded).mapToLong(each -> each.intake.longestHoldMs()).max().orElse(0);
   }
 
   private boolean evictGone(long nowMs) {
     return byId.values().stream()
         .filter(each -> !each.isAwaited())
-        .filter(each -> each.heardMs <= nowMs - GONE_AFTER_MS)
-        .min(Comparator.comparingLong(each -> each.heardMs))
+        .filter(each -> each.heardMs() <= nowMs - GONE_AFTER_MS)
+        .min(Comparator.comparingLong(each -> each.heardMs()))
         .map(quietest -> byId.remove(quietest.id))
         .isPresent();
   }

@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;

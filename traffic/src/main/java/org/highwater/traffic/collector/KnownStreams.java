@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;

@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
 import java.util.List;
 import org.highwater.core.query.Prefix;

@@ -8,13 +8,13 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.live.Collector;
-import org.highwater.traffic.live.CollectorSettings;
-import org.highwater.traffic.live.KnownStreams;
+import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.collector.KnownStreams;
 
-/** One router's exports, from a listener that other routers may share. */
-final class UdpSource implements RecordSource {
-  private final UdpListener listener;
+/** One router's exports, from a feed that other routers may share. */
+final class ExportSource implements RecordSource {
+  private final ExportFeed feed;
   private final boolean maySample;
   private final Counters counters = new Counters();
   private final CollectorSettings settings;
@@ -25,25 +25,25 @@ final class UdpSource implements RecordSource {
   private long nextLookMs = Long.MIN_VALUE;
   private long lastEpoch;
 
-  UdpSource(
-      UdpListener listener,
+  ExportSource(
+      ExportFeed feed,
       CollectorSettings settings,
       KnownStreams known,
       LocalProbes probes,
       Clock clock) {
     this.probes = probes;
     this.known = known;
-    this.listener = listener;
+    this.feed = feed;
     this.settings = settings;
     this.clock = clock;
     maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
     collector = new Collector(settings, known, counters, clock.unixMs());
-    listener.add(collector);
+    feed.add(collector);
   }
 
-  int port() {
-    return listener.port();
-  }
+  ExportFeed feed() {
+ return feed;
+}
 
   @Override
   public void read(RecordBatch batch) {
@@ -56,8 +56,8 @@ final class UdpSource implements RecordSource {
       }
     }
     collector.poll(batch);
-    if (batch.size == 0 && listener.failure() != null) {
-      throw listener.failure();
+    if (batch.size == 0 && feed.failure() != null) {
+      throw feed.failure();
     }
   }
 
@@ -75,8 +75,8 @@ final class UdpSource implements RecordSource {
   public boolean rewind() {
     Collector old = collector;
     collector = new Collector(settings, known, counters, clock.unixMs());
-    listener.add(collector);
-    listener.remove(old);
+    feed.add(collector);
+    feed.remove(old);
     return true;
   }
 
@@ -125,7 +125,7 @@ final class UdpSource implements RecordSource {
 
   @Override
   public void close() {
-    listener.remove(collector);
+    feed.remove(collector);
     known.flush();
   }
 }

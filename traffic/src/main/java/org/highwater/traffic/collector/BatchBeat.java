@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;

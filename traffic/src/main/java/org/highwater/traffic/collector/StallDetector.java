@@ -1,5 +1,6 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.collector;
 
+import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.core.time.Epochs;
 
 /**
@@ -60,18 +61,14 @@ final class StallDetector {
   private static final int FEWEST_BEATS = 3;
 
   private final RecentMaximum gapsMs = new RecentMaximum(Epochs.LENGTH_MS);
-  private final RecentMaximum agesMs = new RecentMaximum(Epochs.LENGTH_MS);
   final BatchBeat batches = new BatchBeat();
   private long lastMs = Long.MIN_VALUE;
-  private long audibleSinceMs;
   private int samplesInLast;
   private double samplesEach;
 
   /** How often in a row a long gap was as long as usual, as when an agent speaks by a timer. */
   private long beats;
 
-  private long mistimedMs = Long.MIN_VALUE;
-  private long firstRecordByMs = Long.MIN_VALUE;
 
   // Of the last long or unusual gap that began well before a close, and ended after it.
   private long heldFromMs;
@@ -110,12 +107,6 @@ final class StallDetector {
   void heard(long afterMs, long nowMs) {
     boolean first = lastMs == Long.MIN_VALUE;
     long gapMs = first ? 0 : Math.max(0, afterMs - lastMs);
-    if (first || gapMs > SCAN_SILENCE_MS) {
-      audibleSinceMs = nowMs;
-    }
-    if (gapMs > SAMPLER_SILENCE_MS && gapsMs.count() >= FEWEST_GAPS) {
-      firstRecordByMs = nowMs + SHORTEST_SILENCE_MS;
-    }
     samplesEach += (samplesInLast - samplesEach) / AVERAGED_DATAGRAMS;
     samplesInLast = 0;
     boolean lateBatch =
@@ -210,43 +201,9 @@ final class StallDetector {
         || (missed - FILLING_DATAGRAMS) * samplesEach >= FEWEST_MISSED_DATAGRAMS;
   }
 
-  /** The exporter's times have been wrong until now, so flows that it holds may seem overdue. */
-  void mistimed(long nowMs) {
-    mistimedMs = nowMs;
-  }
-
   /** Before this, a backlog may still begin, so being heard shows nothing. */
   long settledMs() {
     return heldSamples ? Math.max(settledMs, heldUntilMs) : settledMs;
-  }
-
-  /**
-   * A silence that seemed usual may have been a stall too. If no flow record has followed it yet to
-   * show that, one may until this time.
-   */
-  long firstRecordByMs() {
-    return firstRecordByMs;
-  }
-
-  /** Whether the exporter has not once been quiet since this time. */
-  boolean wasAudibleSince(long timeMs) {
-    return timeMs >= audibleSinceMs;
-  }
-
-  /** Takes a flow record, and says whether it is overdue because of the last unusual silence. */
-  boolean heldUp(long startMs, long ageMs, long delayMs) {
-    firstRecordByMs = Long.MIN_VALUE;
-    boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
-    boolean explained =
-        ageMs > delayMs
-            ? ageMs - silenceMs <= delayMs
-            : older && silenceMs > SCAN_SILENCE_MS && ageMs - silenceMs <= agesMs.get() + SCAN_MS;
-    boolean mistimed = startMs <= mistimedMs && (older || ageMs > delayMs);
-    if (mistimed || (explained && startMs <= resumedMs)) {
-      return stalled();
-    }
-    agesMs.add(ageMs, lastMs);
-    return false;
   }
 
   /**

@@ -1,0 +1,288 @@
+package org.highwater.traffic.collector;
+
+import java.util.function.Function;
+import java.util.Objects;
+import org.highwater.traffic.live.OpenEpochs;
+import static java.util.Objects.requireNonNull;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Set;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.HeldTraffic;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.export.ExportSink;
+import org.highwater.traffic.export.Protocol;
+import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.collector.Exporters.Exporter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns one router's exports, which come late, out of order or not at all, into epochs that are
+ * each whole, short by a bounded amount, or known to be incomplete. It has no socket and no clock
+ * of its own.
+ *
+ * <p>The first open epoch is <i>finalized</i> once the export delay has passed. It is complete only
+ * on evidence from the {@link StreamIntake} of every stream that has carried traffic, before a
+ * restart too. Those must be saved ({@link KnownStreams}), unless their number is stated.
+ *
+ * <p>A listening thread calls {@link #accept} and {@link #drained}; the switch's calls the rest.
+ */
+public final class Collector {
+  /** How far an exporter's clock may be ahead. Some exporters give times in whole seconds. */
+  public static final int MAX_SKEW_MS = 1_000;
+
+  /**
+   * A datagram that may have lain in the socket for longer has no usable time of arrival. This is
+   * the error that clocks are allowed.
+   */
+  static final int MAX_UNREAD_MS = 250;
+
+  private final CollectorSettings settings;
+  private final Router router;
+  private final OpenEpochs epochs;
+  private final Exporters exporters;
+  private final KnownStreams known;
+  private long drainedMs;
+  private long lastHeardMs;
+
+  public Collector(CollectorSettings settings, Counters counters, long startMs) {
+    this(settings, new KnownStreams(), counters, startMs);
+  }
+
+  public Collector(
+      CollectorSettings settings, KnownStreams known, Counters counters, long startMs) {
+    this.known = known;
+    this.settings = settings;
+    router = new Router(settings, counters, startMs);
+    epochs = router.epochs;
+    exporters = new Exporters(router);
+    known.get().entrySet().stream()
+        .filter(each -> allows(each.getKey().sender()))
+        .forEach(each -> exporters.remember(each.getKey(), each.getValue()));
+    drainedMs = startMs;
+  }
+
+  /** Whether this is one of its exporters. Any thread may ask. */
+  public boolean allows(InetAddress from) {
+    ByteBuffer address = ByteBuffer.wrap(from.getAddress());
+    boolean v6 = address.remaining() == 16;
+    long high = v6 ? address.getLong() : 0;
+    long low = v6 ? address.getLong() : Integer.toUnsignedLong(address.getInt());
+    for (Prefix prefix : settings.exporters()) {
+      if (prefix.contains(v6, high, low)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public synchronized void accept(
+      InetSocketAddress from, byte[] datagram, int length, long arrivalMs) {
+    if (!allows(from.getAddress())) {
+      router.note(Counter.DATAGRAMS_NOT_ALLOWED, from, arrivalMs);
+      return;
+    }
+    checkOwnClock(arrivalMs);
+    epochs.dropUnread(arrivalMs);
+    Object sender = from;
+    try {
+      StreamId id = settings.protocol().identify(from, datagram, length);
+      sender = id;
+      Exporter exporter = exporters.find(id, arrivalMs);
+      if (exporter == null) {
+        router.lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS, id, arrivalMs);
+      } else {
+        exporter.from = from;
+        read(exporter, datagram, length, arrivalMs);
+      }
+    } catch (MalformedInputException damage) {
+      String where = sender + ": byte " + damage.offset() + ": " + damage.getMessage();
+      router.lose(Counter.DATAGRAMS_DAMAGED, where, arrivalMs);
+    }
+  }
+
+  private void read(Exporter exporter, byte[] datagram, int length, long nowMs) {
+    Arrival arrival = new Arrival(Math.min(drainedMs, nowMs), nowMs, exporter.heardMs());
+    exporter.intake.begin(arrival);
+    lastHeardMs = nowMs;
+    boolean changed = exporter.superseded || exporter.remembered;
+    if (exporter.superseded) {
+      exporters.revive(exporter);
+    }
+    if (exporter.remembered) {
+      exporter.remembered = false;
+      exporter.stream.resume(HexFormat.of().parseHex(exporter.preamble), datagram);
+      router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
+    }
+    byte[] preamble = exporter.stream.preamble();
+    exporter.heardTraffic |= exporter.stream.read(datagram, length, exporter.intake);
+    if (exporter.heardTraffic && !exporter.carriesTraffic) {
+      exporters.arrive(exporter);
+      router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
+      changed = true;
+    }
+    if (changed || !Arrays.equals(preamble, exporter.stream.preamble())) {
+      exporter.preamble = HexFormat.of().formatHex(exporter.stream.preamble());
+      known.set(exporters.allAwaited());
+    }
+    if (exporter.carriesTraffic) {
+      exporter.intake.end();
+    }
+  }
+
+  /** Says that every datagram that arrived before this time has been accepted. */
+  public synchronized void drained(long untilMs) {
+    checkOwnClock(untilMs);
+    drainedMs = untilMs;
+    epochs.dropUnread(untilMs);
+    router.delay.relax(untilMs, exporters::longestHoldMs);
+    while (untilMs >= router.dueMs() && judgeFirstEpoch()) {
+      epochs.finalizeFirst();
+      known.retry();
+    }
+  }
+
+  /** Decides whether the first open epoch, which is due, is complete. False if it must wait. */
+  private boolean judgeFirstEpoch() {
+    long epoch = epochs.first();
+    Counter gap = epochs.losses().gap(epoch);
+    if (gap == null) {
+      Doubt doubt = doubt();
+      if (doubt == null) {
+        return exporters.awaited().noneMatch(each -> each.intake.expectsStatement(drainedMs));
+      }
+      if (drainedMs < Epochs.closeMs(epoch) + doubt.patienceMs()) {
+        return false;
+      }
+      gap = doubt.why();
+      router.note(gap, doubt.about(), drainedMs);
+    }
+    epochs.losses().markIncomplete(epoch, epoch, gap);
+    return true;
+  }
+
+  /** The evidence that the first open epoch still lacks; null if it has all. */
+  private @Nullable Doubt doubt() {
+    long patienceMs = router.delay.patienceMs();
+    if (settings.streams() > 1 && exporters.awaited().count() < settings.streams()) {
+      return new Doubt(Counter.EXPORTER_SILENCES, "one of the stated streams", patienceMs);
+    }
+    Doubt silence = firstDoubt(intake -> intake.silence(drainedMs));
+    if (silence != null) {
+      return silence;
+    }
+    if (exporters.awaited().noneMatch(each -> each.heardTraffic)) {
+      return new Doubt(Counter.EXPORTER_SILENCES, "an exporter", patienceMs);
+    }
+    if (!known.areKept() && known.get().size() > settings.streams()) {
+      return new Doubt(Counter.STREAMS_NOT_SAVED, known, patienceMs);
+    }
+    return firstDoubt(intake -> intake.doubt(drainedMs));
+  }
+
+  private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {
+    return exporters
+        .awaited()
+        .map(each -> question.apply(each.intake))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Says that this host's clock has been stepped, so that arrivals were stamped wrongly. */
+  public synchronized void clockStepped(long fromMs, long toMs) {
+    router.note(Counter.LISTENER_CLOCK_STEPS, "the listener", toMs);
+    epochs.markIncompleteUntil(Math.max(fromMs, toMs), Counter.LISTENER_CLOCK_STEPS);
+    drainedMs = Math.min(drainedMs, toMs);
+  }
+
+  private void checkOwnClock(long timeMs) {
+    if (timeMs < drainedMs - MAX_UNREAD_MS) {
+      clockStepped(drainedMs, timeMs);
+    }
+  }
+
+  /** Where the streams that carry traffic send from. */
+  public synchronized Set<InetSocketAddress> senders() {
+    return exporters.senders();
+  }
+
+  /**
+   * Says that the exporter which sends from here is waiting for packets, with none left to send.
+   */
+  public synchronized void seenWaiting(InetSocketAddress from, long timeMs) {
+    exporters.sendingFrom(from).forEach(each -> each.intake.seenWaiting(timeMs));
+  }
+
+  /** Says that an exporter has just lost packets, which any flow that it still holds may lack. */
+  public synchronized void lostBeforeExport(Counter why, long timeMs) {
+    router.note(why, "an exporter on this host", timeMs);
+    epochs.markIncompleteUntil(timeMs + router.delay.ms(), why);
+  }
+
+  /** Gives records in the order of their epochs, and roughly in time order within one. */
+  public synchronized void poll(RecordBatch batch) {
+    epochs.poll(batch);
+  }
+
+  /**
+   * Within the open epoch this follows the last datagram, so that the switch of a quiet router is
+   * not taken to be behind. It reaches the close only when the epoch is finalized.
+   */
+  public synchronized long completeUntilMs() {
+    long heardMs = Math.min(lastHeardMs - router.delay.ms(), Epochs.closeMs(epochs.first()) - 1);
+    return Math.min(Math.max(Epochs.startMs(epochs.first()), heardMs), epochs.earliestUnreadMs());
+  }
+
+  public synchronized boolean isComplete(long epoch) {
+    return epoch < epochs.first() && epochs.losses().gap(epoch) == null;
+  }
+
+  /** Why a finalized epoch is not complete, and what an operator can do about it. */
+  public synchronized String problem(long epoch) {
+    Counter gap = epochs.losses().gap(epoch);
+    return gap == null ? "" : router.log.line(gap);
+  }
+
+  public synchronized InputSampling sampling(long epoch) {
+    return epochs.losses().sampling(epoch, settings.largestPacketBytes());
+  }
+
+  public synchronized int unknownFields(long epoch) {
+    return epochs.fields().unknownIn(epoch);
+  }
+
+  public synchronized int lackingFields() {
+    return epochs.fields().lackingAt(epochs.first());
+  }
+
+  /** How long after an epoch's close it waits for records at present. */
+  public synchronized long delayMs() {
+    return router.delay.ms();
+  }
+
+  public synchronized HeldTraffic heldTraffic() {
+    return epochs.heldTraffic();
+  }
+
+  public synchronized long bufferedBytes() {
+    return epochs.bufferedBytes();
+  }
+
+  public synchronized long bufferLimitBytes() {
+    return epochs.bufferLimitBytes();
+  }
+}

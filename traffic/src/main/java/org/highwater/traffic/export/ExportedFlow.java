@@ -1,0 +1,25 @@
+package org.highwater.traffic.export;
+
+import org.highwater.core.flow.UnknownFields;
+
+/**
+ * What a flow record says besides its key, counts and end.
+ *
+ * @param durationMs {@link ExportSink#NO_TIME} if the record states no start
+ * @param samplingRate n, if packets were sampled 1 in n
+ * @param startStamp the same in any two records that state the same start
+ * @param endReason flowEndReason (element 136), or 0 if it is not stated
+ * @param absentFields the {@link UnknownFields} that the record has no place for
+ * @param mayBeFragment whether TCP or UDP without ports may be a flow of later fragments
+ * @param inWholeSeconds whether its start or end is cut to seconds
+ * @param mayBeMerged whether receive offload may have merged its packets
+ */
+public record ExportedFlow(
+    long durationMs,
+    int samplingRate,
+    long startStamp,
+    int endReason,
+    int absentFields,
+    boolean mayBeFragment,
+    boolean inWholeSeconds,
+    boolean mayBeMerged) {}
