@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import org.highwater.traffic.collector.Collector;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Brings export messages to collectors, on a thread of its own. It calls {@link Collector#accept}
  * for each message, and {@link Collector#drained} whenever it has caught up, also while idle.

@@ -6,11 +6,11 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.decode.Counter;
-import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
 
 /** One router's exports, from a feed that other routers may share. */
 final class ExportSource implements RecordSource {
@@ -42,8 +42,8 @@ final class ExportSource implements RecordSource {
   }
 
   ExportFeed feed() {
- return feed;
-}
+    return feed;
+  }
 
   @Override
   public void read(RecordBatch batch) {

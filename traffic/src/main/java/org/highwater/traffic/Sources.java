@@ -16,9 +16,9 @@ import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
-import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.export.Protocol;
 import org.jspecify.annotations.Nullable;
 
 /**

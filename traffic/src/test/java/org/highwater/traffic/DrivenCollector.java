@@ -6,12 +6,12 @@ import java.util.Arrays;
 import java.util.List;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
-import org.highwater.traffic.decode.Counters;
-import org.highwater.traffic.decode.EdgeInterfaces;
-import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.export.Protocol;
 
 /** A collector on a virtual clock. Times are from 0, so epoch 1 is from 5,000 to 10,000 ms. */
 abstract class DrivenCollector {

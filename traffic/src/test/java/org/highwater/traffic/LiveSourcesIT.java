@@ -164,7 +164,8 @@ class LiveSourcesIT {
         DatagramSocket link = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
       String command =
           "PATH=$PATH:/usr/sbin exec softflowd -d -i lo -v 10 -c none -t maxlife=1 -t expint=1 -p %s -n 127.0.0.1:%d udp port %d"
-              .formatted(dir.resolve("pid"), ((UdpListener) source.feed()).port(), link.getLocalPort());
+              .formatted(
+                  dir.resolve("pid"), ((UdpListener) source.feed()).port(), link.getLocalPort());
       Process probe = new ProcessBuilder("sh", "-c", command).start();
       DatagramPacket packet = new DatagramPacket(new byte[99], 99, link.getLocalSocketAddress());
       try {
@@ -308,9 +309,12 @@ class LiveSourcesIT {
     nowMs = 0;
     Clock clock = Clock.of(() -> System.currentTimeMillis() + nowMs);
 
-    try (ExportSource source = (ExportSource) new Sources(clock).open("ipfix://127.0.0.1:0", options)) {
+    try (ExportSource source =
+        (ExportSource) new Sources(clock).open("ipfix://127.0.0.1:0", options)) {
       List<Object> arguments = new ArrayList<>(List.of("-d", "-6", "-c", "none", "-r", file));
-      arguments.addAll(List.of("-p", dir.resolve("pid"), "-n", "127.0.0.1:" + ((UdpListener) source.feed()).port()));
+      arguments.addAll(
+          List.of(
+              "-p", dir.resolve("pid"), "-n", "127.0.0.1:" + ((UdpListener) source.feed()).port()));
       arguments.addAll(List.of(("-v " + version).split(" ")));
       Programs.run("softflowd", arguments.toArray());
       long exportedMs = clock.unixMs();

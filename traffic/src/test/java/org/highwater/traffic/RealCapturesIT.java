@@ -1,6 +1,5 @@
 package org.highwater.traffic;
 
-import org.highwater.traffic.export.ExportedFlow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -22,6 +21,7 @@ import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.ExportStream;
+import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.IpfixWriter;

@@ -7,11 +7,11 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.Protocol;
-import org.highwater.traffic.collector.Collector;
-import org.highwater.traffic.collector.CollectorSettings;
 
 /**
  * Jazzer's target; {@code traffic/fuzz} runs it. Any bytes give well-formed records, a counted loss

@@ -1,32 +1,24 @@
 package org.highwater.traffic.collector;
 
-import java.util.function.Function;
-import java.util.Objects;
-import org.highwater.traffic.live.OpenEpochs;
-import static java.util.Objects.requireNonNull;
-
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
-import org.highwater.core.flow.Hashing;
+import java.util.function.Function;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.collector.Exporters.Exporter;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
-import org.highwater.traffic.export.ExportSink;
-import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
-import org.highwater.traffic.collector.Exporters.Exporter;
+import org.highwater.traffic.live.OpenEpochs;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import java.util.function.LongSupplier;
+
 /** How long a listener waits after an epoch's close, for its records and for a silent stream. */
 final class ExportDelay {
   /**

@@ -1,8 +1,5 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.export.Protocol;
-import org.highwater.core.flow.RecordBatch;
-import java.util.stream.Stream;
 import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,10 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.export.ExportStream;
+import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.jspecify.annotations.Nullable;
 
@@ -95,7 +93,7 @@ final class Exporters {
 
   private Exporter newExporter(StreamId id) {
     Protocol protocol = router.settings.protocol();
-ExportStream stream = protocol.newStream(id, router.settings.edges(), router.counters, scratch);
+    ExportStream stream = protocol.newStream(id, router.settings.edges(), router.counters, scratch);
     byId.values().stream()
         .filter(each -> each.id.differsOnlyInDomain(id))
         .findAny()
@@ -103,8 +101,11 @@ ExportStream stream = protocol.newStream(id, router.settings.edges(), router.cou
     byId.values().stream()
         .filter(each -> each.id.sender().equals(id.sender()))
         .forEach(sibling -> stream.joinSender(sibling.stream));
-    StreamIntake intake = protocol == Protocol.SFLOW ? new SampleIntake(router, id) : new FlowIntake(router, id, stream);
-return new Exporter(id, stream, intake);
+    StreamIntake intake =
+        protocol == Protocol.SFLOW
+            ? new SampleIntake(router, id)
+            : new FlowIntake(router, id, stream);
+    return new Exporter(id, stream, intake);
   }
 
   /** The streams that are waited for, with their preambles. */
@@ -179,7 +180,11 @@ return new Exporter(id, stream, intake);
 
   /** The longest that any stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
-    return byId.values().stream().filter(each -> !each.superseded).mapToLong(each -> each.intake.longestHoldMs()).max().orElse(0);
+    return byId.values().stream()
+        .filter(each -> !each.superseded)
+        .mapToLong(each -> each.intake.longestHoldMs())
+        .max()
+        .orElse(0);
   }
 
   private boolean evictGone(long nowMs) {

@@ -1,16 +1,17 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.decode.Counter;
-import org.highwater.core.time.Epochs;
-import org.highwater.traffic.export.ExportStream;
-import org.highwater.traffic.export.ExportedFlow;
+import java.util.Locale;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.export.ExportStream;
+import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.StreamId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a stream of IPFIX or NetFlow. A flow is taken to have flowed evenly from its start to its
  * end, and each epoch that it touches gets its part. An epoch is complete on this evidence:
@@ -104,7 +105,8 @@ final class FlowIntake extends StreamIntake {
         mistimed(Counter.EXPORTER_CLOCK_WRONG);
       }
       long sentMs =
-          Math.min(arrival.earliestMs(), exportMs == 0 ? Long.MAX_VALUE : exportMs + HEADER_ERROR_MS);
+          Math.min(
+              arrival.earliestMs(), exportMs == 0 ? Long.MAX_VALUE : exportMs + HEADER_ERROR_MS);
       // An overdue record may be one of many, so its epoch waits for a datagram without one.
       passedMs = Math.min(sentMs, oldestStartMs + router.delay.ms());
     }
@@ -292,7 +294,9 @@ final class FlowIntake extends StreamIntake {
       // Closes fall on whole seconds, so the flow's epochs are known, but not their parts.
       note(Counter.RECORDS_COARSE_TIME);
       losses.markIncomplete(
-          Math.max(epochs.first(), Epochs.at(startMs)), Epochs.at(endMs), Counter.RECORDS_COARSE_TIME);
+          Math.max(epochs.first(), Epochs.at(startMs)),
+          Epochs.at(endMs),
+          Counter.RECORDS_COARSE_TIME);
     }
     double durationMs = (double) (endMs - startMs);
     for (long fromMs = Math.max(startMs, Epochs.startMs(epochs.first())); fromMs < endMs; ) {
@@ -312,7 +316,12 @@ final class FlowIntake extends StreamIntake {
       int rate = rateOf(flow.samplingRate());
       epochs.fields().flow(epoch, one.header[0], flow.absentFields(), one.packets[0] > 1);
       epochs.fields().parsedByExporter(epoch, one.header[0], flow.mayBeFragment());
-      count(one, timeMs, part(one.packets[0] * rate, from, to), part(one.bytes[0] * rate, from, to), rate);
+      count(
+          one,
+          timeMs,
+          part(one.packets[0] * rate, from, to),
+          part(one.bytes[0] * rate, from, to),
+          rate);
     }
   }
 

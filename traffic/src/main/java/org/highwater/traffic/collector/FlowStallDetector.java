@@ -1,7 +1,7 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.live.RecentMaximum;
 
 /**
  * Tells a flow exporter that was held up from one that had nothing to say. A silence is

@@ -1,11 +1,12 @@
 package org.highwater.traffic.collector;
 
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
-import org.highwater.core.time.Epochs;
 import org.highwater.traffic.live.LossLog;
-import org.jspecify.annotations.Nullable;
 import org.highwater.traffic.live.OpenEpochs;
+import org.jspecify.annotations.Nullable;
+
 /** What all the streams of one router share. Its {@link Collector} guards it. */
 final class Router {
   final CollectorSettings settings;

@@ -1,10 +1,11 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.decode.Counter;
-import org.highwater.core.time.Epochs;
-import org.jspecify.annotations.Nullable;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.StreamId;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes a stream of packet samples: sFlow, or IPFIX's elements 313 and 315. A sample is exported as
  * its packet passes, and belongs to the moment of its arrival. The stream has passed an epoch once

@@ -1,7 +1,7 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.live.RecentMaximum;
 
 /**
  * Tells an exporter that was held up from one that had nothing to say. A silence is <i>unusual</i>
@@ -68,7 +68,6 @@ final class StallDetector {
 
   /** How often in a row a long gap was as long as usual, as when an agent speaks by a timer. */
   private long beats;
-
 
   // Of the last long or unusual gap that began well before a close, and ended after it.
   private long heldFromMs;

@@ -1,13 +1,14 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.decode.Counter;
-import org.highwater.traffic.live.EpochLossTracker;
-import org.highwater.core.time.Epochs;
-import org.highwater.traffic.export.ExportSink;
-import org.jspecify.annotations.Nullable;
-import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.live.EpochLossTracker;
+import org.highwater.traffic.live.OpenEpochs;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Takes what one stream's datagrams hold into its router's open epochs, and says whether the stream
  * has shown the first of those to be complete. Each datagram is one call of {@link #begin}, the

@@ -303,12 +303,19 @@ final class FlowStream implements ExportStream {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
     long durationMs = FlowClock.durationMs(template, bytes, at);
     // softflowd gives IPv6's later fragments the protocol 0.
-    boolean hadPorts = (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
-    sink.flow(one, new ExportedFlow(durationMs, rate,
-        FlowClock.startStamp(template, bytes, at, one.timeMs[0] - durationMs),
-        (int) template.value(Element.END_REASON, bytes, at),
-        template.absentFields(reverse), !hadPorts, FlowClock.isInWholeSeconds(template),
-        isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one)));
+    boolean hadPorts =
+        (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
+    sink.flow(
+        one,
+        new ExportedFlow(
+            durationMs,
+            rate,
+            FlowClock.startStamp(template, bytes, at, one.timeMs[0] - durationMs),
+            (int) template.value(Element.END_REASON, bytes, at),
+            template.absentFields(reverse),
+            !hadPorts,
+            FlowClock.isInWholeSeconds(template),
+            isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one)));
   }
 
   /** Packets there really have up to 64 kB. */

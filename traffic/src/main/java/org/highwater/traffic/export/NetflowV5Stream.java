@@ -87,7 +87,17 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
-      sink.flow(one, new ExportedFlow(FlowClock.plausible(last - first), rate, first, 0, UnknownFields.NONE, true, false, false));
+      sink.flow(
+          one,
+          new ExportedFlow(
+              FlowClock.plausible(last - first),
+              rate,
+              first,
+              0,
+              UnknownFields.NONE,
+              true,
+              false,
+              false));
     }
     return count > 0;
   }

@@ -1,10 +1,11 @@
 package org.highwater.traffic.live;
 
-import org.highwater.traffic.decode.Counter;
-import org.highwater.core.time.Epochs;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.decode.Counter;
+
 /**
  * Holds a listener's records until their epochs are finalized, with the account of what each epoch
  * lost. The records of the first open epoch go straight to the switch. Those of later epochs wait,
