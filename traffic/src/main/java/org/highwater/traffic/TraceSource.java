@@ -23,6 +23,9 @@ final class TraceSource implements RecordSource {
   static final String SKIPPED_SETS =
       "a set has no template, or lacks flowEndMilliseconds, addresses, the protocol or delta counts";
 
+  private static final String TWO_READINGS =
+      "a frame can be read as two different packets; capture on a named card, at the network's edge";
+
   private final String name;
   private final PipeSource.@Nullable Opener again;
   private final long length;
@@ -122,7 +125,12 @@ final class TraceSource implements RecordSource {
 
   @Override
   public String problem() {
-    return sealedGap == null ? "" : sealedGap.label() + ": " + SKIPPED_SETS;
+    if (sealedGap == null) {
+      return "";
+    }
+    return sealedGap.label()
+        + ": "
+        + (sealedGap == Counter.FRAMES_AMBIGUOUS ? TWO_READINGS : SKIPPED_SETS);
   }
 
   @Override
@@ -166,6 +174,10 @@ final class TraceSource implements RecordSource {
           openGap = null;
         }
         lastMs = batch.timeMs[batch.size - 1] + shiftMs;
+      }
+      if (decoder.gap() == Counter.FRAMES_AMBIGUOUS) {
+        long frameMs = decoder.frameMs() + shiftMs;
+        losses.mark(frameMs, frameMs, Counter.FRAMES_AMBIGUOUS);
       }
       // A recording of frames is the traffic, whatever its capture left out.
       if (decoder.skippedIpFlows()) {

@@ -18,7 +18,6 @@ import org.highwater.traffic.export.Protocol;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Frames from Linux's "any" device. */
 class CookedFramesTest extends DrivenCollector {
@@ -95,11 +94,23 @@ class CookedFramesTest extends DrivenCollector {
   }
 
   @Test
-  @ExpectedToFail("I-39: where neither reading fills the frame, the header is taken for a tag")
   void aTruncatedPacketThatLooksLikeATagHasNone() {
     ByteBuffer huge = ByteBuffer.wrap(v6(6, Arrays.copyOf(TCP, 0x6000)));
     huge.putShort(2, (short) IPV6).putInt(8, 0x2001_0db8);
     assertFound(Arrays.copyOf(huge.array(), 114), IPV6);
+  }
+
+  @Test
+  void aTruncatedFrameThatFitsBothReadingsSpoilsItsEpochInAFile() {
+    ByteBuffer huge = ByteBuffer.wrap(v6(6, Arrays.copyOf(TCP, 0x6000)));
+    huge.putShort(2, (short) IPV6).putInt(12, 0x2001_0db8).putInt(28, 0x2001_0db8);
+    byte[] frame = join(shorts(IPV6), new byte[18], Arrays.copyOf(huge.array(), 114));
+    RecordSource file =
+        Row.trace(join(pcapHeader(true, false, 276), pcapPacket(true, 6, 0, frame)));
+    assertThat(Row.drain(file)).isEmpty();
+    assertThat(file.quality(1).complete()).isFalse();
+    assertThat(file.problem()).startsWith("frames_ambiguous");
+    assertThat(file.quality(2).complete()).isTrue();
   }
 
   @Test

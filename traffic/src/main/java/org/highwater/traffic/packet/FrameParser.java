@@ -11,13 +11,18 @@ import org.highwater.traffic.decode.Counters;
 
 /** Finds a frame's outermost IP header, under any VLAN and MPLS tags. */
 public final class FrameParser {
-  private static final int IPV4 = 0x0800;
-  private static final int IPV6 = 0x86dd;
+  /** In place of a frame's end on the wire, if its original length is not known. */
+  static final long UNKNOWN_END = -1;
+
+  static final int IPV4 = 0x0800;
+  static final int IPV6 = 0x86dd;
   private static final int MPLS = 0x8847;
   private static final int MPLS_MULTICAST = 0x8848;
 
   public enum Outcome {
     RECORD,
+    /** It has a record, with the frame's length: an offload merged packets, and stated none. */
+    OFFLOADED,
     // It has a record, but ends before these fields, which its stated length has room for.
     FLAGS_CUT,
     PORTS_CUT,
@@ -28,6 +33,8 @@ public final class FrameParser {
     CUT_SHORT,
     /** Its IP header is impossible. */
     DAMAGED,
+    /** It can be read in two ways, and nothing in it tells which is right. */
+    AMBIGUOUS,
     UNKNOWN_LINK;
 
     /** As {@link UnknownFields}. */
@@ -37,33 +44,34 @@ public final class FrameParser {
         case PORTS_CUT -> UnknownFields.PORTS;
         case PORTS_AND_FLAGS_CUT -> UnknownFields.PORTS | UnknownFields.TCP_FLAGS;
         case PROTO_CUT -> UnknownFields.ALL;
-        case RECORD, NOT_IP, CUT_SHORT, DAMAGED, UNKNOWN_LINK -> UnknownFields.NONE;
+        case RECORD, OFFLOADED, NOT_IP, CUT_SHORT, DAMAGED, AMBIGUOUS, UNKNOWN_LINK ->
+            UnknownFields.NONE;
       };
     }
 
     public boolean hasRecord() {
-      return this == RECORD || cutFields() != UnknownFields.NONE;
+      return this == RECORD || this == OFFLOADED || cutFields() != UnknownFields.NONE;
     }
 
     public void count(Counters counters) {
       if (!hasRecord()) {
         counters.add(
-            this == NOT_IP
-                ? Counter.FRAMES_NOT_IP
-                : this == UNKNOWN_LINK ? Counter.FRAMES_UNKNOWN_LINK : Counter.FRAMES_DAMAGED);
+            switch (this) {
+              case NOT_IP -> Counter.FRAMES_NOT_IP;
+              case UNKNOWN_LINK -> Counter.FRAMES_UNKNOWN_LINK;
+              case AMBIGUOUS -> Counter.FRAMES_AMBIGUOUS;
+              default -> Counter.FRAMES_DAMAGED;
+            });
       }
     }
   }
-
-  /** Chosen by judgement: the padding of the shortest packet, a checksum and a tap's timestamp. */
-  private static final int LONGEST_TRAILER = 64;
 
   private FrameParser() {}
 
   /** Appends the record of the frame in {@code bytes[at, end)}, if it has one. */
   public static Outcome parse(
       LinkType link, byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
-    return parse(link, bytes, at, end, end, timeMs, batch);
+    return parse(link, bytes, at, end, UNKNOWN_END, timeMs, batch);
   }
 
   /**
@@ -78,10 +86,10 @@ public final class FrameParser {
       case LINUX_COOKED -> typed(link, bytes, at + 14, at + 16, end, wireEnd, timeMs, batch);
       case LINUX_COOKED_2 -> typed(link, bytes, at, at + 20, end, wireEnd, timeMs, batch);
       case CISCO_HDLC -> typed(link, bytes, at + 2, at + 4, end, wireEnd, timeMs, batch);
-      case RAW_IP -> byVersion(bytes, at, end, timeMs, batch);
-      case LOOPBACK -> loopback(bytes, at, end, timeMs, batch);
-      case PPP -> ppp(bytes, at, end, timeMs, batch);
-      case MPLS -> labelled(bytes, at, end, timeMs, batch);
+      case RAW_IP -> byVersion(bytes, at, end, wireEnd, timeMs, batch);
+      case LOOPBACK -> loopback(bytes, at, end, wireEnd, timeMs, batch);
+      case PPP -> ppp(bytes, at, end, wireEnd, timeMs, batch);
+      case MPLS -> labelled(bytes, at, end, wireEnd, timeMs, batch);
       case UNKNOWN -> Outcome.UNKNOWN_LINK;
     };
   }
@@ -108,69 +116,39 @@ public final class FrameParser {
       at += 4;
     }
     if (link == LinkType.LINUX_COOKED || link == LinkType.LINUX_COOKED_2) {
-      at = afterInnerTags(type, bytes, at, end, wireEnd);
+      at = Payloads.afterInnerTags(type, bytes, at, end, wireEnd);
+      if (at == Payloads.AMBIGUOUS) {
+        return Outcome.AMBIGUOUS;
+      }
     }
     return switch (type) {
-      case IPV4 -> IpParser.parseV4(bytes, at, end, timeMs, batch);
-      case IPV6 -> IpParser.parseV6(bytes, at, end, timeMs, batch);
-      case MPLS, MPLS_MULTICAST -> labelled(bytes, at, end, timeMs, batch);
+      case IPV4 -> IpParser.parseV4(bytes, at, end, wireEnd, timeMs, batch);
+      case IPV6 -> IpParser.parseV6(bytes, at, end, wireEnd, timeMs, batch);
+      case MPLS, MPLS_MULTICAST -> labelled(bytes, at, end, wireEnd, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
   }
 
-  /**
-   * Linux may give a cooked header the innermost type, and yet leave all tags but the first in the
-   * payload. The last of them then repeats that type, as a packet's own bytes can by chance.
-   */
-  private static int afterInnerTags(int type, byte[] bytes, int start, int end, long wireEnd) {
-    int at = start + 4;
-    while (at < end && isVlan(u16(bytes, at - 2))) {
-      at += 4;
-    }
-    if (at >= end || u16(bytes, at - 2) != type) {
-      return start;
-    }
-    int version = u8(bytes, at) >>> 4;
-    boolean tagged =
-        switch (type) {
-          case IPV4 ->
-              version == 4
-                  && (!IpParser.isSoundV4(bytes, start, end)
-                      || (IpParser.isSoundV4(bytes, at, end)
-                          && (fills(at + u16(bytes, at + 2), wireEnd)
-                              || !fills(start + u16(bytes, start + 2), wireEnd))));
-          case IPV6 ->
-              version == 6
-                  && (u8(bytes, start) >>> 4 != 6
-                      || (at + 6 <= end
-                          && (fills(at + 40 + u16(bytes, at + 4), wireEnd)
-                              || !fills(start + 40 + u16(bytes, start + 4), wireEnd))));
-          default -> true;
-        };
-    return tagged ? at : start;
-  }
-
-  /** Whether a packet that ends there leaves only room for padding and a trailer in its frame. */
-  private static boolean fills(int packetEnd, long wireEnd) {
-    return packetEnd <= wireEnd && wireEnd - packetEnd <= LONGEST_TRAILER;
-  }
-
-  private static boolean isVlan(int type) {
+  static boolean isVlan(int type) {
     return type == 0x8100 || type == 0x88a8 || type == 0x9100 || type == 0x9200 || type == 0x9300;
   }
 
   private static Outcome labelled(
-      byte[] bytes, int start, int end, long timeMs, RecordBatch batch) {
+      byte[] bytes, int start, int end, long wireEnd, long timeMs, RecordBatch batch) {
     for (int at = start; at + 4 <= end; at += 4) {
       boolean bottomOfStack = (bytes[at + 2] & 1) != 0;
       if (bottomOfStack) {
-        return byVersion(bytes, at + 4, end, timeMs, batch);
+        Outcome payload = Payloads.underLabel(bytes, at + 4, end, wireEnd);
+        return payload == Outcome.RECORD
+            ? byVersion(bytes, at + 4, end, wireEnd, timeMs, batch)
+            : payload;
       }
     }
     return Outcome.CUT_SHORT;
   }
 
-  private static Outcome loopback(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
+  private static Outcome loopback(
+      byte[] bytes, int at, int end, long wireEnd, long timeMs, RecordBatch batch) {
     if (at + 4 > end) {
       return Outcome.CUT_SHORT;
     }
@@ -178,12 +156,13 @@ public final class FrameParser {
     int word = i32(bytes, at);
     int family = (word & 0xffff) == 0 ? Integer.reverseBytes(word) : word;
     return switch (family) {
-      case 2, 10, 23, 24, 28, 30 -> byVersion(bytes, at + 4, end, timeMs, batch);
+      case 2, 10, 23, 24, 28, 30 -> byVersion(bytes, at + 4, end, wireEnd, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
   }
 
-  private static Outcome ppp(byte[] bytes, int start, int end, long timeMs, RecordBatch batch) {
+  private static Outcome ppp(
+      byte[] bytes, int start, int end, long wireEnd, long timeMs, RecordBatch batch) {
     if (start + 4 > end) {
       return Outcome.CUT_SHORT;
     }
@@ -192,19 +171,20 @@ public final class FrameParser {
     int protocol = compressed ? u8(bytes, at) : u16(bytes, at);
     at += compressed ? 1 : 2;
     return switch (protocol) {
-      case 0x21, 0x57 -> byVersion(bytes, at, end, timeMs, batch);
-      case 0x281, 0x283 -> labelled(bytes, at, end, timeMs, batch);
+      case 0x21, 0x57 -> byVersion(bytes, at, end, wireEnd, timeMs, batch);
+      case 0x281, 0x283 -> labelled(bytes, at, end, wireEnd, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
   }
 
-  private static Outcome byVersion(byte[] bytes, int at, int end, long timeMs, RecordBatch batch) {
+  private static Outcome byVersion(
+      byte[] bytes, int at, int end, long wireEnd, long timeMs, RecordBatch batch) {
     if (at >= end) {
       return Outcome.CUT_SHORT;
     }
     return switch (u8(bytes, at) >>> 4) {
-      case 4 -> IpParser.parseV4(bytes, at, end, timeMs, batch);
-      case 6 -> IpParser.parseV6(bytes, at, end, timeMs, batch);
+      case 4 -> IpParser.parseV4(bytes, at, end, wireEnd, timeMs, batch);
+      case 6 -> IpParser.parseV6(bytes, at, end, wireEnd, timeMs, batch);
       default -> Outcome.NOT_IP;
     };
   }

@@ -6,6 +6,7 @@ import static org.highwater.traffic.decode.Bytes.u32;
 import static org.highwater.traffic.decode.Bytes.u8;
 
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 
@@ -15,7 +16,11 @@ final class IpParser {
   private static final int ROUTING = 43;
   private static final int FRAGMENT = 44;
   private static final int AUTHENTICATION = 51;
+  private static final int NO_NEXT_HEADER = 59;
   private static final int DESTINATION_OPTIONS = 60;
+
+  /** What Ethernet's padding and checksum add to an IPv6 packet that really has no payload. */
+  private static final int EMPTY_V6_TRAILER = 10;
 
   // Offsets in a transport header.
   private static final int PORTS_END = 4;
@@ -36,30 +41,46 @@ final class IpParser {
     return sum % 0xffff == 0;
   }
 
-  static Outcome parseV4(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+  static Outcome parseV4(
+      byte[] bytes, int at, int captureEnd, long wireEnd, long timeMs, RecordBatch batch) {
     if (at + 20 > captureEnd || u8(bytes, at) < 0x45 || u8(bytes, at) > 0x4f) {
       return at + 20 > captureEnd ? Outcome.CUT_SHORT : Outcome.DAMAGED;
     }
     int length = u16(bytes, at + 2);
+    if (length == 0 && wireEnd == FrameParser.UNKNOWN_END) {
+      return Outcome.CUT_SHORT;
+    }
+    long ipBytes = length == 0 ? Math.max(wireEnd, captureEnd) - at : length;
     boolean laterFragment = (u16(bytes, at + 6) & 0x1fff) != 0;
     int end = laterFragment ? at : end(at, length, captureEnd);
     int proto = u8(bytes, at + 9);
     int next = at + (bytes[at] & 0xf) * 4;
     long header = header(false, proto, bytes, next, end);
-    batch.add(timeMs, 0, u32(bytes, at + 12), 0, u32(bytes, at + 16), header, 1, length);
+    batch.add(timeMs, 0, u32(bytes, at + 12), 0, u32(bytes, at + 16), header, 1, ipBytes);
+    if (length == 0 && ipBytes > InputSampling.STANDARD_PACKET_BYTES) {
+      return Outcome.OFFLOADED;
+    }
     return laterFragment
         ? Outcome.RECORD
         : outcome(proto, next, end, end(at, length, Integer.MAX_VALUE));
   }
 
-  static Outcome parseV6(byte[] bytes, int at, int captureEnd, long timeMs, RecordBatch batch) {
+  static Outcome parseV6(
+      byte[] bytes, int at, int captureEnd, long wireEnd, long timeMs, RecordBatch batch) {
     if (at + 40 > captureEnd || u8(bytes, at) >>> 4 != 6) {
       return at + 40 > captureEnd ? Outcome.CUT_SHORT : Outcome.DAMAGED;
     }
     int payloadLength = u16(bytes, at + 4);
     int proto = u8(bytes, at + 6);
     int next = at + 40;
-    int end = end(next, payloadLength, captureEnd);
+    long frameEnd = Math.max(wireEnd, captureEnd);
+    boolean unstated =
+        payloadLength == 0 && proto != NO_NEXT_HEADER && frameEnd - next > EMPTY_V6_TRAILER;
+    if (unstated && wireEnd == FrameParser.UNKNOWN_END) {
+      return Outcome.CUT_SHORT;
+    }
+    long ipBytes = unstated ? frameEnd - at : payloadLength + 40;
+    int end = payloadLength == 0 && !unstated ? next : end(next, payloadLength, captureEnd);
     boolean laterFragment = false;
     while (isExtension(proto) && next + readBytes(proto) <= end) {
       int extension = proto;
@@ -80,8 +101,11 @@ final class IpParser {
         i64(bytes, at + 32),
         header(true, proto, bytes, next, end),
         1,
-        payloadLength + 40);
-    if (laterFragment) {
+        ipBytes);
+    if (unstated && ipBytes > InputSampling.STANDARD_PACKET_BYTES) {
+      return Outcome.OFFLOADED;
+    }
+    if (laterFragment || ipBytes == 40) {
       return Outcome.RECORD;
     }
     int statedEnd = end(at + 40, payloadLength, Integer.MAX_VALUE);

@@ -25,7 +25,8 @@ final class CapturedFrame {
       case CUT_SHORT -> cut || link == LinkType.RAW_IP ? Counter.FRAMES_DAMAGED : null;
       case FLAGS_CUT, PORTS_CUT, PORTS_AND_FLAGS_CUT, PROTO_CUT ->
           cut && capturedBytes < ENOUGH_BYTES ? Counter.FRAMES_DAMAGED : null;
-      case RECORD, NOT_IP, DAMAGED -> null;
+      case AMBIGUOUS -> Counter.FRAMES_AMBIGUOUS;
+      case RECORD, OFFLOADED, NOT_IP, DAMAGED -> null;
     };
   }
 
