@@ -26,6 +26,7 @@
     <module>cli</module>
     <module>lab</module>
     <module>system-tests</module>
+    <module>test-lanes</module>
   </modules>
 
   <properties>
@@ -381,7 +382,11 @@
           </execution>
         </executions>
       </plugin>
-      <!-- Maven itself may run on an older Java. The compiler and the tests use the JDK found here. -->
+      <!--
+        Maven itself may run on an older Java. The compiler and the tests use the JDK found here.
+        The goal is not marked as thread-safe, and .mvn/jvm.config hides that warning: it writes its
+        cache of JDKs in this parent module, which is built alone, and the other modules only read it.
+      -->
       <plugin>
         <artifactId>maven-toolchains-plugin</artifactId>
         <version>3.2.0</version>

@@ -19,6 +19,7 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  @Tag("sweep")
   void everyPromiseHoldsThroughSeededFaults() {
     int cores = Runtime.getRuntime().availableProcessors();
     boolean ci = Boolean.parseBoolean(System.getenv("CI"));

@@ -33,6 +33,7 @@ import org.highwater.lab.launch.SwitchTraffic.Generated;
 import org.highwater.lab.launch.SwitchTraffic.Scripted;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * mostly wait for the clock, so all run at once, on four small clusters. Two of those are idle
  * until every query of theirs has been admitted, however long this machine takes over that.
  */
+@Tag("timed")
 class ScenariosIT {
   /** One full link in small: 200,000 address pairs an epoch. */
   private static final Workload BUSY = Workload.parse("wide,seed=1,switches=1,markers");
