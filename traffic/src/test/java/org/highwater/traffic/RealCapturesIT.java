@@ -21,6 +21,7 @@ import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.ExportStream;
+import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.IpfixWriter;
@@ -171,8 +172,8 @@ class RealCapturesIT {
     ExportSink sink =
         new ExportSink() {
           @Override
-          public void flow(RecordBatch one, long durationMs, int samplingRate) {
-            packet(one, samplingRate);
+          public void flow(RecordBatch one, ExportedFlow flow) {
+            packet(one, flow.samplingRate());
           }
 
           @Override
