@@ -2,7 +2,6 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
-import static org.highwater.traffic.Ipfix.PLAIN;
 
 import java.io.IOException;
 import java.math.BigInteger;

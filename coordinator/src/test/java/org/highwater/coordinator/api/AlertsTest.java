@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.highwater.traffic.Ipfix.PLAIN;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpServer;

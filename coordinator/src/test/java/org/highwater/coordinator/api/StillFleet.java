@@ -2,10 +2,7 @@ package org.highwater.coordinator.api;
 
 import java.util.List;
 import java.util.Map;
-import org.highwater.aggregation.cluster.Peer;
 import org.highwater.core.catalog.Fleet;
-import org.highwater.core.catalog.Fleet.Delivery;
-import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;

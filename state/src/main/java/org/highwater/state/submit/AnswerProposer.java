@@ -16,7 +16,6 @@ import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.AnswerLog;
-import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;

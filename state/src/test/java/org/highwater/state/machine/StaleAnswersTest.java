@@ -145,7 +145,7 @@ class StaleAnswersTest {
         Publish.newBuilder()
             .addAllBatches(
                 AnswerBatchCodec.pack(
-                    List.of(Samples.answer(query.number(), epoch, 0, "0-15")), madeBy));
+                    List.of(Samples.answer(query.number(), epoch, 0, "0-15")), madeBy, "cluster"));
     replica.apply(Command.newBuilder().setPublish(publish));
     return replica.state.latest(query.number(), epoch) != null;
   }

@@ -85,6 +85,11 @@ class CommandSubmitterTest {
     public void yieldLead() {}
 
     @Override
+    public Optional<String> cluster() {
+      return Optional.of("0000000000000001");
+    }
+
+    @Override
     public Optional<String> leader() {
       return Optional.of("a");
     }

@@ -98,6 +98,11 @@ final class Replica implements ReplicatedLog {
   }
 
   @Override
+  public Optional<String> cluster() {
+    return Optional.of("0000000000000001");
+  }
+
+  @Override
   public Optional<String> leader() {
     return Optional.ofNullable(consensus.leader()).map(Host::name);
   }
