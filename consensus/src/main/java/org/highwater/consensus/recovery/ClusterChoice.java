@@ -17,7 +17,7 @@ final class ClusterChoice {
   /**
    * @param configuredVoters those in this node's configuration file
    * @param ordered the id of the cluster that an operator has told it to join
-   * @param answers this node's among them
+   * @param answers this node's first
    */
   static StartDecision decide(
       String self, Set<String> configuredVoters, OptionalLong ordered, List<NodeStatus> answers) {

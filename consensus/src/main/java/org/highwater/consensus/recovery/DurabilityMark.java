@@ -35,8 +35,10 @@ public final class DurabilityMark {
    * Whose mark this is, and what that node knew of the others.
    *
    * @param caughtUp the run that the mark speaks for in full, or {@link Run#NONE}
+   * @param unbroken the last of the runs that have followed each other under this mark since one
+   *     caught up
    */
-  record Holder(SeatTable table, Map<String, ClockOffset> offsets, Run caughtUp) {}
+  record Holder(SeatTable table, Map<String, ClockOffset> offsets, Run caughtUp, Run unbroken) {}
 
   private final Memory memory;
   private long term;
@@ -87,6 +89,10 @@ public final class DurabilityMark {
     }
   }
 
+  synchronized long term() {
+    return term;
+  }
+
   synchronized LogPosition committed() {
     return committed;
   }
@@ -100,9 +106,9 @@ public final class DurabilityMark {
     write();
   }
 
-  /** A new run has promised nothing. What was committed stays so, within one cluster. */
+  /** A new run has acknowledged nothing. Terms and commits still stand, within one cluster. */
   synchronized void startOver(Holder now, boolean isSameCluster) throws IOException {
-    term = 0;
+    term = isSameCluster ? term : 0;
     acknowledged = LogPosition.NONE;
     committed = isSameCluster ? committed : LogPosition.NONE;
     setHolder(now);

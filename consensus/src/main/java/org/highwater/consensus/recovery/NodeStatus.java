@@ -9,6 +9,8 @@ import org.highwater.consensus.seats.SeatTable;
  * What a coordinator says of itself in a poll.
  *
  * @param saved the last entry that it knows to be committed, which its disk may have lost
+ * @param remembers its mark has seen every commit in its seat, so none of those is beyond that
+ *     entry
  * @param heard the seats whose holders it still hears
  * @param forming an operator asked it to form a cluster, and it has not yet caught up in one
  */
@@ -17,6 +19,7 @@ public record NodeStatus(
     Stage stage,
     DiskContents log,
     LogPosition saved,
+    boolean remembers,
     Set<String> heard,
     boolean forming) {
 

@@ -62,7 +62,9 @@ public final class Recovery {
    */
   private @Nullable SeatTable onDisk;
 
+  // These two are kept in the mark, whose Holder describes them.
   private Run caughtUpRun = Run.NONE;
+  private Run unbrokenRun = Run.NONE;
 
   /** The runs that answered the last poll of this node's run. */
   private Map<String, Run> told = Map.of();
@@ -92,6 +94,7 @@ public final class Recovery {
     if (earlier.isPresent()) {
       seats.replace(earlier.get().table(), earlier.get().offsets());
       caughtUpRun = earlier.get().caughtUp();
+      unbrokenRun = earlier.get().unbroken();
     }
   }
 
@@ -131,6 +134,7 @@ public final class Recovery {
   private void enter(SeatTable table) throws IOException {
     seats.replace(table, Map.of());
     caughtUpRun = Run.NONE;
+    unbrokenRun = Run.NONE;
     mark.startOver(holder(), false);
   }
 
@@ -144,6 +148,7 @@ public final class Recovery {
   public synchronized void distrustMemory() throws IOException {
     leaveSeat();
     caughtUpRun = Run.NONE;
+    unbrokenRun = Run.NONE;
     atRest = null;
     mark.setHolder(holder());
   }
@@ -176,7 +181,14 @@ public final class Recovery {
               table.runs(),
               table.locations());
     }
-    return new NodeStatus(table, stage, log, mark.committed().max(applied), seats.heard(), forming);
+    return new NodeStatus(
+        table,
+        stage,
+        new DiskContents(Math.max(log.term(), mark.term()), log.last(), log.members()),
+        mark.committed().max(applied),
+        remembers(),
+        seats.heard(),
+        forming);
   }
 
   private SeatTable sync() throws IOException {
@@ -190,7 +202,11 @@ public final class Recovery {
   }
 
   private DurabilityMark.Holder holder() {
-    return new DurabilityMark.Holder(seats.table(), seats.offsets(), caughtUpRun);
+    return new DurabilityMark.Holder(seats.table(), seats.offsets(), caughtUpRun, unbrokenRun);
+  }
+
+  private boolean remembers() {
+    return seats.holds(seats.table().name(), unbrokenRun);
   }
 
   /**
@@ -198,16 +214,32 @@ public final class Recovery {
    *
    * @param self what this node said when it began the poll
    * @param ordered the id of the cluster that an operator has told it to join
-   * @return empty if this node is admitted
+   * @return empty if this node may vote, or follows voters that are caught up
    */
   public synchronized Optional<StartDecision> onPoll(
       NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) throws IOException {
     replies.forEach(reply -> seats.learn(reply.table()));
+    if (stage == Stage.CLAIMING
+        && !self.log().holdsLog()
+        && belongsElsewhere(self, replies, ordered)) {
+      leaveSeat();
+      onDisk = null;
+    }
     StartDecision decision = new StartDecision.Wait("the answers to a poll");
     if (self.run().equals(seats.run()) && stage != Stage.CAUGHT_UP) {
       decision = stage == Stage.ASKING ? ask(self, replies, ordered) : callRoll(self, replies);
     }
-    return isAdmitted() ? Optional.empty() : Optional.of(decision);
+    boolean waits = minLog.equals(LogPosition.BEYOND) && !(decision instanceof StartDecision.Admit);
+    return waits ? Optional.of(decision) : Optional.empty();
+  }
+
+  /** Nothing ties an empty disk to a cluster that was given up before it could enter. */
+  private boolean belongsElsewhere(
+      NodeStatus self, List<NodeStatus> replies, OptionalLong ordered) {
+    StartDecision choice =
+        ClusterChoice.decide(self.name(), configuredVoters, ordered, with(self, replies));
+    return choice instanceof StartDecision.FormCluster
+        || (choice instanceof StartDecision.Admit admit && !admit.cluster().equals(self.cluster()));
   }
 
   /** A claim unseats the holder, so it is made only if it can succeed and the holder seems gone. */
@@ -244,7 +276,9 @@ public final class Recovery {
       seats.onAnotherDisk();
       onDisk = blank;
     }
+    boolean remembers = remembers();
     seats.claim(address, random);
+    unbrokenRun = remembers ? seats.run() : Run.NONE;
     if (isEmpty && admit.isNew()) {
       seats.setCondition(DiskCondition.NEW);
     }
@@ -276,11 +310,6 @@ public final class Recovery {
     StartDecision prospect = RollCall.decide(cluster, with(self, replies));
     if (prospect instanceof StartDecision.Admit) {
       return new StartDecision.Wait("the other voters to take their seats");
-    }
-    if (stage == Stage.CLAIMING && !self.log().holdsLog()) {
-      // Nothing ties an empty disk to a cluster that may be gone.
-      leaveSeat();
-      onDisk = null;
     }
     return prospect;
   }
@@ -329,6 +358,7 @@ public final class Recovery {
   public synchronized void caughtUp() throws IOException {
     seats.setCondition(DiskCondition.WHOLE);
     caughtUpRun = seats.run();
+    unbrokenRun = caughtUpRun;
     minLog = LogPosition.NONE;
     stage = Stage.CAUGHT_UP;
     sync();

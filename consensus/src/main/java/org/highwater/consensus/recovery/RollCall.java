@@ -26,18 +26,34 @@ final class RollCall {
   /** Those in a seat. An empty disk may sit in any cluster's. */
   private final List<NodeStatus> voters;
 
+  /** Whether voters that have forgotten nothing answer from a seat of every majority. */
+  private final boolean isVouchedFor;
+
   private RollCall(ClusterIdentity cluster, List<NodeStatus> answers) {
     this.cluster = cluster;
     this.answers = answers;
+    this.isVouchedFor =
+        cluster.meetsEveryMajority(
+            answers.stream()
+                .filter(
+                    one ->
+                        cluster.seats().contains(one.name())
+                            && isMember(one)
+                            && one.stage() == Stage.CAUGHT_UP)
+                .count());
+    // Such voters hold all that a later disk saved, and the asking node's claim ends that disk's
+    // run.
+    String vouchedFor = isVouchedFor ? answers.getFirst().name() : "";
     this.voters =
         answers.stream()
             .filter(one -> cluster.seats().contains(one.name()))
             .filter(one -> isMember(one) || !one.log().holdsLog())
-            .filter(one -> condition(one) != DiskCondition.DISPLACED)
+            .filter(
+                one -> condition(one) != DiskCondition.DISPLACED || one.name().equals(vouchedFor))
             .toList();
   }
 
-  /** The answers include that of the node which asks. */
+  /** The first answer is that of the node which asks. */
   static StartDecision decide(ClusterIdentity cluster, List<NodeStatus> answers) {
     return new RollCall(cluster, answers).decide();
   }
@@ -51,9 +67,7 @@ final class RollCall {
       return new StartDecision.Wait("a voter that holds the log" + strangers());
     }
     Optional<String> obstacle = obstacle(newest.get());
-    long caughtUp =
-        voters.stream().filter(one -> isMember(one) && one.stage() == Stage.CAUGHT_UP).count();
-    if (obstacle.isPresent() && !cluster.meetsEveryMajority(caughtUp)) {
+    if (obstacle.isPresent() && !isVouchedFor) {
       return new StartDecision.Wait(obstacle.get() + ". " + HOW_TO_OVERRIDE + strangers());
     }
     return new StartDecision.Admit(
@@ -77,7 +91,13 @@ final class RollCall {
           "%s, which may hold saved data that no disk here has (the newest log here is on %s). If a machine is gone for good, start another in its place"
               .formatted(String.join(" and ", absent), newest.name()));
     }
-    List<String> blank = those(DiskCondition.BLANK);
+    List<String> blank =
+        voters.stream()
+            .filter(
+                one -> condition(one) == DiskCondition.BLANK && !(isMember(one) && one.remembers()))
+            .map(NodeStatus::name)
+            .sorted()
+            .toList();
     if (!isNew() && !cluster.meetsEveryMajority(voters.size() - blank.size())) {
       return Optional.of(
           "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data"
@@ -111,15 +131,11 @@ final class RollCall {
   }
 
   private boolean isNew() {
-    return those(DiskCondition.WHOLE).isEmpty() && !those(DiskCondition.NEW).isEmpty();
+    return isAny(DiskCondition.NEW) && !isAny(DiskCondition.WHOLE);
   }
 
-  private List<String> those(DiskCondition condition) {
-    return voters.stream()
-        .filter(one -> condition(one) == condition)
-        .map(NodeStatus::name)
-        .sorted()
-        .toList();
+  private boolean isAny(DiskCondition condition) {
+    return voters.stream().anyMatch(one -> condition(one) == condition);
   }
 
   private DiskCondition condition(NodeStatus one) {

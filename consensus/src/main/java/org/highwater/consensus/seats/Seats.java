@@ -84,10 +84,12 @@ public final class Seats {
 
   /** The seats whose holders have been heard lately. */
   public synchronized Set<String> heard() {
-    long sinceMs = clock.monotonicMs() - HEARD_FOR_MS;
+    long nowMs = clock.monotonicMs();
     return offsets.entrySet().stream()
         .filter(
-            seat -> seat.getValue().atMs() > sinceMs && holds(seat.getKey(), seat.getValue().run()))
+            seat ->
+                Math.abs(nowMs - seat.getValue().atMs()) < HEARD_FOR_MS
+                    && holds(seat.getKey(), seat.getValue().run()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

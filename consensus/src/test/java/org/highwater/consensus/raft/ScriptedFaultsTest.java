@@ -1,0 +1,230 @@
+package org.highwater.consensus.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Chosen faults against the real recovery code, in virtual time. */
+class ScriptedFaultsTest {
+  private static final SimulatedMachine.Disk EMPTY = SimulatedMachine.Disk.EMPTY;
+
+  private final SimulatedCluster cluster = new SimulatedCluster(3, 1);
+  private final SimulatedMachine a = cluster.machines.get(0);
+  private final SimulatedMachine b = cluster.machines.get(1);
+  private final SimulatedMachine c = cluster.machines.get(2);
+
+  @Test
+  void twoProcessesThatOnlyRestartNeedNoThird() {
+    cluster.machines.forEach(SimulatedMachine::kill);
+    a.start();
+    b.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void aRebootBesideADeadVoterWaitsUntilAnEmptyMachineTakesThatSeat() {
+    c.kill();
+    b.rebootWith(b.disk);
+    assertWaits(b, "c, which may hold saved data");
+
+    cluster.add("c", EMPTY);
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void fiveVotersOutlastADeathAndAReboot() {
+    SimulatedCluster five = new SimulatedCluster(5, 1);
+    five.machines.get(0).kill();
+    five.machines.get(1).rebootWith(EMPTY);
+    five.assertAllServe();
+  }
+
+  @Test
+  void anOldDiskDoesNotReachItsMark() {
+    SimulatedMachine.Disk old = b.disk;
+    saveWithoutCAndLoseA();
+    b.restartWith(old);
+    assertWaits(b, "a, which may hold saved data");
+
+    a.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void allRebootAndOnlyTheNewestLogIsElected() {
+    saveWithoutCAndLoseA();
+    b.rebootWith(EMPTY);
+    c.rebootWith(c.disk);
+    a.rebootWith(a.disk);
+    cluster.runUntil(
+        () -> b.disk.term() > 0 && c.waitingFor().isEmpty(), SimulatedCluster.PATIENCE_MS);
+    a.pause();
+    cluster.run(SimulatedCluster.PATIENCE_MS);
+
+    a.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void mostDisksLostIsForAnOperator() {
+    a.rebootWith(EMPTY);
+    b.rebootWith(EMPTY);
+    assertWaits(a, "a majority of disks lost");
+  }
+
+  @Test
+  void unlessTheirMarksShowThatTheLastDiskHasAllThatWasSaved() {
+    cluster.isolate(a);
+    cluster.isolate(b);
+    cluster.run(1_000);
+    c.store(
+        Stream.of(a.disk, b.disk, c.disk)
+            .max(Comparator.comparing(SimulatedMachine.Disk::last))
+            .orElseThrow()
+            .log());
+    cluster.heal();
+    a.restartWith(EMPTY);
+    b.restartWith(EMPTY);
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void asTheyDoNotIfItIsBehind() {
+    saveWithoutCAndLoseA();
+    a.restartWith(EMPTY);
+    b.restartWith(EMPTY);
+    assertWaits(a, "knows to be saved");
+  }
+
+  @Test
+  void aSecondMachineWaitsWhileTheHolderIsHeard() {
+    SimulatedMachine second = cluster.add("c", EMPTY);
+    cluster.run(SimulatedCluster.PATIENCE_MS);
+    assertThat(second.waitingFor()).contains("still hears another process named c");
+    assertThat(c.serves()).isTrue();
+  }
+
+  @Test
+  void aReplacedMachineThatWakesMakesNoMajorityAndCompletesNoRollCall() {
+    SimulatedMachine.Disk old = a.disk;
+    c.pause();
+    SimulatedMachine successor = cluster.add("c", EMPTY);
+    cluster.runUntil(successor::serves, SimulatedCluster.PATIENCE_MS);
+    b.kill();
+    assertThat(cluster.saves()).isTrue();
+    a.kill();
+    successor.kill();
+
+    b.start();
+    c.start();
+    assertWaits(c, "the disk of c has been replaced");
+    a.rebootWith(old);
+    assertWaits(a, "the disk of c has been replaced");
+
+    c.kill();
+    successor.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void aCopyFromBeforeAnEmptyDiskIsNotDisplacedOnTheMachineThatRemembersBoth() {
+    SimulatedMachine.Disk old = b.disk;
+    b.restartWith(EMPTY);
+    cluster.assertAllServe();
+
+    a.rebootWith(a.disk);
+    b.restartWith(old);
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void oneMarkShowsThatEveryDiskWasPutBack() {
+    List<SimulatedMachine.Disk> old = List.of(a.disk, b.disk, c.disk);
+    cluster.run(2_000);
+    a.restartWith(old.get(0));
+    b.rebootWith(old.get(1));
+    c.rebootWith(old.get(2));
+    assertWaits(c, "which a knows to be saved");
+  }
+
+  @Test
+  void aLongPauseEndsNoRun() {
+    b.pause();
+    cluster.run(60_000);
+    a.kill();
+    b.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void aMachineThatIsPutBackWithItsMemoryIsGivenAwayByItsClock() {
+    SimulatedMachine.Image image = b.image();
+    saveWithoutCAndLoseA();
+    b.putBack(image);
+    assertWaits(b, "a, which may hold saved data");
+
+    a.start();
+    cluster.assertAllServe();
+  }
+
+  /** Limit A. The three machines start from the same disks in both histories. */
+  @ParameterizedTest(name = "more was saved: {0}")
+  @ValueSource(booleans = {false, true})
+  void rebootedMachinesCannotTellThatEveryDiskIsOld(boolean moreWasSaved) {
+    List<SimulatedMachine.Disk> disks = List.of(a.disk, b.disk, c.disk);
+    cluster.run(moreWasSaved ? 2_000 : 0);
+    for (int i = 0; i < disks.size(); i++) {
+      cluster.machines.get(i).rebootWith(disks.get(i));
+    }
+    assertGoesOn(moreWasSaved);
+  }
+
+  /**
+   * Limit B. In both histories b has the same disk and memory, and its clock shows the right time.
+   */
+  @ParameterizedTest(name = "more was saved: {0}")
+  @ValueSource(booleans = {false, true})
+  void nobodyCanTellAMachineThatIsPutBackIfItsClockIsMovedOn(boolean moreWasSaved) {
+    SimulatedMachine.Image image = b.image();
+    cluster.isolate(c);
+    if (!moreWasSaved) {
+      b.pause();
+    }
+    cluster.run(3_000);
+    a.kill();
+    cluster.heal();
+    b.putBack(
+        new SimulatedMachine.Image(
+            image.disk(), image.mark(), b.clock.monotonicMs(), image.takenMs()));
+    assertGoesOn(moreWasSaved);
+  }
+
+  private void assertGoesOn(boolean losingData) {
+    if (losingData) {
+      assertThatThrownBy(cluster::assertAllServe)
+          .hasMessageMatching("(?s).*(was replaced|one leader).*");
+    } else {
+      cluster.assertAllServe();
+    }
+  }
+
+  private void saveWithoutCAndLoseA() {
+    cluster.isolate(c);
+    assertThat(cluster.saves()).isTrue();
+    cluster.run(1_000);
+    a.kill();
+    b.kill();
+    cluster.heal();
+  }
+
+  private void assertWaits(SimulatedMachine machine, String words) {
+    assertThat(cluster.saves()).isFalse();
+    assertThat(machine.waitingFor()).contains(words);
+  }
+}
