@@ -41,16 +41,21 @@ final class RollCall {
                             && isMember(one)
                             && one.stage() == Stage.CAUGHT_UP)
                 .count());
-    // Such voters hold all that a later disk saved, and the asking node's claim ends that disk's
-    // run.
-    String vouchedFor = isVouchedFor ? answers.getFirst().name() : "";
     this.voters =
         answers.stream()
             .filter(one -> cluster.seats().contains(one.name()))
             .filter(one -> isMember(one) || !one.log().holdsLog())
             .filter(
-                one -> condition(one) != DiskCondition.DISPLACED || one.name().equals(vouchedFor))
+                one -> condition(one) != DiskCondition.DISPLACED || hasSucceededTheLaterDisk(one))
             .toList();
+  }
+
+  /**
+   * Caught-up voters hold all that it saved. It can save no more once a newer run is admitted, or
+   * by the end of that run's own polls.
+   */
+  private boolean hasSucceededTheLaterDisk(NodeStatus displaced) {
+    return isVouchedFor && (displaced.takesPart() || displaced.equals(answers.getFirst()));
   }
 
   /** The first answer is that of the node which asks. */

@@ -69,7 +69,13 @@ final class Fingerprint {
     long bits = (one.runs[seat] * 8L + one.matched[seat]) * 2 + (one.vote == seat ? 1 : 0);
     for (int set :
         new int[] {
-          one.votes, one.noticedBy, poll.told(), poll.heard(), poll.caughtUp(), poll.blank()
+          one.votes,
+          one.noticedBy,
+          poll.told(),
+          poll.heard(),
+          poll.caughtUp(),
+          poll.blank(),
+          poll.displaced()
         }) {
       bits = 2 * bits + ((set >> seat) & 1);
     }

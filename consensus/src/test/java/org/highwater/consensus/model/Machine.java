@@ -30,8 +30,9 @@ final class Machine implements Cloneable {
    * @param told the seats that answered the first
    * @param heard those that answered the second, of which the rest tell
    */
-  record Poll(int told, int heard, int caughtUp, int blank, int term, int newestLog) {
-    static final Poll NONE = new Poll(0, 0, 0, 0, 0, 0);
+  record Poll(
+      int told, int heard, int caughtUp, int blank, int displaced, int term, int newestLog) {
+    static final Poll NONE = new Poll(0, 0, 0, 0, 0, 0, 0);
   }
 
   final int seat;

@@ -91,7 +91,10 @@ final class SeatModel {
     World next = now.clone();
     Machine asker = next.edit(from);
     Machine asked = next.edit(to);
-    if (!hear(asker, asked) || !hear(asked, asker) || asked.condition == DiskCondition.DISPLACED) {
+    boolean isDisplaced = asked.condition == DiskCondition.DISPLACED;
+    if (!hear(asker, asked)
+        || !hear(asked, asker)
+        || (isDisplaced && asked.stage == Stage.CLAIMING)) {
       return;
     }
     Machine.Poll poll = asker.poll;
@@ -100,7 +103,7 @@ final class SeatModel {
       return;
     }
     if (isFirst) {
-      asker.poll = new Machine.Poll(poll.told() | asked.bit(), 0, 0, 0, 0, 0);
+      asker.poll = new Machine.Poll(poll.told() | asked.bit(), 0, 0, 0, 0, 0, 0);
     } else {
       asker.poll =
           new Machine.Poll(
@@ -108,6 +111,7 @@ final class SeatModel {
               poll.heard() | asked.bit(),
               poll.caughtUp() | (asked.stage == Stage.CAUGHT_UP ? asked.bit() : 0),
               poll.blank() | (asked.condition == DiskCondition.BLANK ? asked.bit() : 0),
+              poll.displaced() | (isDisplaced ? asked.bit() : 0),
               asker.stage == Stage.CLAIMING ? Math.max(poll.term(), asked.term) : 0,
               Math.max(poll.newestLog(), PackedLogs.rank(asked.log)));
       admitIfAble(next, asker);
@@ -126,9 +130,9 @@ final class SeatModel {
   private void admitIfAble(World next, Machine asker) {
     Machine.Poll poll = asker.poll;
     boolean isVouchedFor = Integer.bitCount(poll.caughtUp()) >= bounds.enough();
-    int present =
-        Integer.bitCount(poll.heard())
-            + (asker.condition != DiskCondition.DISPLACED || isVouchedFor ? 1 : 0);
+    int displaced =
+        poll.displaced() | (asker.condition == DiskCondition.DISPLACED ? asker.bit() : 0);
+    int present = Integer.bitCount((poll.heard() | asker.bit()) & ~(isVouchedFor ? 0 : displaced));
     for (int run : asker.runs) {
       present += (run & Machine.TAKEN_FOR_DEAD) != 0 && poll.caughtUp() != 0 ? 1 : 0;
     }

@@ -121,7 +121,10 @@ class SeededFaultsTest {
     private boolean isBearableWith(List<SimulatedMachine> more) {
       Set<String> seats = new HashSet<>(cloned);
       Stream.concat(harmed.stream(), more.stream()).forEach(machine -> seats.add(machine.name));
-      return seats.size() <= cluster.seats().size() / 2;
+      // Limit A: some seat's only disk must remember which machines have been replaced.
+      return seats.size() <= cluster.seats().size() / 2
+          && cluster.seats().stream()
+              .anyMatch(seat -> !seats.contains(seat) && inSeat(seat).size() == 1);
     }
 
     /**
