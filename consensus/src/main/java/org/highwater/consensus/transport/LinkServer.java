@@ -9,6 +9,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +56,9 @@ public final class LinkServer implements AutoCloseable {
 
   /** A caller greets as soon as its handshake ends. Chosen by hand: over its time for that. */
   private static final int HELLO_TIMEOUT_MS = 5_000;
+
+  /** Two for each process. A seat's machines and their dead processes may overlap for a moment. */
+  private static final int MAX_CONNECTIONS_PER_NAME = 8;
 
   /** Answers calls. It runs on a socket's thread, so it must not block. */
   public interface Service {
@@ -191,6 +197,12 @@ public final class LinkServer implements AutoCloseable {
       Caller replaced = newest.put(key(channel), this);
       if (replaced != null) {
         replaced.connection.reset();
+      }
+      List<Caller> namesakes =
+          newest.values().stream().filter(other -> other.peer.name().equals(peer.name())).toList();
+      if (namesakes.size() > MAX_CONNECTIONS_PER_NAME) {
+        Collections.max(namesakes, Comparator.comparingInt(other -> other.silentMs.get()))
+            .drop("no_room");
       }
       end.send(MessageKind.KEEPALIVE, 0, new byte[0]);
     }
