@@ -278,36 +278,27 @@ class Operations(Scenario):
         self.expect(len(set(read)) == len(read) and epochs == list(range(epochs[0], epochs[0] + 20)), "watch printed %d answers of %d epochs, from %d to %d" % (len(read), len(epochs), epochs[0], epochs[-1]))
 
     def members(self):
-        """P61. A coordinator is added and the leader removed, twice. Then one of the voters that are left is killed."""
+        """P61. The leader's machine is replaced, twice. Then a voter is killed."""
         def run(*words):
             subprocess.run(["./highwater", *words], check=True, stdout=subprocess.DEVNULL)
-        first, template, current = now() // 5000, self.nodes[0], list(self.nodes)
+        first, current = now() // 5000, self.nodes
         for node in range(len(self.nodes)):
             self.spawn(self.follow, "all", "/v1/answers/stream?query=" + self.ids["customers"], node)
         for n in (3, 4):
-            name, base = "coordinator-%d" % n, self.args.port + 4 * n
-            run("cert", "issue", "--dir", self.lab + "/tls", "--coordinator", name, "--host", "127.0.0.1")
-            where = dict(api="http://127.0.0.1:%d" % base, **{k: "127.0.0.1:%d" % (base + i) for i, k in enumerate(("log", "peer", "switches"), 1)})
-            text = open(template["command"][-1]).read()
-            members = re.search(r"^coordinators:\n(?:[- ] .*\n)*", text, re.M).group(0)
-            text = text.replace(members, "MEMBERS").replace(template["name"], name).replace("MEMBERS", members + "- %s\n" % json.dumps(dict(where, name=name)))
-            config = "%s/coordinators/%s.yaml" % (self.lab, name)
-            with open(config, "w") as out:
-                out.write(text.replace("  listen: " + template["api"][7:], "  listen: " + where["api"][7:]))
-            template = dict(name=name, api=where["api"], log="%s/logs/%s.log" % (self.lab, name), command=[w.replace(template["name"], name) for w in template["command"]])
-            self.start([template])
-            self.expect(self.settle(None, "PUT", "/v1/coordinators/" + name, where)[0] in (200, 201), name + " was added")
-            self.nodes.append(template)
-            self.spawn(self.follow, "all", "/v1/answers/stream?query=" + self.ids["customers"], len(self.nodes) - 1)
-            self.until(template, "GET", "/readyz")
-            time.sleep(8)
-            leader = self.leader()
-            current = [p for p in current + [template] if p is not leader]
-            self.until(current[0], "DELETE", "/v1/coordinators/" + leader["name"])
-            self.add("after-%d" % n, dict(STANDING["ingress"], epsilon=n / 10))
-            time.sleep(10)
+            leader, base = self.leader(), self.args.port + 4 * n
+            name, config = leader["name"], leader["command"][-1]
             self.signal([leader], signal.SIGTERM)
-            time.sleep(5)
+            subprocess.run(["rm", "-r", leader["data_dir"]], check=True)
+            run("cert", "rotate", "--dir", self.lab + "/tls", "%s/tls/%s.pem" % (self.lab, name))
+            where = dict(api=leader["api"], **{k: "127.0.0.1:%d" % (base + i) for i, k in enumerate(("log", "peer", "switches"), 1)})
+            text = re.sub(r"- name: %s\n(  .*\n)+" % name, "- %s\n" % json.dumps(dict(where, name=name)), open(config).read())
+            with open(config, "w") as out:
+                out.write(text)
+            self.start([leader])
+            self.expect(self.settle(None, "PUT", "/v1/coordinators/" + name, where)[0] == 200, name + " has moved")
+            self.until(leader, "GET", "/readyz")
+            self.add("after-%d" % n, dict(STANDING["ingress"], epsilon=n / 10))
+            time.sleep(15)
         self.signal(current[:1], signal.SIGKILL)
         last = now() // 5000 + 2
         self.wait(last)
@@ -338,11 +329,11 @@ class Operations(Scenario):
                 self.expect(a["status"] == "ok" or not inside, "%d pairs, inside the envelope: %s; %s with %d keys %s" % (pairs, inside, a["status"], len(a["keys"]), a.get("reason", "")))
 
     def fast_forced_start(self):
-        """P4, as L-18 broke it. A lone coordinator is forced to start with its clock an hour ahead, and a query is added before any switch is heard."""
+        """P4, as L-18 broke it. A lone coordinator is forced to start with its clock an hour ahead, and a query is added at once."""
         last = self.nodes[-1]
         self.until(last, "GET", "/v1/queries")
-        self.signal(self.nodes + self.switches, signal.SIGKILL)
-        subprocess.run(["./highwater", "coordinator", "recover", "--accept-data-loss", "--config", last["command"][-1]], check=True, stdout=subprocess.DEVNULL)
+        self.signal(self.nodes, signal.SIGKILL)
+        self.found_alone(last)
         self.start([last], 3_600_000)
         self.until(last, "GET", "/v1/queries")
         for _ in range(40):
@@ -359,10 +350,10 @@ class Operations(Scenario):
         self.until(last, "GET", "/v1/queries")
         self.signal(self.switches, signal.SIGSTOP)
         self.signal(self.nodes, signal.SIGKILL)
-        subprocess.run(["./highwater", "coordinator", "recover", "--accept-data-loss", "--config", last["command"][-1]], check=True, stdout=subprocess.DEVNULL)
+        self.found_alone(last)
         self.start([last])
         for _ in range(6000):
-            if "Forcing a start" in open(last["log"]).read():
+            if self.call(None, len(self.nodes) - 1, "GET", "/readyz")[0]:
                 break
             time.sleep(0.01)
         began = now()

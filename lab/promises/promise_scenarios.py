@@ -5,7 +5,7 @@
 
 Every answer that it prints has been counted again exactly. It exits with 1 if the promise was broken.
 """
-import argparse, json, os, shutil, signal, subprocess, sys, tempfile, time
+import argparse, json, os, re, shutil, signal, subprocess, sys, tempfile, time
 from promise_recorder import STANDING, Recorder, address, count, devices, entries, labeller, now, records
 
 
@@ -195,7 +195,7 @@ class Scenario(Recorder):
 
     def restore(self):
         """Every disk is lost. The switches run on, with the plan and the lists that came after the backup."""
-        secret = self.settle(None, "POST", "/v1/tokens", dict(owner="ana", role="operator"))[1]["token"]
+        ana = self.settle(None, "POST", "/v1/tokens", dict(owner="ana", role="operator"))[1]
         backup, saved = self.settle(None, "GET", "/v1/backup")[1], self.serial["cust"]
         print("the lost cluster has version", self.put("cust")["version"])
         lost = max(self.add(name, STANDING[name]) for name in ("ingress", "matched", "one-label"))
@@ -209,7 +209,9 @@ class Scenario(Recorder):
         status, reply = self.settle(None, "POST", "/v1/restore", backup)
         self.expect(status == 200, "restore: %s" % reply)
         first = reply["first_epoch"]
-        self.expect(self.settle(None, "GET", "/v1/me", token=secret)[0] == 200, "a token of the backup is valid")
+        self.expect(self.settle(None, "GET", "/v1/me", token=ana["token"])[0] == 401, "a token of the backup is suspended")
+        self.settle(None, "POST", "/v1/tokens/%s/enable" % ana["id"])
+        self.expect(self.settle(None, "GET", "/v1/me", token=ana["token"])[0] == 200, "it is valid once enabled")
         self.expect(self.answer("plain", lost)[0] == 410, "an earlier epoch is 410")
         again = self.settle(None, "POST", "/v1/queries", dict(STANDING["plain"], name="plain"), key="plain")
         self.expect(again[0] == 201 and again[1]["id"] == self.ids["plain"], "an idempotency key of the backup gives its query")
@@ -243,8 +245,20 @@ class Scenario(Recorder):
             for name in ("plain", "customers"):
                 self.verify(name, epoch, 1, self.everyone - ({1} if epoch < end else set()))
 
+    def offline(self, node, *words):
+        return subprocess.check_output(["./highwater", "coordinator", *words, "--config", node["command"][-1]], text=True, stderr=subprocess.DEVNULL)
+
+    def found_alone(self, node):
+        """Founds a cluster of that one coordinator from its disk, and goes on with the new token."""
+        with open(node["command"][-1], "r+") as file:
+            text = re.sub(r"- name: (?!%s\n).*\n(  .*\n)+" % node["name"], "", file.read())
+            file.seek(0)
+            file.write(text)
+            file.truncate()
+        self.token = self.offline(node, "recover", "--accept-data-loss").split()[-1]
+
     def force(self, node):
-        subprocess.run(["./highwater", "coordinator", "recover", "--accept-data-loss", "--config", node["command"][-1]], check=True, stdout=subprocess.DEVNULL)
+        self.found_alone(node)
         self.start([node])
         self.until(node, "GET", "/readyz")
 
@@ -278,8 +292,6 @@ class Scenario(Recorder):
         seen = self.streamed(lost[0])
         self.signal(lost, signal.SIGKILL)
         self.force(last)
-        for p in lost:
-            self.until(last, "DELETE", "/v1/coordinators/" + p["name"])
         start = self.add("some-devices", STANDING["some-devices"])
         self.expect(self.ids["some-devices"] != self.ids["ingress"], "the lost query was %s, and the next is %s" % (self.ids["ingress"], self.ids["some-devices"]))
         self.wait(start + 3)
@@ -298,11 +310,11 @@ class Scenario(Recorder):
         self.until(thief, "GET", "/v1/queries")
         self.signal([thief], signal.SIGKILL)
         serial = subprocess.check_output(["openssl", "x509", "-noout", "-serial", "-in", "%s/tls/%s.pem" % (self.lab, thief["name"])], text=True).strip()[7:]
-        self.until(honest[0], "DELETE", "/v1/coordinators/" + thief["name"])
         self.until(honest[0], "PUT", "/v1/revocations/" + serial)
         start = self.add("ingress", STANDING["ingress"])
+        token = self.token
         self.force(thief)
-        self.nodes = honest
+        self.nodes, self.token = honest, token
         for restarted in honest[:2]:
             self.signal([restarted], signal.SIGTERM)
             self.start([restarted])

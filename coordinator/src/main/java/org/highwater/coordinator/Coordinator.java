@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
@@ -158,9 +159,9 @@ public final class Coordinator implements AutoCloseable {
     owned(
         ApiServer.start(
             new Backend(config, state, log, submitter, confirmer, fleet, admission, metrics)));
-    owned(
-        Alerter.start(
-            config.name(), state, log, this::clusterTimeMs, fleet::knowsClusterTime, metrics));
+    BooleanSupplier knowsTime = fleet::knowsClusterTime;
+    BooleanSupplier mayAlert = () -> knowsTime.getAsBoolean() && proposals.takesAnswers();
+    owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, mayAlert, metrics));
 
     owned(new PeriodicGc());
 

@@ -75,7 +75,7 @@ class AlertsTest extends TwoNodes {
 
   /** Its clock always reads the part of an epoch in which progress is saved, or never does. */
   private Alerter lead(Node node, boolean saves) {
-    node.backend.catchUp();
+    node.log().applyAll();
     long nowMs = Epochs.startMs(Epochs.at(fleet.nowMs)) + (saves ? Epochs.DEADLINE_MS : 0);
     AtomicLong clock = new AtomicLong(nowMs);
     return Alerter.start(

@@ -59,7 +59,8 @@ class AnswerExcerptTest extends TwoNodes {
       assertThat(JSON.readTree(excerpt.data())).isEqualTo(with(full, 0));
       assertThat(whole.take(1))
           .containsExactly(
-              new Follower.Event(excerpt.id(), new String(AnswerJson.write(full), UTF_8)));
+              new Follower.Event(
+                  excerpt.id(), new String(AnswerJson.write(full, MemoryLog.CLUSTER), UTF_8)));
     }
   }
 
@@ -90,7 +91,7 @@ class AnswerExcerptTest extends TwoNodes {
   }
 
   private static JsonNode with(Answer answer, int... kept) throws IOException {
-    ObjectNode json = (ObjectNode) JSON.readTree(AnswerJson.write(answer));
+    ObjectNode json = (ObjectNode) JSON.readTree(AnswerJson.write(answer, MemoryLog.CLUSTER));
     JsonNode keys = json.get("keys");
     json.putArray("keys");
     for (int index : kept) {

@@ -25,7 +25,7 @@ class CurrentAnswersTest extends TwoNodes {
 
   private ObjectNode answer(int epoch, int revision, String contributors) throws IOException {
     Answer answer = Samples.answer(1, first + epoch, revision, contributors);
-    return (ObjectNode) Node.JSON.readTree(AnswerJson.write(answer));
+    return (ObjectNode) Node.JSON.readTree(AnswerJson.write(answer, MemoryLog.CLUSTER));
   }
 
   private void publish(ObjectNode answer, int msAfterClose) {

@@ -118,7 +118,7 @@ class LargestRepliesTest {
 
   private Answer largestAnswer(long epoch) throws IOException {
     Answer plain = Samples.answer(1, epoch, 0, "0-15", ListingCutoff.MAX_KEYS);
-    ObjectNode json = (ObjectNode) Node.JSON.readTree(AnswerJson.write(plain));
+    ObjectNode json = (ObjectNode) Node.JSON.readTree(AnswerJson.write(plain, MemoryLog.CLUSTER));
     int characters = PrefixList.MAX_LABEL_BYTES / 4;
     for (var listed : json.get("keys")) {
       ArrayNode key = ((ObjectNode) listed).putArray("key");

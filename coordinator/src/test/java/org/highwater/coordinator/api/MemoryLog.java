@@ -16,11 +16,13 @@ import org.highwater.consensus.supervisor.RatisLog;
  * allows: it applies only its own commands' worth until asked to catch up, and each of them twice.
  */
 final class MemoryLog implements ReplicatedLog {
+  static final String CLUSTER = "00000000000000aa";
+
   private final List<byte[]> committed;
   private final ReplicatedState state;
   private int applied;
 
-  volatile String cluster = "00000000000000aa";
+  volatile String cluster = CLUSTER;
   volatile boolean cutOff;
 
   /** This many appends commit, and then report failure. */

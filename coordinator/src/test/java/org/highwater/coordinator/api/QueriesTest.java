@@ -65,7 +65,7 @@ class QueriesTest extends TwoNodes {
     String path = "/v1/queries/q-1/answers/";
     a.publish(List.of(answer(1, epoch, 0, "0-14")));
     assertThat(b.get(path + epoch).raw().body().getBytes(StandardCharsets.UTF_8))
-        .isEqualTo(AnswerJson.write(answer(1, epoch, 0, "0-14")));
+        .isEqualTo(AnswerJson.write(answer(1, epoch, 0, "0-14"), MemoryLog.CLUSTER));
     assertThat(b.get(path + (epoch + 1)).status()).isEqualTo(404);
     assertThat(b.get("/v1/queries/q-2").status()).isEqualTo(404);
 

@@ -106,7 +106,7 @@ class RepeatedChangesTest extends TwoNodes {
     a.send(ADMIN, "PATCH", "/v1/devices", "{\"names\": {\"1\": \"new\"}}");
     assertSuperseded("PATCH", "/v1/devices", "{\"names\": {\"1\": \"old\"}}");
     a.send(ADMIN, "DELETE", MEMBER, null);
-    assertSuperseded("PUT", MEMBER, member);
+    assertSuperseded("PUT", MEMBER, member.replace("}", ", \"voter\": false}"));
     a.send(ADMIN, "PUT", DESTINATION, destination);
     assertSuperseded("DELETE", DESTINATION, null);
     String rulePath =

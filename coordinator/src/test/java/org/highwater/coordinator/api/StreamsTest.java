@@ -172,7 +172,9 @@ class StreamsTest extends TwoNodes {
             .toList();
     a.publish(answers);
     return answers.stream()
-        .map(answer -> new String(AnswerJson.write(answer), StandardCharsets.UTF_8))
+        .map(
+            answer ->
+                new String(AnswerJson.write(answer, MemoryLog.CLUSTER), StandardCharsets.UTF_8))
         .toList();
   }
 }

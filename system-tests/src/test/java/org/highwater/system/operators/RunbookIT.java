@@ -75,7 +75,8 @@ class RunbookIT {
       cluster.wipe(B);
       String id = operator.found(B, "restore", "--from=" + source);
       cluster.restart(A, B);
-      operator.awaitWords(A, "coordinator join " + id);
+      operator.awaitWords(A, "coordinator join");
+      assertThat(operator.get(A, "/readyz").body()).contains(id);
       cluster.stop(A);
       operator.join(id, A, C);
       operator.start(A, C);
