@@ -50,7 +50,6 @@
     <dependency>
       <groupId>org.highwater</groupId>
       <artifactId>highwater-identity</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>org.highwater</groupId>

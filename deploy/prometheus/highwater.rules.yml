@@ -117,6 +117,12 @@ groups:
         annotations:
           summary: "{{ $value }} switches are not connected."
           description: "highwater devices --disconnected lists them. Retire those that are gone for good."
+      - alert: HighwaterTokensExpiring
+        expr: 'max by (job) (highwater_tokens_expiring) > 0'
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tokens expire within 30 days."
+          description: "highwater token list shows them. Issue new ones, and revoke these."
       - alert: HighwaterSwitchRefused
         expr: 'sum by (job, reason) (increase(highwater_switches_refused_total[10m])) > 0'
         labels: {severity: warning}

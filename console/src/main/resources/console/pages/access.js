@@ -19,13 +19,13 @@ function IssueToken({ onIssued }) {
       <${Field} label="Role"><select name="role"><option>operator</option><option>viewer</option><option>administrator</option></select><//>
       <${Field} label="Most standing queries"><input name="queries" type="number" min="1" defaultValue="50" required /><//>
       <${Field} label="Largest share of the fleet, in percent"><input name="share" type="number" min="1" max="100" defaultValue="25" required /><//>
-      <${Field} label="Days until it expires" hint="Empty for never."><input name="days" type="number" min="1" /><//>
+      <${Field} label="Days until it expires" hint="Empty for a year."><input name="days" type="number" min="1" /><//>
     <//>
   `;
 }
 
 function Token({ token, me, nowMs, onDone }) {
-  const state = token.revoked_at_ms ? 'revoked' : token.expires_at_ms <= nowMs ? 'expired' : 'valid';
+  const state = token.revoked_at_ms ? 'revoked' : token.expires_at_ms <= nowMs ? 'expired' : token.suspended ? 'suspended' : 'valid';
   return html`
     <tr>
       <td><b>${token.owner}</b> ${token.id === me.id && html`<small>this one</small>`}</td>
@@ -36,7 +36,7 @@ function Token({ token, me, nowMs, onDone }) {
       <td>${dateTime(token.created_at_ms)}</td>
       <td>${token.expires_at_ms ? dateTime(token.expires_at_ms) : 'never'}</td>
       <td class="actions">
-        ${state === 'valid' && html`
+        ${['valid', 'suspended'].includes(state) && html`
           <${FormButton} label="Revoke" title="Revoke this token of ${token.owner}?" small danger onSubmit=${() => request('DELETE', `/v1/tokens/${token.id}`).then(onDone)}>
             <p>It stops working at once, for good. Its owner's queries stand.</p>
           <//>

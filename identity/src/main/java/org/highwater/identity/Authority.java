@@ -64,7 +64,7 @@ public final class Authority {
   /** So that a node whose clock is behind accepts a new certificate. */
   private static final Duration BACKDATING = Duration.ofHours(1);
 
-  private static final ECNamedDomainParameters P256 =
+  static final ECNamedDomainParameters P256 =
       new ECNamedDomainParameters(
           SECObjectIdentifiers.secp256r1, CustomNamedCurves.getByName("secp256r1"));
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -119,6 +119,11 @@ public final class Authority {
   /** The same authority, issuing certificates that last this long instead of a year. */
   public Authority validFor(Duration validity) {
     return new Authority(directory, certificate, key, validity);
+  }
+
+  /** Reads what {@link AuthorityCipher} encrypted for this authority. */
+  public String decrypt(byte[] message) throws IOException {
+    return AuthorityCipher.decrypt(message, certificate, key);
   }
 
   /** For a switch that sees every packet. */

@@ -1,9 +1,13 @@
 package org.highwater.cli.admin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
@@ -13,10 +17,13 @@ import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Reply;
 import org.highwater.client.Request;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
+import org.highwater.identity.Authority;
 import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
@@ -25,7 +32,11 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "backup",
     description = "Save what operators have set up, and restore it into a new cluster.",
-    subcommands = {BackupCommand.Save.class, BackupCommand.Restore.class})
+    subcommands = {
+      BackupCommand.Save.class,
+      BackupCommand.Unlock.class,
+      BackupCommand.Restore.class
+    })
 public final class BackupCommand {
   @Command(
       name = "save",
@@ -79,6 +90,44 @@ public final class BackupCommand {
       } catch (InvalidQueryException e) {
         throw new CommandException(ExitCodes.MALFORMED, file + ": " + e.problem());
       }
+    }
+  }
+
+  @Command(
+      name = "unlock",
+      description = "Decrypt the bearer tokens in a backup, so that it can be restored.")
+  static final class Unlock implements Callable<Integer> {
+    @Parameters(index = "0", paramLabel = "FILE", description = "As 'backup save' wrote it.")
+    Path file;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "COPY",
+        description = "A new file. Delete it after the restore.")
+    Path copy;
+
+    @Option(
+        names = "--dir",
+        paramLabel = "DIR",
+        defaultValue = ".",
+        description = "With the old cluster's ca.pem and ca.key.")
+    Path authority;
+
+    @Option(
+        names = "--discard-secrets",
+        description = "If ca.key is lost. Set those destinations again after the restore.")
+    boolean discards;
+
+    @Override
+    public Integer call() throws IOException {
+      if (Files.exists(copy)) {
+        throw new CommandException(ExitCodes.MALFORMED, copy + " exists already");
+      }
+      JsonNode open =
+          BackupFile.unlock(
+              file, discards ? Optional.empty() : Optional.of(Authority.load(authority)));
+      DurableFiles.writePrivate(copy, open.toString().getBytes(UTF_8));
+      return 0;
     }
   }
 }

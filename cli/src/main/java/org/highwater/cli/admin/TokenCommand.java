@@ -73,8 +73,11 @@ public final class TokenCommand {
         names = "--expires-in",
         paramLabel = "DURATION",
         converter = Durations.class,
-        description = "Such as 12h or 90d; by default never.")
+        description = "Such as 12h or 90d; by default a year.")
     Duration life;
+
+    @Option(names = "--never-expires", description = "It lasts until it is revoked.")
+    boolean lasts;
 
     @Override
     protected int run(HighwaterClient client, Output output) {
@@ -85,6 +88,7 @@ public final class TokenCommand {
               .put("max_queries", maxQueries)
               .put("max_share", maxShare)
               .put("unlimited", unlimited)
+              .put("never_expires", lasts)
               .put("expires_in_seconds", life == null ? null : Long.valueOf(life.toSeconds()));
       JsonNode token = client.call(Request.post("/v1/tokens", body));
       output.note(

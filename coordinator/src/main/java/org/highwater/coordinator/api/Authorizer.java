@@ -97,8 +97,10 @@ final class Authorizer {
               .formatted(token.getId()));
     }
     // The status says why a coordinator is not ready, so for that its own clock must do.
+    // So it does for a default expiry, which nobody needs to the second.
     boolean needsTime =
         token.getExpiresAtMs() != 0
+            && !token.getExpiresByDefault()
             && token.getRevokedAtMs() == 0
             && !endpoint.path().equals(Endpoints.STATUS);
     long nowMs = needsTime ? backend.knownTimeMs() : backend.fleet().clusterTimeMs();

@@ -5,17 +5,28 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.identity.Authority;
+import org.highwater.identity.AuthorityCipher;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
+import org.highwater.state.message.SavedAlerts;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the document that {@code GET /v1/backup} gives. */
+/**
+ * The document that {@code GET /v1/backup} gives. The bearer tokens of the alerts' destinations are
+ * encrypted in it, so that a stored backup lets nobody send an alert.
+ */
 public final class BackupFile {
   private static final JsonMapper JSON =
       new JsonMapper(
@@ -26,15 +37,51 @@ public final class BackupFile {
 
   private BackupFile() {}
 
-  static Backup read(Path file) throws IOException {
-    try {
-      JsonNode json = JSON.readTree(Files.readAllBytes(file));
-      return decode(json.path("data").asText(), json.path("sha256").asText());
-    } catch (JsonProcessingException e) {
-      throw new IOException(file + " is not a backup: it is not valid JSON", e);
-    } catch (IllegalArgumentException e) {
-      throw new IOException(file + " " + e.getMessage(), e);
+  public static ObjectNode document(Backup backup) {
+    String data = Base64.getEncoder().encodeToString(backup.toByteArray());
+    return JSON.createObjectNode()
+        .put("taken_at_ms", backup.getTakenAtMs())
+        .put("queries", backup.getQueries().getQueriesCount())
+        .put("sha256", Secrets.sha256(data))
+        .put("data", data);
+  }
+
+  /** Encrypts the bearer tokens for the authority that has this certificate. */
+  public static Backup locked(Backup backup, Path authority) throws IOException {
+    Backup.Builder locked = backup.toBuilder();
+    SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
+    for (AlertDestination one : backup.getAlerts().getDestinationsList()) {
+      if (!one.getBearerToken().isEmpty()) {
+        locked.putLockedTokens(
+            one.getName(),
+            ByteString.copyFrom(AuthorityCipher.encrypt(one.getBearerToken(), authority)));
+      }
+      alerts.addDestinations(one.toBuilder().clearBearerToken());
     }
+    return locked.setAlerts(alerts).build();
+  }
+
+  /**
+   * The document of that file's backup, fit to be restored.
+   *
+   * @param authority decrypts the bearer tokens; without one, they are discarded
+   */
+  public static ObjectNode unlock(Path file, Optional<Authority> authority) throws IOException {
+    Backup backup = read(file, BackupFile::decode);
+    SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
+    for (AlertDestination one : backup.getAlerts().getDestinationsList()) {
+      AlertDestination.Builder open = one.toBuilder();
+      ByteString token = backup.getLockedTokensMap().get(one.getName());
+      if (token != null && authority.isPresent()) {
+        open.setBearerToken(authority.get().decrypt(token.toByteArray()));
+      }
+      alerts.addDestinations(open);
+    }
+    return document(backup.toBuilder().clearLockedTokens().setAlerts(alerts).build());
+  }
+
+  static Backup restorable(Path file) throws IOException {
+    return read(file, BackupFile::restorable);
   }
 
   /**
@@ -42,7 +89,28 @@ public final class BackupFile {
    *
    * @throws IllegalArgumentException with what is wrong with the data
    */
-  public static Backup decode(String data, @Nullable String sha256) {
+  public static Backup restorable(String data, @Nullable String sha256) {
+    Backup backup = decode(data, sha256);
+    if (backup.getLockedTokensCount() > 0) {
+      throw new IllegalArgumentException(
+          "has encrypted secrets: run \"highwater backup unlock\" on it first");
+    }
+    return backup;
+  }
+
+  private static Backup read(Path file, BiFunction<String, String, Backup> decoder)
+      throws IOException {
+    try {
+      JsonNode json = JSON.readTree(Files.readAllBytes(file));
+      return decoder.apply(json.path("data").asText(), json.path("sha256").asText());
+    } catch (JsonProcessingException e) {
+      throw new IOException(file + " is not a backup: it is not valid JSON", e);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(file + " " + e.getMessage(), e);
+    }
+  }
+
+  private static Backup decode(String data, @Nullable String sha256) {
     if (!Secrets.sha256(data).equals(sha256)) {
       throw new IllegalArgumentException("does not match its checksum: the backup is damaged");
     }

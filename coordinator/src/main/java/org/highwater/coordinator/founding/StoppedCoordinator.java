@@ -48,7 +48,7 @@ public final class StoppedCoordinator implements AutoCloseable {
   /** Founds a cluster from a backup, or from a copy of a snapshot, and returns its id. */
   public String restore(Path source, String adminTokenSha256) throws IOException {
     if (!Files.isDirectory(source)) {
-      Backup backup = BackupFile.read(source);
+      Backup backup = BackupFile.restorable(source);
       return founding()
           .fromNothing(
               id -> {

@@ -504,7 +504,8 @@ paths:
                 max_queries: {type: integer, default: 50}
                 max_share: {type: number, default: 0.25}
                 unlimited: {type: boolean, default: false}
-                expires_in_seconds: {type: integer}
+                expires_in_seconds: {type: integer, default: 31536000}
+                never_expires: {type: boolean, default: false}
       responses:
         "201": {$ref: "#/components/responses/Token"}
         default: {$ref: "#/components/responses/Problem"}

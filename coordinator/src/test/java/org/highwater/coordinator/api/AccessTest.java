@@ -7,7 +7,9 @@ import static org.highwater.coordinator.api.Node.QUERY;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
@@ -143,5 +145,25 @@ class AccessTest extends TwoNodes {
         .contains("default-src 'none'", Node.NEIGHBOUR)
         .doesNotContain("unsafe");
     assertThat(a.get("/%2e%2e/org/highwater/coordinator/api/openapi.yaml").status()).isEqualTo(404);
+  }
+
+  @Test
+  void tokensLastAYearButForTheLastAdministrators() {
+    String viewer = a.issue("\"owner\": \"x\", \"role\": \"viewer\"").text("token");
+    String lasting =
+        a.issue("\"owner\": \"x\", \"role\": \"viewer\", \"never_expires\": true").text("token");
+    String successor = a.issue("\"owner\": \"y\", \"role\": \"administrator\"").text("token");
+    String first = "/v1/tokens/" + a.get("/v1/me").text("id");
+    assertThat(a.send(successor, "DELETE", first, null).status()).isEqualTo(200);
+
+    fleet.nowMs += Duration.ofDays(364).toMillis();
+    assertThat(a.send(viewer, "GET", "/v1/me", null).status()).isEqualTo(200);
+    assertThat(a.get("/metrics").raw().body()).contains("highwater_tokens_expiring 1.0");
+    fleet.nowMs += Duration.ofDays(2).toMillis();
+
+    assertThat(
+            Stream.of(viewer, lasting, successor)
+                .map(token -> a.send(token, "GET", "/v1/me", null).status()))
+        .containsExactly(401, 200, 200);
   }
 }

@@ -1,18 +1,26 @@
 package org.highwater.coordinator.api;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoints;
+import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.identity.Authority;
 import org.highwater.state.machine.TokenState;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +103,35 @@ class AdministrationTest extends TwoNodes {
       assertThat(query.text("name")).isEqualTo("big");
       assertThat(query.number("first_epoch")).isEqualTo(restored.number("first_epoch"));
       assertThat(fresh.get("/v1/queries/q-30/answers/" + oldFirst).status()).isEqualTo(410);
+    }
+  }
+
+  @Test
+  void onlyTheAuthorityCanReadABackupsBearerTokens() throws IOException {
+    Optional<Authority> own = Optional.of(Authority.create(directory));
+    Optional<Authority> other = Optional.of(Authority.create(directory.resolve("other")));
+    a.send(
+        ADMIN,
+        "PUT",
+        "/v1/alerts/destinations/noc",
+        "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:1\", \"bearer_token\": \"s3cret\"}");
+    Response backup = a.get("/v1/backup");
+    Path file = Files.writeString(directory.resolve("backup"), backup.raw().body());
+    assertThat(new String(Base64.getDecoder().decode(backup.text("data")), ISO_8859_1))
+        .contains("noc")
+        .doesNotContain("s3cret");
+    assertThatIOException()
+        .isThrownBy(() -> BackupFile.unlock(file, other))
+        .withMessageContaining("another authority");
+
+    for (Optional<Authority> key : List.of(own, Optional.<Authority>empty())) {
+      try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+        assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup.raw().body()).text("detail"))
+            .contains("backup unlock");
+        fresh.send(ADMIN, "POST", "/v1/restore", BackupFile.unlock(file, key).toString());
+        assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getBearerToken())
+            .isEqualTo(key.isPresent() ? "s3cret" : "");
+      }
     }
   }
 }

@@ -130,7 +130,9 @@ class AlertsTest extends TwoNodes {
         Thread.sleep(20);
       }
     }
-    String backup = a.get("/v1/backup").raw().body();
+    Authority authority = Authority.create(directory);
+    Path file = Files.writeString(directory.resolve("backup"), a.get("/v1/backup").raw().body());
+    String backup = BackupFile.unlock(file, Optional.of(authority)).toString();
     passEpochs(10);
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       long epoch = fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).number("first_epoch");

@@ -180,7 +180,7 @@ class NewClusterTest extends TwoNodes {
 
   @Test
   void aBackupThatRevokesTheFirstTokenNeedsAnotherToRestoreIt() throws IOException {
-    String lasting = "\"owner\": \"second\", \"role\": \"administrator\"";
+    String lasting = "\"owner\": \"second\", \"role\": \"administrator\", \"never_expires\": true";
     String first = a.get("/v1/me").text("id");
     String second = a.issue(lasting).text("token");
     a.send(second, "DELETE", "/v1/tokens/" + first, null);

@@ -45,6 +45,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.tls.Credentials;
 
 /** The real API, admission, state and store of one coordinator, over a log in memory. */
 final class Node implements AutoCloseable {
@@ -117,7 +118,7 @@ final class Node implements AutoCloseable {
         new CoordinatorConfig(
             name,
             directory,
-            null,
+            new Credentials(directory.resolve("ca.pem"), directory, directory),
             Set.of(),
             null,
             List.of(new Member("a", "h:1", "h:2", "h:3", NEIGHBOUR, true)),

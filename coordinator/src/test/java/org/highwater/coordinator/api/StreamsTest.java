@@ -173,8 +173,7 @@ class StreamsTest extends TwoNodes {
     a.publish(answers);
     return answers.stream()
         .map(
-            answer ->
-                new String(AnswerJson.write(answer, MemoryLog.CLUSTER), StandardCharsets.UTF_8))
+            answer -> new String(AnswerJson.write(answer, a.log().cluster), StandardCharsets.UTF_8))
         .toList();
   }
 }

@@ -232,10 +232,11 @@ public final class ClusterState implements ReplicatedState {
       refreshCatalog();
     }
     if (!takes(command)) {
-      return new CommandRejectedException(
-              Outcome.Code.NOT_IN_SERVICE,
-              isSealed() ? "this cluster is sealed" : "this cluster has yet to begin")
-          .outcome()
+      return Outcome.newBuilder()
+          .setCode(Outcome.Code.NOT_IN_SERVICE)
+          .setDetail(isSealed() ? "this cluster is sealed" : "this cluster has yet to begin")
+          .setBodyDigest(command.getCaller().getBodyDigest())
+          .build()
           .toByteArray();
     }
     parts.timeMs = Math.max(parts.timeMs, command.getTimestampMs());

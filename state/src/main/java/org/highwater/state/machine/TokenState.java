@@ -58,8 +58,7 @@ public final class TokenState {
   void revoke(String id, long nowMs) {
     Token token = require(id);
     if (isLastAdministrator(token)) {
-      throw new CommandRejectedException(
-          Code.CONFLICT, "this is the last administrator's token without an expiry; issue another");
+      put(successor(nowMs).toBuilder().clearExpiresAtMs().clearExpiresByDefault().build());
     }
     if (token.getRevokedAtMs() == 0) {
       put(token.toBuilder().clearSuspended().setRevokedAtMs(nowMs).build());
@@ -136,6 +135,22 @@ public final class TokenState {
   /** The most that they take in a backup, even once revoked. */
   long savedBytes() {
     return savedBytes;
+  }
+
+  /** One administrator's token always lasts, so that no expiry can lock everyone out. */
+  private Token successor(long nowMs) {
+    return all().reversed().stream()
+        .filter(
+            one ->
+                one.getRole() == Role.ADMINISTRATOR
+                    && one.getExpiresByDefault()
+                    && isValid(one, nowMs))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandRejectedException(
+                    Code.CONFLICT,
+                    "this is the last administrator's token without an expiry; issue another"));
   }
 
   private boolean isLastAdministrator(Token token) {

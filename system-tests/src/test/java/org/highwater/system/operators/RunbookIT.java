@@ -75,8 +75,8 @@ class RunbookIT {
       cluster.wipe(B);
       String id = operator.found(B, "restore", "--from=" + source);
       cluster.restart(A, B);
-      operator.awaitWords(A, "coordinator join");
-      assertThat(operator.get(A, "/readyz").body()).contains(id);
+      operator.awaitWords(A, "in cluster " + id);
+      operator.awaitWords(B, "coordinator join");
       cluster.stop(A);
       operator.join(id, A, C);
       operator.start(A, C);

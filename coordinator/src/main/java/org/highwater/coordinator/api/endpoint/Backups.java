@@ -2,14 +2,13 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import java.util.Base64;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -54,16 +53,15 @@ public final class Backups {
 
   Reply take(Call call) {
     backend.catchUp();
-    Backup backup = backend.state().backup();
+    Backup backup;
+    try {
+      backup = BackupFile.locked(backend.state().backup(), backend.config().tls().authority());
+    } catch (IOException e) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "cannot encrypt the backup's secrets: " + e);
+    }
     requireRestorable(backup);
-    String data = Base64.getEncoder().encodeToString(backup.toByteArray());
     String file = "highwater-backup-" + backup.getTakenAtMs() + ".json";
-    return Reply.json(
-            Json.object()
-                .put("taken_at_ms", backup.getTakenAtMs())
-                .put("queries", backup.getQueries().getQueriesCount())
-                .put("sha256", Secrets.sha256(data))
-                .put("data", data))
+    return Reply.json(BackupFile.document(backup))
         .withHeader("Content-Disposition", "attachment; filename=\"" + file + "\"");
   }
 
@@ -142,7 +140,7 @@ public final class Backups {
       throw Problem.malformed("data", "must be a string");
     }
     try {
-      return BackupFile.decode(data, fields.get("sha256"));
+      return BackupFile.restorable(data, fields.get("sha256"));
     } catch (IllegalArgumentException e) {
       throw Problem.malformed("data", String.valueOf(e.getMessage()));
     }
@@ -161,7 +159,7 @@ public final class Backups {
         .allMatch(token -> revoked.contains(token.getId()))) {
       throw new Problem(
           Problem.Kind.CONFLICT,
-          "the backup lists this cluster's administrator's token as revoked. Issue another without an expiry, and restore with that");
+          "the backup lists this cluster's administrator's token as revoked. Issue another with --never-expires, and restore with that");
     }
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.TokenState;
 import org.jspecify.annotations.Nullable;
 
 /** How this coordinator is doing. None of it needs a majority, since it matters most without. */
@@ -54,6 +56,9 @@ public final class Health {
             "highwater.current.answers.missing.switches",
             () -> backend.isReady() ? current.missing().size() : 0)
         .description("Switches that any standing query's answer lacks after its revisions")
+        .register(backend.metrics());
+    Gauge.builder("highwater.tokens.expiring", () -> expiringTokens(backend))
+        .description("Valid tokens that reach their default expiry within 30 days")
         .register(backend.metrics());
     Gauge.builder("highwater.ready", () -> backend.unfitBecause().isEmpty() ? 1 : 0)
         .description("1 while caught up and in touch with a majority")
@@ -115,6 +120,14 @@ public final class Health {
     addCoordinators(json.putArray("coordinators"), catalog);
     return Reply.json(
         json.<ObjectNode>set("capacity", view(backend.admission().capacity(catalog))));
+  }
+
+  private static long expiringTokens(Backend backend) {
+    long nowMs = backend.fleet().clusterTimeMs();
+    return backend.state().tokens().all().stream()
+        .filter(token -> token.getExpiresByDefault() && TokenState.isValid(token, nowMs))
+        .filter(token -> token.getExpiresAtMs() - nowMs < Duration.ofDays(30).toMillis())
+        .count();
   }
 
   private static long unpublishedEpochs(Backend backend) {

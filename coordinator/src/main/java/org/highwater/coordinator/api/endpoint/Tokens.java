@@ -27,6 +27,9 @@ public final class Tokens {
   /** Chosen, not measured: it takes four owners to fill a budget. */
   private static final double DEFAULT_MAX_SHARE = 0.25;
 
+  /** A year, as for certificates. */
+  private static final int DEFAULT_LIFE_SECONDS = 365 * 86_400;
+
   /** Chosen, not measured: a few screens. */
   private static final int DEFAULT_AUDIT_ENTRIES = 100;
 
@@ -62,7 +65,14 @@ public final class Tokens {
   Reply issue(Call call) {
     RequestBody body =
         RequestBody.of(
-            call, "owner", "role", "max_queries", "max_share", "unlimited", "expires_in_seconds");
+            call,
+            "owner",
+            "role",
+            "max_queries",
+            "max_share",
+            "unlimited",
+            "expires_in_seconds",
+            "never_expires");
     if (!body.text("owner").matches("[\\w.@+-]{1,64}")) {
       throw Problem.malformed("owner", "must be up to 64 letters, digits and . @ + - _");
     }
@@ -70,7 +80,12 @@ public final class Tokens {
     String secret = salt.isEmpty() ? Secrets.newToken() : derivedSecret(call, salt);
     String hash = Secrets.sha256(secret);
     long nowMs = backend.knownTimeMs();
-    int lifeSeconds = body.count("expires_in_seconds", 0);
+    boolean lasts = body.flag("never_expires", false);
+    boolean hasExpiry = body.json().hasNonNull("expires_in_seconds");
+    if (lasts && hasExpiry) {
+      throw Problem.malformed("never_expires", "cannot go with expires_in_seconds");
+    }
+    int lifeSeconds = body.count("expires_in_seconds", DEFAULT_LIFE_SECONDS);
     Token token =
         Token.newBuilder()
             .setId(TokenState.idFor(hash))
@@ -82,7 +97,8 @@ public final class Tokens {
             .setMaxQueries(body.count("max_queries", DEFAULT_MAX_QUERIES))
             .setMaxShare(body.positive("max_share", DEFAULT_MAX_SHARE))
             .setCreatedAtMs(nowMs)
-            .setExpiresAtMs(lifeSeconds == 0 ? 0 : nowMs + lifeSeconds * 1000L)
+            .setExpiresByDefault(!lasts && !hasExpiry)
+            .setExpiresAtMs(lasts ? 0 : nowMs + lifeSeconds * 1000L)
             .build();
     String firstSalt =
         backend.change(call, Command.newBuilder().setIssueToken(token)).getTokenSalt();
