@@ -27,6 +27,7 @@ import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
@@ -190,8 +191,16 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       Map.Entry<Long, byte[]> held = heldSeals.pollFirstEntry();
       byte[] frame = held.getValue();
       String problem = "";
-      if (!source.quality(held.getKey()).complete()) {
-        frame = Frame.sealedAsPartial(frame);
+      InputQuality quality = source.quality(held.getKey());
+      if (quality.complete()) {
+        frame =
+            Frame.resealed(
+                frame,
+                seal ->
+                    seal.withUnknownFields(seal.unknownFields() | quality.unknownFields())
+                        .withLoss(quality.loss()));
+      } else {
+        frame = Frame.resealed(frame, seal -> EpochTrailer.PARTIAL);
         events.count("epochs_incomplete");
         problem = source.problem();
       }

@@ -396,11 +396,7 @@ public final class Meter {
     pairs.close();
     sums.close(rules.thresholds);
     frames.seal(
-        outOfRange
-                || budget.isOverrun()
-                || !problem().isEmpty()
-                || !quality.complete()
-                || !quality.loss().isNone()
+        outOfRange || budget.isOverrun() || !problem().isEmpty() || !quality.complete()
             ? EpochTrailer.PARTIAL
             : new EpochTrailer(
                 plan.version(),
@@ -410,7 +406,8 @@ public final class Meter {
                 quality.sampling(),
                 compiled.listIds,
                 secret.version(),
-                quality.unknownFields()));
+                quality.unknownFields(),
+                quality.loss()));
   }
 
   /** Seals an epoch that was never opened, as one that it did not see whole. */

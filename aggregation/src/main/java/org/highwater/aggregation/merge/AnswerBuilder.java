@@ -17,9 +17,11 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.Bound;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.LossMargin;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledSumBound;
 import org.highwater.core.bound.SumBound;
+import org.highwater.core.bound.ThresholdRange;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.PlannedQuery;
@@ -43,16 +45,17 @@ final class AnswerBuilder {
   /**
    * What follows from the contributors' declarations, before any key is counted.
    *
-   * @param most no key's value is larger
-   * @param bound null if there is nothing to look for
+   * @param most no key's value in the records is larger
+   * @param bound on the traffic that the switches read; null if there is nothing to look for
    * @param epsilon what listing from the cutoff achieves; no number if that could not be computed
    */
   record Question(
       Wanted wanted,
       Basis basis,
       ErrorSummary declared,
+      CountedLosses losses,
       @Nullable Long total,
-      double threshold,
+      ThresholdRange threshold,
       double most,
       @Nullable Bound bound,
       long cutoff,
@@ -70,7 +73,12 @@ final class AnswerBuilder {
   private record Finding(@Nullable String reason, double epsilon, List<Answer.ListedKey> keys) {}
 
   /** One set of contributors. */
-  record Basis(DeviceSet devices, long bytes, long packets, SampledContributors sampled) {
+  record Basis(
+      DeviceSet devices,
+      long bytes,
+      long packets,
+      SampledContributors sampled,
+      List<Contributor> withLosses) {
     static Basis of(List<Contributor> contributions) {
       BitSet devices = new BitSet();
       long bytes = 0;
@@ -82,7 +90,9 @@ final class AnswerBuilder {
         packets += Math.min(each.seal().packets(), Long.MAX_VALUE - packets);
         sampled.add(each.device(), each.seal());
       }
-      return new Basis(DeviceSet.copyOf(devices), bytes, packets, sampled);
+      List<Contributor> withLosses =
+          contributions.stream().filter(each -> !each.seal().loss().isNone()).toList();
+      return new Basis(DeviceSet.copyOf(devices), bytes, packets, sampled, withLosses);
     }
   }
 
@@ -172,19 +182,22 @@ final class AnswerBuilder {
 
   /**
    * A switch is no contributor to a query that it did not know, that needs every packet, or that
-   * reads a field which its input did not show.
+   * reads a field which its input did not show in some uncounted or sampled packets.
    */
   private boolean measured(Contributor from, PlannedQuery planned) {
     EpochTrailer seal = from.seal();
     Query query = planned.query();
     boolean needsEveryPacket =
         query.measure().isDistinct() && query.filter().includesDevice(from.device());
+    int unknown =
+        seal.unknownFields()
+            | (seal.sampling().isSampled() ? seal.loss().unreadFields() : UnknownFields.NONE);
     return seal.planBaseVersion() == catalog.plan().baseVersion()
         && seal.planVersion() >= planned.addedVersion()
         && (hasSecret(seal) || !query.measure().isDistinct())
         && (seal.samplingRate() == 1 || !needsEveryPacket)
-        && (seal.unknownFields() == UnknownFields.NONE
-            || (seal.unknownFields() & UnknownFields.readBy(query, from.device())) == 0);
+        && (unknown == UnknownFields.NONE
+            || (unknown & UnknownFields.readBy(query, from.device())) == 0);
   }
 
   private Answer answer(Question question, Finding finding, Answer.@Nullable Traffic traffic) {
@@ -208,13 +221,13 @@ final class AnswerBuilder {
         basis.devices(),
         missing,
         question.total(),
-        question.threshold(),
+        question.threshold().stated(),
         finding.epsilon(),
         wanted.query().query().delta(),
         lists.labelled(finding.keys()),
         traffic,
         lists.numbers(),
-        basis.sampled().behind(wanted.query().query()));
+        basis.sampled().behind(wanted.query().query()).plus(question.losses().inexactTotals()));
   }
 
   static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
@@ -239,30 +252,37 @@ final class AnswerBuilder {
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
     Long total = total(query, basis, declared);
     double threshold = query.threshold().value() * (total == null ? 1 : total);
+    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    LossMargin margin = losses.margin();
+    ThresholdRange range = ThresholdRange.exactly(threshold);
+    Bound bound;
     if (!basis.sampled().behind(query).isEmpty()) {
-      SampledSumBound bound =
+      SampledSumBound sampled =
           basis.sampled().bound(query, declared, bytes ? basis.bytes() : basis.packets());
-      long cutoff = bound.cutoff();
-      return new Question(
-          wanted,
-          basis,
-          declared,
-          total,
-          threshold,
-          bound.most(),
-          bound,
-          cutoff,
-          bound.epsilonAt(cutoff));
+      range =
+          new ThresholdRange(sampled.threshold().least(), threshold, sampled.threshold().most());
+      bound = sampled;
+    } else if (margin.missed() == 0
+        && (threshold == 0 || (declared.mass() == 0 && declared.level() == 0))) {
+      return new Question(wanted, basis, declared, losses, total, range, 0, null, 0, 0);
+    } else {
+      bound =
+          boundOf(
+              planned, query, declared, threshold == 0 ? 1 : threshold, (double) declared.mass());
     }
-    if (threshold == 0 || (declared.mass() == 0 && declared.level() == 0)) {
-      return new Question(wanted, basis, declared, total, threshold, 0, null, 0, 0);
-    }
-    double most = declared.mass();
-    Bound bound = boundOf(planned, query, declared, threshold, most);
-    most = bound instanceof DistinctBound distinct ? Math.floor(distinct.mostPairs()) : most;
-    ListingCutoff best = ListingCutoff.best(bound, threshold);
+    long cutoff = margin.cutoff(bound, range, query.epsilon());
+    double epsilon = margin.epsilonAt(bound, range, cutoff);
     return new Question(
-        wanted, basis, declared, total, threshold, most, bound, best.cutoff(), best.epsilon());
+        wanted,
+        basis,
+        declared,
+        losses,
+        total,
+        range,
+        Math.floor(bound.most()),
+        bound,
+        cutoff,
+        epsilon);
   }
 
   /** In place of a question whose bound could not be computed. */
@@ -270,7 +290,9 @@ final class AnswerBuilder {
     Query query = wanted.query().query();
     Long total = total(query, basis, declared);
     double threshold = query.threshold().value() * (total == null ? 1 : total);
-    return new Question(wanted, basis, declared, total, threshold, 0, null, 0, Double.NaN);
+    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    ThresholdRange range = ThresholdRange.exactly(threshold);
+    return new Question(wanted, basis, declared, losses, total, range, 0, null, 0, Double.NaN);
   }
 
   private static @Nullable Long total(Query query, Basis basis, ErrorSummary declared) {
@@ -287,28 +309,28 @@ final class AnswerBuilder {
       return new Finding(null, 0, List.of());
     }
     PlannedQuery planned = question.wanted().query();
-    double threshold = question.threshold();
+    ThresholdRange threshold = question.threshold();
+    LossMargin margin = question.losses().margin();
     long cutoff = question.cutoff();
     KeyTable.Top top = observations.top(cutoff, maxKeys);
     long leastListed =
         top.keys().stream().mapToLong(KeyTable.Observed::value).reduce(top.cutoff(), Math::min);
     double epsilon =
         Math.max(
-            epsilonAt(bound, threshold, top.cutoff()), epsilonAt(bound, threshold, leastListed));
+            margin.epsilonAt(bound, threshold, top.cutoff()),
+            margin.epsilonAt(bound, threshold, leastListed));
 
     List<Answer.ListedKey> keys = new ArrayList<>(top.keys().size());
     Map<Long, Answer.ListedKey> intervals = intervals(top, bound, question.most());
     double widest = 0;
     for (KeyTable.Observed observed : top.keys()) {
-      Answer.ListedKey interval = intervals.get(observed.value());
+      Answer.ListedKey listed =
+          listed(question, observed, requireNonNull(intervals.get(observed.value())));
       widest =
           Math.max(
               widest,
-              (requireNonNull(interval).upper() - interval.lower())
-                  / Math.max(threshold, interval.estimate()));
-      keys.add(
-          new Answer.ListedKey(
-              observed.key(), interval.estimate(), interval.lower(), interval.upper()));
+              (listed.upper() - listed.lower()) / Math.max(threshold.stated(), listed.estimate()));
+      keys.add(listed);
     }
     keys.sort(Comparator.comparingDouble(Answer.ListedKey::estimate).reversed());
     epsilon = Math.max(epsilon, widest / ListingCutoff.WIDTH_FACTOR * (1 + 1e-9));
@@ -324,13 +346,28 @@ final class AnswerBuilder {
         bound instanceof SampledSumBound && !tooManyKeys
             ? basis.sampled().describe(planned.query())
             : DegradedReasons.why(planned, declared, tooManyKeys);
+    if (!margin.isNone() && !tooManyKeys) {
+      boolean onlyCause =
+          threshold.epsilonAt(bound, threshold.cutoff(bound)) <= planned.query().epsilon();
+      reason = question.losses().describe() + (onlyCause ? "" : "; also, " + reason);
+    }
     return new Finding(reason, epsilon, keys);
   }
 
-  private static double epsilonAt(Bound bound, double threshold, long cutoff) {
-    return bound instanceof SampledSumBound sampled
-        ? sampled.epsilonAt(cutoff)
-        : ListingCutoff.at(bound, threshold, cutoff).epsilon();
+  /** Adjusts the interval of all keys with this observation by what is known of this one. */
+  private static Answer.ListedKey listed(
+      Question question, KeyTable.Observed observed, Answer.ListedKey interval) {
+    double lower = interval.lower();
+    if (question.bound() instanceof SampledSumBound sampled) {
+      double byStratum = sampled.lowerByStratum(observed.value(), observed.sampled());
+      lower = Math.max(lower, Math.min(interval.upper(), byStratum));
+    }
+    LossMargin margin = question.losses().marginOf(observed.key());
+    return new Answer.ListedKey(
+        observed.key(),
+        Math.max(lower, interval.estimate()),
+        margin.lower(lower),
+        margin.upper(interval.upper()));
   }
 
   /**

@@ -1,11 +1,16 @@
 package org.highwater.aggregation.merge;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongConsumer;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
+import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.KeyLayout;
@@ -14,7 +19,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A hash table from packed keys to sums, which numbers the keys from 0 as they first come. It
  * compares all of a key, so no two are confused. It also owns how a key is written between
- * coordinators: a byte for its family, and its packed bytes.
+ * coordinators: a byte of flags, and its packed bytes.
+ *
+ * <p>What switches with sampled input add to a sum is also kept apart, by {@link Stratum}.
  */
 final class KeyTable {
   /** Sums stop here, and amounts are below it, so that none wraps around. */
@@ -22,8 +29,17 @@ final class KeyTable {
 
   private static final int FIRST_CAPACITY = 64;
 
-  /** A key as answers show it, and what was observed for it. */
-  record Observed(List<Object> key, long value) {}
+  private static final int V6 = 1;
+
+  /** The key's sum is followed by a bit for each stratum that has a part of it, and those parts. */
+  private static final int SAMPLED = 2;
+
+  /**
+   * A key as answers show it, and what was observed for it.
+   *
+   * @param sampled the part of the value that came from the stratum with a given number
+   */
+  record Observed(List<Object> key, long value, IntToLongFunction sampled) {}
 
   /**
    * The keys observed at {@code cutoff} or more, by falling value.
@@ -43,6 +59,9 @@ final class KeyTable {
   private long[] entries;
   private long[] sums = new long[FIRST_CAPACITY];
 
+  /** By stratum, and then by key. Empty unless some input was sampled. */
+  private final Int2ObjectSortedMap<long[]> sampledSums = new Int2ObjectAVLTreeMap<>();
+
   /** A key's number plus 1, or 0. There are four for each entry, so that few probes miss. */
   private int[] cells = new int[4 * FIRST_CAPACITY];
 
@@ -60,8 +79,8 @@ final class KeyTable {
     entries = new long[FIRST_CAPACITY * stride];
   }
 
-  private static void writeKey(ByteSink sink, boolean v6, long[] key, int from, int keyBytes) {
-    sink.oneByte(v6 ? 1 : 0);
+  private static void writeKey(ByteSink sink, int flags, long[] key, int from, int keyBytes) {
+    sink.oneByte(flags);
     for (int done = 0; done < keyBytes; done += 8) {
       sink.fixed(key[from + done / 8], Math.min(8, keyBytes - done));
     }
@@ -69,7 +88,10 @@ final class KeyTable {
 
   /** Reads a key that {@link #writeKey} wrote, and returns its number. */
   int readKey(ByteSource source) {
-    boolean v6 = source.oneByte() != 0;
+    return readKey(source, (source.oneByte() & V6) != 0);
+  }
+
+  private int readKey(ByteSource source, boolean v6) {
     int keyBytes = layout.bytes(v6);
     int words = Schema.keyWords(keyBytes);
     for (int word = 0; word < words; word++) {
@@ -108,6 +130,9 @@ final class KeyTable {
   private void grow() {
     entries = Arrays.copyOf(entries, 2 * entries.length);
     sums = Arrays.copyOf(sums, 2 * sums.length);
+    sampledSums
+        .int2ObjectEntrySet()
+        .forEach(each -> each.setValue(Arrays.copyOf(each.getValue(), sums.length)));
     cells = new int[2 * cells.length];
     for (int number = 0; number < size; number++) {
       int cell = home(entries[number * stride]);
@@ -130,6 +155,17 @@ final class KeyTable {
     sums[number] += Math.min(amount, MAX_SUM - sums[number]);
   }
 
+  /** Notes that so much of what was {@link #add added} came from this stratum. */
+  void attribute(int number, int stratum, long amount) {
+    long[] parts = sampledSums.computeIfAbsent(stratum, unused -> new long[sums.length]);
+    parts[number] += Math.min(amount, MAX_SUM - parts[number]);
+  }
+
+  private long sampledSum(int number, int stratum) {
+    long[] parts = sampledSums.get(stratum);
+    return parts == null ? 0 : parts[number];
+  }
+
   void set(int number, long sum) {
     sums[number] = sum;
   }
@@ -137,22 +173,51 @@ final class KeyTable {
   /** Writes a key and its sum. */
   void writeSum(int number, ByteSink sink) {
     boolean v6 = isV6(number);
-    writeKey(sink, v6, entries, number * stride + 1, layout.bytes(v6));
+    int strata = sampledSums.isEmpty() ? 0 : strataOf(number);
+    int flags = (v6 ? V6 : 0) | (strata == 0 ? 0 : SAMPLED);
+    writeKey(sink, flags, entries, number * stride + 1, layout.bytes(v6));
     sink.varint(sums[number]);
+    if (strata != 0) {
+      sink.varint(Integer.toUnsignedLong(strata));
+      for (int left = strata; left != 0; left &= left - 1) {
+        sink.varint(sampledSum(number, Integer.numberOfTrailingZeros(left)));
+      }
+    }
+  }
+
+  private int strataOf(int number) {
+    int strata = 0;
+    for (Int2ObjectMap.Entry<long[]> each : sampledSums.int2ObjectEntrySet()) {
+      strata |= each.getValue()[number] > 0 ? 1 << each.getIntKey() : 0;
+    }
+    return strata;
+  }
+
+  private static int readStrata(int flags, ByteSource source) {
+    return (flags & SAMPLED) == 0 ? 0 : (int) source.varint();
   }
 
   /** Adds all that {@link #writeSum} wrote. */
   void addSums(byte[] written) {
     for (ByteSource source = new ByteSource(written); source.remaining() > 0; ) {
-      add(readKey(source), source.varint());
+      int flags = source.oneByte();
+      int number = readKey(source, (flags & V6) != 0);
+      add(number, source.varint());
+      for (int left = readStrata(flags, source); left != 0; left &= left - 1) {
+        attribute(number, Integer.numberOfTrailingZeros(left), source.varint());
+      }
     }
   }
 
   /** Passes on the sums that {@link #writeSum} wrote, without their keys. */
   static void readSums(KeyLayout layout, byte[] written, LongConsumer to) {
     for (ByteSource source = new ByteSource(written); source.remaining() > 0; ) {
-      source.skip(layout.bytes(source.oneByte() != 0));
+      int flags = source.oneByte();
+      source.skip(layout.bytes((flags & V6) != 0));
       to.accept(source.varint());
+      for (int left = Integer.bitCount(readStrata(flags, source)); left > 0; left--) {
+        source.varint();
+      }
     }
   }
 
@@ -179,7 +244,9 @@ final class KeyTable {
         Arrays.stream(numbers)
             .limit(maxKeys)
             .takeWhile(number -> sums[number] >= cutoff)
-            .mapToObj(number -> new Observed(key(number), sums[number]))
+            .mapToObj(
+                number ->
+                    new Observed(key(number), sums[number], stratum -> sampledSum(number, stratum)))
             .toList());
   }
 

@@ -15,6 +15,7 @@ import org.highwater.aggregation.rows.Schema;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.frame.Summary;
@@ -248,6 +249,7 @@ final class RowScan {
       int keyWords = runs.keyWords();
       boolean v6 = runs.shape() == Runs.V6;
       int device = deviceOf(runs);
+      int stratum = Stratum.numberOf(samplingRates[runs.contribution()]);
       for (int i = 0, size = select(runs, keyWords); i < size; i++) {
         int at = found[i];
         long hash = Runs.hashAt(seed, words, at, keyWords);
@@ -259,6 +261,9 @@ final class RowScan {
         long value = Runs.valueAt(words, at, keyWords);
         if (sampling == null) {
           keys.add(key, value);
+          if (stratum > 0) {
+            keys.attribute(key, stratum, value);
+          }
         } else {
           coupons.add(key, CouponCount.tagged(sampling, value, device));
         }

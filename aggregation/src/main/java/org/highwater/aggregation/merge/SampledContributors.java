@@ -18,7 +18,6 @@ import org.highwater.wire.frame.EpochTrailer;
 
 /** Those of an answer's contributors that saw only a router's packet samples, with their seals. */
 final class SampledContributors {
-  private record Contributor(int device, EpochTrailer seal) {}
 
   private final List<Contributor> all = new ArrayList<>();
   private final BitSet devices = new BitSet();
@@ -106,18 +105,22 @@ final class SampledContributors {
       boolean inBytes, Filter filter, long mass, IntToLongFunction massOfStratum) {
     InputSampling sampling = InputSampling.NONE;
     int[] rates = new int[Stratum.LIMIT];
+    double[] jumboBytes = new double[Stratum.LIMIT];
     for (Contributor each : all) {
       if (filter.includesDevice(each.device())) {
         int rate = each.seal().samplingRate();
         sampling = sampling.plus(each.seal().sampling());
         rates[Stratum.numberOf(rate)] = Math.max(rates[Stratum.numberOf(rate)], rate);
+        jumboBytes[Stratum.numberOf(rate)] += (double) each.seal().sampling().jumboBytes();
       }
     }
     List<Stratum> strata = new ArrayList<>();
     long exact = mass;
     for (int number = 1; number < Stratum.LIMIT; number++) {
       if (rates[number] > 0) {
-        strata.add(new Stratum(rates[number], (double) massOfStratum.applyAsLong(number)));
+        strata.add(
+            new Stratum(
+                rates[number], (double) massOfStratum.applyAsLong(number), jumboBytes[number]));
         exact = Math.max(0, exact - massOfStratum.applyAsLong(number));
       }
     }

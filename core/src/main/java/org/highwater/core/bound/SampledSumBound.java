@@ -1,7 +1,10 @@
 package org.highwater.core.bound;
 
+import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bound for bytes and packets when some contributors see only a router's packet samples. It is
@@ -19,7 +22,10 @@ public final class SampledSumBound implements Bound {
    * The part of delta that is kept for an answer which leaves out the switches with no matching
    * sample. That choice depends on the samples, so both bounds must hold at once.
    */
-  public static final double EXCLUSION_PART = 0.25;
+  public static final double EXCLUSION_PART = 3.0 / 16;
+
+  /** The part of delta for the {@link StratifiedLowerBound}. */
+  private static final double STRATIFIED_PART = 1.0 / 16;
 
   /** The part of delta for the ranges of totals. The rest is for the keys. */
   private static final double RANGES_PART = 0.25;
@@ -39,9 +45,12 @@ public final class SampledSumBound implements Bound {
    */
   private record Choice(SumBound rest, double excess, double unseen, double lost) {}
 
-  private final double threshold;
-  private final double leastThreshold;
-  private final double mostThreshold;
+  private final ThresholdRange range;
+  private final Supplier<StratifiedLowerBound> stratifier;
+
+  /** Null until a key is listed, so that admission does not pay for it. */
+  private @Nullable StratifiedLowerBound stratified;
+
   private final double most;
 
   @SuppressWarnings("NullAway") // The constructor compares each choice with the last, if any.
@@ -60,15 +69,28 @@ public final class SampledSumBound implements Bound {
     SampledVolume basis = query.threshold().basis() == Threshold.Basis.TOTAL ? whole : matched;
     boolean share = query.threshold().isShare();
     double value = query.threshold().value();
-    threshold = value * (share ? basis.estimate() : 1);
-    leastThreshold = value * (share ? basis.atLeast(logOdds) : 1);
-    mostThreshold = value * (share ? basis.atMost(logOdds) : 1);
+    double threshold = value * (share ? basis.estimate() : 1);
+    range =
+        share
+            ? new ThresholdRange(
+                value * basis.atLeast(logOdds), threshold, value * basis.atMost(logOdds))
+            : ThresholdRange.exactly(threshold);
     most = Math.max(1, Math.ceil(matched.atMost(logOdds)));
 
     int sizes = matched.mayHaveJumbos() ? 2 : 1;
     double logShare =
-        logDelta + Math.log((1 - RANGES_PART - EXCLUSION_PART) / (1 + sizes * strata));
+        logDelta
+            + Math.log((1 - RANGES_PART - EXCLUSION_PART - STRATIFIED_PART) / (1 + sizes * strata));
     double epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON);
+    double finest = strata == 0 ? 1 : matched.strata().get(0).rate() * matched.packetWeight(true);
+    stratifier =
+        () ->
+            new StratifiedLowerBound(
+                USUAL_PART * Math.max(epsilon, ListingCutoff.ROUNDING) / finest,
+                noise,
+                matched,
+                most,
+                logDelta + Math.log(STRATIFIED_PART));
     double tightest = Double.POSITIVE_INFINITY;
     for (int kept = 0; kept <= strata; kept++) {
       SampledVolume aside = matched.from(kept);
@@ -103,9 +125,8 @@ public final class SampledSumBound implements Bound {
     }
   }
 
-  /** For a share, an estimate. */
-  public double threshold() {
-    return threshold;
+  public ThresholdRange threshold() {
+    return range;
   }
 
   @Override
@@ -115,16 +136,22 @@ public final class SampledSumBound implements Bound {
 
   /** The observation from which keys are best listed. */
   public long cutoff() {
-    double harmonicMean = 2 / (1 / leastThreshold + 1 / mostThreshold);
-    return ListingCutoff.best(this, Math.max(1, leastThreshold > 0 ? harmonicMean : threshold))
-        .cutoff();
+    return range.cutoff(this);
   }
 
   /** What listing from this cutoff achieves, whatever the true threshold is. */
   public double epsilonAt(long cutoff) {
-    return Math.max(
-        ListingCutoff.at(this, leastThreshold, cutoff).epsilon(),
-        ListingCutoff.at(this, mostThreshold, cutoff).epsilon());
+    return range.epsilonAt(this, cutoff);
+  }
+
+  /**
+   * A lower end for one key, which a coarse router elsewhere does not spoil.
+   *
+   * @param sampled by its number, the part of the observation from each stratum
+   */
+  public double lowerByStratum(long observed, IntToLongFunction sampled) {
+    stratified = stratified == null ? stratifier.get() : stratified;
+    return stratified.lower(observed, sampled);
   }
 
   @Override

@@ -25,10 +25,16 @@ public record SampledVolume(
    *
    * @param rate the coarsest of them
    * @param mass their samples, multiplied by their rates
+   * @param jumboBytes at least the part of that mass which is in jumbo packets
    */
-  public record Stratum(int rate, double mass) {
+  public record Stratum(int rate, double mass, double jumboBytes) {
     /** Strata are numbered from 1 to below this. */
     public static final int LIMIT = Integer.SIZE;
+
+    /** Any of its packets may be jumbo ones. */
+    public Stratum(int rate, double mass) {
+      this(rate, mass, mass);
+    }
 
     public static int numberOf(int rate) {
       return Integer.SIZE - Integer.numberOfLeadingZeros(rate - 1);

@@ -31,7 +31,7 @@ public final class SumBound implements Bound {
   static final double EVICTION_VARIANCE = 1.26;
 
   /** The grid reaches 2⁴⁰ times to either side of the central tilt, as in the proof. */
-  private static final int GRID_STEPS = 40;
+  static final int GRID_STEPS = 40;
 
   private final double mass;
   private final double slack;
@@ -73,8 +73,7 @@ public final class SumBound implements Bound {
     slope = 1;
     tilt = centralTilt;
     for (int step = -GRID_STEPS; step <= GRID_STEPS; step++) {
-      int distance = Math.abs(step);
-      double logShare = Math.log(distance == 0 ? 2 : 4.0 * distance * (distance + 1));
+      double logShare = logGridShare(step);
       double candidate = Math.scalb(centralTilt, step);
       double candidateSlope = bennettSlope(candidate * recordThreshold);
       double candidateOffset = candidate * noise.variance() / 2;
@@ -97,6 +96,12 @@ public final class SumBound implements Bound {
         slope = candidateSlope;
       }
     }
+  }
+
+  /** Minus the logarithm of the part of delta that a tilt gets, so many steps from the centre. */
+  static double logGridShare(int step) {
+    int distance = Math.abs(step);
+    return Math.log(distance == 0 ? 2 : 4.0 * distance * (distance + 1));
   }
 
   private static double centralTilt(double mass, double threshold, double epsilon, double delta) {

@@ -7,7 +7,8 @@ package org.highwater.core.flow;
  *
  * @param dropped packets that are in no record, and may have had any header
  * @param unreadFields the {@link UnknownFields} of the partly read packets
- * @param partlyRead packets that are in the records, with 0 for the ports or flags that are unknown
+ * @param partlyRead packets that are in the records, with 0 for the ports or flags that are
+ *     unknown. An unknown protocol is recorded as one that has no ports
  */
 public record InputLoss(Amount dropped, int unreadFields, Amount partlyRead) {
   /** At most so many packets, with at most so many bytes in all. */
@@ -37,7 +38,12 @@ public record InputLoss(Amount dropped, int unreadFields, Amount partlyRead) {
 
   /** Packets that were counted without these fields. Only queries that read one are affected. */
   public static InputLoss partlyRead(int fields, long packets, long bytes) {
-    return new InputLoss(Amount.NONE, fields, new Amount(packets, bytes));
+    // Without its protocol, a packet shows no ports or flags either.
+    int unread =
+        (fields & UnknownFields.PROTO) == 0
+            ? fields
+            : fields | UnknownFields.PORTS | UnknownFields.TCP_FLAGS;
+    return new InputLoss(Amount.NONE, unread, new Amount(packets, bytes));
   }
 
   public boolean isNone() {

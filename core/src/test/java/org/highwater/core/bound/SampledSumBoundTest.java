@@ -183,7 +183,7 @@ class SampledSumBoundTest {
   }
 
   /** Counts the packets that a 1 in n sampler picks, by the gaps between them. */
-  private static long binomial(long packets, int rate, SplittableRandom random) {
+  static long binomial(long packets, int rate, SplittableRandom random) {
     double meanGap = -1 / Math.log1p(-1.0 / rate);
     long picked = -1;
     for (long at = 0; at <= packets; at += 1 + (long) (meanGap * random.nextExponential())) {

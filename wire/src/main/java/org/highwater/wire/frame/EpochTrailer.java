@@ -1,6 +1,7 @@
 package org.highwater.wire.frame;
 
 import java.util.List;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 
@@ -8,7 +9,7 @@ import org.highwater.core.flow.UnknownFields;
  * Ends a switch's frames for an epoch.
  *
  * @param planVersion of the plan that it measured the whole epoch by
- * @param bytes its whole traffic, exactly
+ * @param bytes of all its records, exactly
  * @param sampling its rate is 1 if it saw every packet; 0 if it saw the epoch only in part, and
  *     must be left out
  * @param lists the ids of the versions of prefix lists that it measured by. It ran no query that
@@ -16,6 +17,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param secretVersion names the hash secret that it sampled pairs by
  * @param unknownFields the {@link UnknownFields} of some of its packets. It must be left out of the
  *     queries that read one
+ * @param loss the packets that it could not read, but has counted
  */
 public record EpochTrailer(
     long planVersion,
@@ -25,7 +27,8 @@ public record EpochTrailer(
     InputSampling sampling,
     List<Long> lists,
     long secretVersion,
-    int unknownFields) {
+    int unknownFields,
+    InputLoss loss) {
   /** Tells coordinators not to wait for this switch. */
   public static final EpochTrailer PARTIAL = new EpochTrailer(0, 0, 0, 0, 0);
 
@@ -46,7 +49,8 @@ public record EpochTrailer(
         sampling,
         lists,
         secretVersion,
-        UnknownFields.NONE);
+        UnknownFields.NONE,
+        InputLoss.NONE);
   }
 
   /** With no sample lost, and packets of standard size. */
@@ -65,7 +69,15 @@ public record EpochTrailer(
 
   public EpochTrailer withLists(List<Long> ids) {
     return new EpochTrailer(
-        planVersion, planBaseVersion, bytes, packets, sampling, ids, secretVersion, unknownFields);
+        planVersion,
+        planBaseVersion,
+        bytes,
+        packets,
+        sampling,
+        ids,
+        secretVersion,
+        unknownFields,
+        loss);
   }
 
   public int samplingRate() {
@@ -74,12 +86,33 @@ public record EpochTrailer(
 
   public EpochTrailer withSecret(long version) {
     return new EpochTrailer(
-        planVersion, planBaseVersion, bytes, packets, sampling, lists, version, unknownFields);
+        planVersion,
+        planBaseVersion,
+        bytes,
+        packets,
+        sampling,
+        lists,
+        version,
+        unknownFields,
+        loss);
   }
 
   public EpochTrailer withUnknownFields(int fields) {
     return new EpochTrailer(
-        planVersion, planBaseVersion, bytes, packets, sampling, lists, secretVersion, fields);
+        planVersion, planBaseVersion, bytes, packets, sampling, lists, secretVersion, fields, loss);
+  }
+
+  public EpochTrailer withLoss(InputLoss counted) {
+    return new EpochTrailer(
+        planVersion,
+        planBaseVersion,
+        bytes,
+        packets,
+        sampling,
+        lists,
+        secretVersion,
+        unknownFields,
+        counted);
   }
 
   public boolean isPartial() {

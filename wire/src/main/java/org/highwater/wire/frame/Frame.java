@@ -1,7 +1,11 @@
 package org.highwater.wire.frame;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.list.ListLimits;
@@ -19,9 +23,10 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * byte    Messages.FRAME     varint  epoch     varint  sequence × 2, plus 1 if sealed
  * [seal: varint plan version, × 2 and plus 1 if it has lists; version less base version, bytes,
- *        packets, sampling rate plus 2^31 × unknown fields,
+ *        packets, sampling rate plus 2^31 × unknown fields, plus 2^41 if it has a loss,
  *        [if the rate is over 1: largest packet, jumbo bytes, lost packets],
- *        secret version, [varint lists, and for each the version less its id]]
+ *        secret version, [dropped packets and bytes, unread fields, their packets and bytes],
+ *        [varint lists, and for each the version less its id]]
  * 8 bytes the shards that have a section; then for each, a varint length and its blocks
  * </pre>
  *
@@ -31,6 +36,7 @@ public final class Frame {
   static final long HAS_PACK = 1L << 63;
 
   private static final int UNKNOWN_FIELDS_SHIFT = 31;
+  private static final long HAS_LOSS = 1L << 41;
 
   private final byte[] bytes;
   private final FrameHead head;
@@ -77,7 +83,8 @@ public final class Frame {
     long baseVersion = version - source.varint();
     long bytes = source.varint();
     long packets = source.varint();
-    long rateAndFields = source.varint();
+    long input = source.varint();
+    long rateAndFields = input & ~HAS_LOSS;
     if (rateAndFields >>> UNKNOWN_FIELDS_SHIFT > UnknownFields.ALL) {
       throw new BadFrameException("a seal's sampling rate or unknown fields are out of range");
     }
@@ -90,7 +97,8 @@ public final class Frame {
             readSampling((int) rateAndFields & Integer.MAX_VALUE, source),
             List.of(),
             source.varint(),
-            (int) (rateAndFields >>> UNKNOWN_FIELDS_SHIFT));
+            (int) (rateAndFields >>> UNKNOWN_FIELDS_SHIFT),
+            (input & HAS_LOSS) == 0 ? InputLoss.NONE : readLoss(source));
     if (versionAndLists % 2 == 0) {
       return seal;
     }
@@ -104,12 +112,19 @@ public final class Frame {
         : new InputSampling(rate, 0, 0, 0);
   }
 
-  /** The same frame, with a seal that leaves its switch out of the epoch. */
-  public static byte[] sealedAsPartial(byte[] message) {
+  private static InputLoss readLoss(ByteSource source) {
+    return new InputLoss(
+        new InputLoss.Amount(source.varint(), source.varint()),
+        source.varintUpTo(UnknownFields.ALL),
+        new InputLoss.Amount(source.varint(), source.varint()));
+  }
+
+  /** An epoch's last frame, with a changed seal. */
+  public static byte[] resealed(byte[] message, UnaryOperator<EpochTrailer> change) {
     ByteSource source = new ByteSource(message);
     FrameHead head = FrameHead.read(source);
     ByteSink sink = new ByteSink();
-    writeHead(sink, head.epoch(), head.sequence(), EpochTrailer.PARTIAL);
+    writeHead(sink, head.epoch(), head.sequence(), change.apply(requireNonNull(head.seal())));
     return sink.append(message, source.position(), source.remaining()).toArray();
   }
 
@@ -124,13 +139,22 @@ public final class Frame {
     sink.varint(2 * seal.planVersion() + (seal.lists().isEmpty() ? 0 : 1));
     sink.varint(seal.planVersion() - seal.planBaseVersion());
     sink.varint(seal.bytes()).varint(seal.packets());
-    sink.varint((long) seal.unknownFields() << UNKNOWN_FIELDS_SHIFT | seal.samplingRate());
+    InputLoss loss = seal.loss();
+    sink.varint(
+        (loss.isNone() ? 0 : HAS_LOSS)
+            | (long) seal.unknownFields() << UNKNOWN_FIELDS_SHIFT
+            | seal.samplingRate());
     InputSampling sampling = seal.sampling();
     if (sampling.isSampled()) {
       sink.varint(sampling.largestPacketBytes());
       sink.varint(sampling.jumboBytes()).varint(sampling.lostPackets());
     }
     sink.varint(seal.secretVersion());
+    if (!loss.isNone()) {
+      sink.varint(loss.dropped().packets()).varint(loss.dropped().bytes());
+      sink.varint(loss.unreadFields());
+      sink.varint(loss.partlyRead().packets()).varint(loss.partlyRead().bytes());
+    }
     if (!seal.lists().isEmpty()) {
       sink.varint(seal.lists().size());
       seal.lists().forEach(id -> sink.varint(seal.planVersion() - id));

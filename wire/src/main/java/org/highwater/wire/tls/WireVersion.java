@@ -11,7 +11,7 @@ import javax.net.ssl.SSLHandshakeException;
  */
 public final class WireVersion {
   /** The number rises with every change that the last release would misread. */
-  public static final String NAME = "highwater/6";
+  public static final String NAME = "highwater/7";
 
   /** Lets the handshake finish without a match, so that the refusal can name the other end. */
   static final ApplicationProtocolConfig NEGOTIATION =

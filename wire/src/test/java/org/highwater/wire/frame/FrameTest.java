@@ -16,6 +16,7 @@ import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Measurement;
@@ -264,7 +265,11 @@ class FrameTest {
             : new InputSampling(rate, 0, 0, 0),
         random.longs(random.nextInt(4), 0, version + 1).boxed().toList(),
         anySize(random, 50),
-        (int) (version % (UnknownFields.ALL + 1)));
+        (int) (version % (UnknownFields.ALL + 1)),
+        version % 3 == 0
+            ? InputLoss.NONE
+            : InputLoss.dropped(version / 7, version)
+                .plus(InputLoss.partlyRead(rate & UnknownFields.ALL, rate, version / 2)));
   }
 
   /** A number of up to so many bits, in which every length is as likely. */
