@@ -9,7 +9,6 @@ import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
-import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 
 /** One router's exports, from a feed that other routers may share. */
@@ -21,17 +20,9 @@ final class ExportSource implements RecordSource {
   private final KnownStreams known;
   private final Clock clock;
   private volatile Collector collector;
-  private final LocalProbes probes;
-  private long nextLookMs = Long.MIN_VALUE;
   private long lastEpoch;
 
-  ExportSource(
-      ExportFeed feed,
-      CollectorSettings settings,
-      KnownStreams known,
-      LocalProbes probes,
-      Clock clock) {
-    this.probes = probes;
+  ExportSource(ExportFeed feed, CollectorSettings settings, KnownStreams known, Clock clock) {
     this.known = known;
     this.feed = feed;
     this.settings = settings;
@@ -41,20 +32,23 @@ final class ExportSource implements RecordSource {
     feed.add(collector);
   }
 
+  /**
+   * Takes IPFIX from a live pipe, whose feed gives a loopback address as the sender.
+   *
+   * @throws IllegalArgumentException with the line to add, if the options lack a fact
+   */
+  static ExportSource ofPipe(
+      ExportFeed feed, SourceOptions options, int maxSamplingRate, Clock clock) {
+    return new ExportSource(
+        feed, ExportSettings.ofPipe(options, maxSamplingRate), new KnownStreams(), clock);
+  }
+
   ExportFeed feed() {
     return feed;
   }
 
   @Override
   public void read(RecordBatch batch) {
-    if (clock.monotonicMs() >= nextLookMs) {
-      nextLookMs = clock.monotonicMs() + LocalProbes.LOOK_MS;
-      Counter loss =
-          probes.look(collector.senders(), from -> collector.seenWaiting(from, clock.unixMs()));
-      if (loss != null) {
-        collector.lostBeforeExport(loss, clock.unixMs());
-      }
-    }
     collector.poll(batch);
     if (batch.size == 0 && feed.failure() != null) {
       throw feed.failure();
@@ -84,7 +78,10 @@ final class ExportSource implements RecordSource {
   public InputQuality quality(long epoch) {
     lastEpoch = epoch;
     return new InputQuality(
-        collector.isComplete(epoch), collector.sampling(epoch), collector.unknownFields(epoch));
+        collector.isComplete(epoch),
+        collector.sampling(epoch),
+        collector.unknownFields(epoch),
+        collector.countedLoss(epoch));
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shiftMs added to the times in a file or pipe
  * @param edgeInterfaces the ifIndexes, or pcapng interface numbers or names, by which traffic
- *     enters the network; none means all
+ *     enters the network; none, or {@link #ALL_INTERFACES}, means all
  * @param exportDelayMs how long after an epoch's close its records may still come; null for the
  *     source's default
  * @param queueRecords the input buffer of a pipe, at 68 bytes a record
@@ -29,6 +29,9 @@ public record SourceOptions(
 
   /** Leaves a few seconds of the 30 in which a report still gets into a revision. */
   public static final int MAX_EXPORT_DELAY_MS = 25_000;
+
+  /** The operator's word that every interface in the input is at the edge. */
+  public static final List<String> ALL_INTERFACES = List.of("all");
 
   public static final SourceOptions DEFAULTS =
       new SourceOptions(0, List.of(), null, DEFAULT_QUEUE_RECORDS, Exports.DEFAULTS);
@@ -50,6 +53,7 @@ public record SourceOptions(
    * @param maxPacketBytes promises that no IP packet at a sampled router is longer
    * @param bufferMegabytes the most that records may take while they wait for the export delay
    * @param streams no epoch is complete until so many have carried traffic; 0 if it is not known
+   * @param ipv4Only promises that no IPv6 enters at the router, which NetFlow v5 could not export
    */
   public record Exports(
       List<String> exporters,
@@ -60,9 +64,11 @@ public record SourceOptions(
       boolean repeatsFlowStart,
       int maxPacketBytes,
       int bufferMegabytes,
-      int streams) {
+      int streams,
+      boolean ipv4Only) {
     public static final Exports DEFAULTS =
-        new Exports(List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512, 0);
+        new Exports(
+            List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512, 0, false);
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -89,7 +95,8 @@ public record SourceOptions(
           repeatsFlowStart,
           maxPacketBytes,
           bufferMegabytes,
-          streams);
+          streams,
+          ipv4Only);
     }
   }
 
@@ -104,7 +111,9 @@ public record SourceOptions(
   }
 
   EdgeInterfaces edges() {
-    return edgeInterfaces.isEmpty() ? EdgeInterfaces.ALL : new EdgeInterfaces(edgeInterfaces);
+    return edgeInterfaces.isEmpty() || edgeInterfaces.equals(ALL_INTERFACES)
+        ? EdgeInterfaces.ALL
+        : new EdgeInterfaces(edgeInterfaces);
   }
 
   int exportDelayMsOr(int defaultMs) {

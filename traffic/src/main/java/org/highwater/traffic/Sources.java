@@ -4,7 +4,6 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -12,13 +11,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
-import org.highwater.traffic.export.Protocol;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,24 +26,13 @@ public final class Sources {
   /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
   private static final int PIPE_DELAY_MS = 250;
 
-  /** The usual inactive timeout of routers, and the longest active timeout that the docs advise. */
-  private static final int USUAL_TIMEOUT_MS = 15_000;
-
-  /** An exporter notices a timeout at its next scan. softflowd was measured to take up to 2 s. */
-  private static final int EXPIRY_SCAN_MS = 2_000;
-
-  private static final List<Prefix> THIS_HOST =
-      List.of(new Prefix(false, 0, 127L << 24, 8), new Prefix(true, 0, 1, 128));
-
   private record Port(UdpListener listener, List<Prefix> exporters) {}
 
   private final Clock clock;
-  private final LocalProbes.Finder probes;
   private final Map<InetSocketAddress, Port> ports = new HashMap<>();
 
   public Sources(Clock clock) {
     this.clock = clock;
-    probes = new LocalProbes.Finder(clock);
   }
 
   /** Opens a source that may be sampled at any rate, and that keeps nothing across a restart. */
@@ -101,24 +87,9 @@ public final class Sources {
   private RecordSource listen(
       String spec, SourceOptions options, int maxSamplingRate, KnownStreams known)
       throws IOException {
-    URI uri = URI.create(spec);
-    Protocol protocol =
-        switch (String.valueOf(uri.getScheme())) {
-          case "ipfix", "netflow" -> Protocol.FLOWS;
-          case "sflow" -> Protocol.SFLOW;
-          default ->
-              throw new IllegalArgumentException(
-                  spec + " must begin with ipfix://, netflow:// or sflow://");
-        };
-    require(uri.getHost() != null && uri.getPort() >= 0, spec + " must end with host:port");
-    InetSocketAddress address = new InetSocketAddress(uri.getHost(), uri.getPort());
-    require(!address.isUnresolved(), "the host of " + spec + " is not known");
-    require(
-        !options.exports().exporters().isEmpty() || address.getAddress().isLoopbackAddress(),
-        "exports are not authenticated, so a listener on " + spec + " must name its exporters");
-    require(options.shiftMs() == 0, "the times of live exports cannot be shifted");
-    require(!options.edges().hasNames(), "exports name interfaces by ifIndex, which is a number");
-    CollectorSettings settings = settings(protocol, options, maxSamplingRate);
+    ListenAddress listen = ListenAddress.parse(spec);
+    InetSocketAddress address = listen.socket();
+    CollectorSettings settings = ExportSettings.ofListener(listen, options, maxSamplingRate);
     Port port = ports.get(address);
     if (port == null) {
       port = new Port(new UdpListener(spec, address, clock), new ArrayList<>());
@@ -130,34 +101,7 @@ public final class Sources {
           "two routers on " + spec + " have an exporter's address in common");
     }
     port.exporters().addAll(settings.exporters());
-    return new ExportSource(port.listener(), settings, known, new LocalProbes(probes::find), clock);
-  }
-
-  private static CollectorSettings settings(
-      Protocol protocol, SourceOptions options, int maxSamplingRate) {
-    Exports exports = options.exports();
-    boolean flows = protocol == Protocol.FLOWS;
-    int flowDelayMs =
-        Math.min(
-            SourceOptions.MAX_EXPORT_DELAY_MS,
-            Math.max(USUAL_TIMEOUT_MS, exports.activeTimeoutMs()) + EXPIRY_SCAN_MS);
-    return new CollectorSettings(
-        protocol,
-        exports.exporters().isEmpty()
-            ? THIS_HOST
-            : exports.exporters().stream().map(Sources::prefix).toList(),
-        options.edges(),
-        exports.stampByArrival() || !flows,
-        options.exportDelayMsOr(flows ? flowDelayMs : 0),
-        options.exportDelayMsOr(flows ? SourceOptions.MAX_EXPORT_DELAY_MS : 0),
-        exports.activeTimeoutMs() > 0 || options.exportDelayMs() != null,
-        exports.repeatsFlowStart() ? exports.activeTimeoutMs() : 0,
-        exports.trustSilence(),
-        exports.samplingRate(),
-        maxSamplingRate,
-        exports.maxPacketBytes(),
-        exports.bufferMegabytes() * 1_000_000L,
-        exports.streams());
+    return new ExportSource(port.listener(), settings, known, clock);
   }
 
   static void require(boolean holds, String problem) {
@@ -169,13 +113,5 @@ public final class Sources {
   private static boolean overlap(Prefix one, Prefix other) {
     return one.contains(other.v6(), other.high(), other.low())
         || other.contains(one.v6(), one.high(), one.low());
-  }
-
-  private static Prefix prefix(String text) {
-    return Prefixes.parse(text)
-        .orElseThrow(
-            () ->
-                new IllegalArgumentException(
-                    "the exporter " + text + " is not an address or prefix"));
   }
 }

@@ -30,6 +30,7 @@ abstract class DrivenCollector {
   int longestRecordMs;
   int bufferBytes = 1 << 20;
   int streams;
+  boolean ipv4Only = true;
 
   Counters counters;
   Collector collector;
@@ -60,7 +61,8 @@ abstract class DrivenCollector {
                 maxSamplingRate,
                 9_216,
                 bufferBytes,
-                streams),
+                streams,
+                ipv4Only),
             known,
             counters,
             0);

@@ -12,9 +12,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
-import java.net.DatagramPacket;
-import java.net.DatagramSocket;
-import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -146,52 +143,6 @@ class LiveSourcesIT {
     }
   }
 
-  /** Its default buffer holds under 10,000 frames, and loopback shows each frame twice. */
-  @Test
-  void aLocalProbeThatIsHeldUpUntilItsBufferOverflowsSpoilsItsEpochs() throws Exception {
-    boolean root = "root".equals(System.getProperty("user.name"));
-    assumeTrue(root || "true".equals(System.getenv("CI")), "needs the right to capture");
-    Programs.run("softflowd", "-h");
-    SourceOptions unsampled =
-        new SourceOptions(
-            0,
-            List.of(),
-            null,
-            512,
-            new Exports(List.of(), false, false, 1, 0, false, 1_500, 1, 0));
-    try (ExportSource source =
-            (ExportSource) new Sources(Clock.SYSTEM).open("ipfix://127.0.0.1:0", unsampled);
-        DatagramSocket link = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      String command =
-          "PATH=$PATH:/usr/sbin exec softflowd -d -i lo -v 10 -c none -t maxlife=1 -t expint=1 -p %s -n 127.0.0.1:%d udp port %d"
-              .formatted(
-                  dir.resolve("pid"), ((UdpListener) source.feed()).port(), link.getLocalPort());
-      Process probe = new ProcessBuilder("sh", "-c", command).start();
-      DatagramPacket packet = new DatagramPacket(new byte[99], 99, link.getLocalSocketAddress());
-      try {
-        sendUntil(source, link, packet, "exporter_arrivals");
-        Programs.run("sh", "-c", "kill -STOP " + probe.pid());
-        sendUntil(source, link, packet, "capture_backlogs");
-        long epoch = Epochs.at(Clock.SYSTEM.unixMs()) + 2;
-        assertThat(source.quality(epoch).complete()).isFalse();
-        assertThat(source.problem()).startsWith("capture_backlogs").contains("-B 67108864");
-      } finally {
-        probe.destroyForcibly();
-      }
-    }
-  }
-
-  private static void sendUntil(
-      RecordSource source, DatagramSocket link, DatagramPacket packet, String counted)
-      throws Exception {
-    for (Row.drain(source); !source.counters().containsKey(counted); Row.drain(source)) {
-      for (int sent = 0; sent < 50; sent++) {
-        link.send(packet);
-      }
-      Thread.sleep(10);
-    }
-  }
-
   @Test
   void aListenerBeginsAgainWhenItsClockIsSetBack() throws Exception {
     nowMs = 3_600_000;
@@ -305,7 +256,7 @@ class LiveSourcesIT {
             List.of(),
             20_000,
             512,
-            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0));
+            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true));
     nowMs = 0;
     Clock clock = Clock.of(() -> System.currentTimeMillis() + nowMs);
 

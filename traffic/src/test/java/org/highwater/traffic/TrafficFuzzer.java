@@ -77,7 +77,8 @@ public final class TrafficFuzzer {
                 Integer.MAX_VALUE,
                 9_216,
                 1 << 17,
-                0),
+                0,
+                true),
             new Counters(),
             0);
     RecordBatch batch = new RecordBatch();

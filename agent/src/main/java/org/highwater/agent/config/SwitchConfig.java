@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.highwater.traffic.ExportSettings;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.ConfigException;
@@ -44,6 +45,7 @@ public record SwitchConfig(
           "edge_interfaces",
           "exporters",
           "streams",
+          "families",
           "export_delay_ms",
           "stamp_by_arrival",
           "trust_silence",
@@ -96,6 +98,7 @@ public record SwitchConfig(
     SourceOptions options;
     try {
       options = options(source);
+      ExportSettings.check(source.apply("from").text(), options);
     } catch (ConfigException placed) {
       throw placed;
     } catch (IllegalArgumentException e) {
@@ -144,7 +147,7 @@ public record SwitchConfig(
     SourceOptions.Exports usual = SourceOptions.Exports.DEFAULTS;
     return new SourceOptions(
         source.apply("shift_ms").or(0L, shift -> shift.parsed("a whole number", Long::parseLong)),
-        texts(source.apply("edge_interfaces")),
+        source.apply("edge_interfaces").or(List.of(), SwitchConfig::edgeInterfaces),
         source.apply("export_delay_ms").or(null, delay -> delay.integer(0, 0)),
         source.apply("queue_records").integer(SourceOptions.DEFAULT_QUEUE_RECORDS, 0),
         new SourceOptions.Exports(
@@ -171,10 +174,26 @@ public record SwitchConfig(
             source.apply("repeats_flow_start").or(false, Setting::flag),
             source.apply("max_packet_bytes").integer(usual.maxPacketBytes(), 0),
             source.apply("buffer_megabytes").integer(usual.bufferMegabytes(), 0),
-            source.apply("streams").integer(0, 0)));
+            source.apply("streams").integer(0, 0),
+            source.apply("families").or(false, SwitchConfig::isIpv4Only)));
   }
 
   private static List<String> texts(Setting list) {
     return list.or(List.of(), present -> present.items().stream().map(Setting::text).toList());
+  }
+
+  private static boolean isIpv4Only(Setting families) {
+    List<String> names = texts(families);
+    if (names.isEmpty() || !List.of("ipv4", "ipv6").containsAll(names)) {
+      throw families.wrong("must list ipv4, ipv6 or both");
+    }
+    return !names.contains("ipv6");
+  }
+
+  private static List<String> edgeInterfaces(Setting edges) {
+    if (!edges.isList() && !edges.text().equals("all")) {
+      throw edges.wrong("expected a list, or all");
+    }
+    return edges.isList() ? texts(edges) : SourceOptions.ALL_INTERFACES;
   }
 }

@@ -103,7 +103,8 @@ public final class LiveFeed {
             false,
             usual.maxPacketBytes(),
             usual.bufferMegabytes(),
-            0);
+            0,
+            false);
     RecordSource source =
         new Sources(Clock.SYSTEM)
             .open(

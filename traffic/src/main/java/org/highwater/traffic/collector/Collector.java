@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.highwater.core.flow.HeldTraffic;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
@@ -97,7 +97,6 @@ public final class Collector {
       if (exporter == null) {
         router.lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS, id, arrivalMs);
       } else {
-        exporter.from = from;
         read(exporter, datagram, length, arrivalMs);
       }
     } catch (MalformedInputException damage) {
@@ -207,24 +206,6 @@ public final class Collector {
     }
   }
 
-  /** Where the streams that carry traffic send from. */
-  public synchronized Set<InetSocketAddress> senders() {
-    return exporters.senders();
-  }
-
-  /**
-   * Says that the exporter which sends from here is waiting for packets, with none left to send.
-   */
-  public synchronized void seenWaiting(InetSocketAddress from, long timeMs) {
-    exporters.sendingFrom(from).forEach(each -> each.intake.seenWaiting(timeMs));
-  }
-
-  /** Says that an exporter has just lost packets, which any flow that it still holds may lack. */
-  public synchronized void lostBeforeExport(Counter why, long timeMs) {
-    router.note(why, "an exporter on this host", timeMs);
-    epochs.markIncompleteUntil(timeMs + router.delay.ms(), why);
-  }
-
   /** Gives records in the order of their epochs, and roughly in time order within one. */
   public synchronized void poll(RecordBatch batch) {
     epochs.poll(batch);
@@ -251,6 +232,10 @@ public final class Collector {
 
   public synchronized InputSampling sampling(long epoch) {
     return epochs.losses().sampling(epoch, settings.largestPacketBytes());
+  }
+
+  public synchronized InputLoss countedLoss(long epoch) {
+    return epochs.countedLoss(epoch);
   }
 
   public synchronized int unknownFields(long epoch) {

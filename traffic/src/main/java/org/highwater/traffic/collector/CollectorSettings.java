@@ -16,6 +16,7 @@ import org.highwater.traffic.export.Protocol;
  * @param samplingRate for records whose exporter states none, or 0
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
  * @param streams the fewest that the router has
+ * @param ipv4Only whether the operator has promised that no IPv6 enters at the router
  */
 public record CollectorSettings(
     Protocol protocol,
@@ -31,4 +32,5 @@ public record CollectorSettings(
     int maxSamplingRate,
     int largestPacketBytes,
     long bufferBytes,
-    int streams) {}
+    int streams,
+    boolean ipv4Only) {}

@@ -1,12 +1,9 @@
 package org.highwater.traffic.collector;
 
-import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.flow.RecordBatch;
@@ -32,9 +29,6 @@ final class Exporters {
     final StreamId id;
     final ExportStream stream;
     final StreamIntake intake;
-
-    /** Where its last datagram came from; null if it is only remembered. */
-    @Nullable InetSocketAddress from;
 
     /** A stream of nothing but options or counters is not waited for. */
     boolean carriesTraffic;
@@ -113,21 +107,6 @@ final class Exporters {
     return byId.values().stream()
         .filter(Exporter::isAwaited)
         .collect(Collectors.toMap(each -> each.id, each -> each.preamble));
-  }
-
-  /** Where those that have been heard send from. */
-  Set<InetSocketAddress> senders() {
-    Set<InetSocketAddress> senders = new HashSet<>();
-    for (Exporter each : byId.values()) {
-      if (each.isAwaited() && each.from != null) {
-        senders.add(each.from);
-      }
-    }
-    return senders;
-  }
-
-  List<Exporter> sendingFrom(InetSocketAddress from) {
-    return byId.values().stream().filter(each -> from.equals(each.from)).toList();
   }
 
   /** Null if it is new and there is no room for it. */

@@ -171,11 +171,6 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  void seenWaiting(long nowMs) {
-    samples.seenWaiting(nowMs);
-  }
-
-  @Override
   public void exported(long headerMs) {
     super.exported(headerMs);
     samples.exported(headerMs);

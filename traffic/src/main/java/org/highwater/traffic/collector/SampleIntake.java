@@ -62,11 +62,6 @@ final class SampleIntake extends StreamIntake {
   }
 
   @Override
-  void seenWaiting(long nowMs) {
-    stalls.seenWaiting(nowMs);
-  }
-
-  @Override
   public void packet(RecordBatch one, int statedRate) {
     int rate = rateOf(statedRate);
     long first = Epochs.at(stalls.sampled());

@@ -69,9 +69,6 @@ abstract class StreamIntake implements ExportSink {
     return 0;
   }
 
-  /** The exporter runs on this host, and is waiting for packets with none left to send. */
-  abstract void seenWaiting(long nowMs);
-
   @Override
   public void exported(long headerMs) {
     exportMs = headerMs;

@@ -1,6 +1,9 @@
 package org.highwater.traffic.live;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.highwater.core.flow.HeldTraffic;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
@@ -17,10 +20,14 @@ public final class OpenEpochs {
 
   private static final int SHORTEST_PACKET_BYTES = 20;
 
+  /** Ten minutes' worth: far longer than a switch may trail and still be of use. */
+  private static final int MAX_LOSSY_EPOCHS = 120;
+
   private final RecordBuffer buffer;
   private final EpochLossTracker losses;
   private final HeldTotals held = new HeldTotals();
   private final UnknownFieldTracker fields = new UnknownFieldTracker();
+  private final NavigableMap<Long, InputLoss> countedLosses = new TreeMap<>();
   private long first;
 
   /**
@@ -72,6 +79,21 @@ public final class OpenEpochs {
       losses.markIncomplete(epoch, epoch, Counter.RECORDS_QUEUE_FULL);
     }
     return kept;
+  }
+
+  /** Puts a counted loss into the bound of each open epoch that it may belong to. */
+  public void declare(long fromEpoch, long toEpoch, InputLoss loss) {
+    for (long epoch = Math.max(first, fromEpoch); epoch <= toEpoch; epoch++) {
+      countedLosses.merge(epoch, loss, InputLoss::plus);
+    }
+    while (countedLosses.size() > MAX_LOSSY_EPOCHS) {
+      losses.markIncompleteThrough(
+          countedLosses.pollFirstEntry().getKey(), Counter.LISTENER_STALLS);
+    }
+  }
+
+  public InputLoss countedLoss(long epoch) {
+    return countedLosses.getOrDefault(epoch, InputLoss.NONE);
   }
 
   /** Gives records in the order of their epochs, and roughly in time order within one. */

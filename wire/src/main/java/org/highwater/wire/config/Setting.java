@@ -73,6 +73,10 @@ public record Setting(Path file, String path, @Nullable Node node, Mark mark) {
     return new Setting(file, inner, null, mark);
   }
 
+  public boolean isList() {
+    return node instanceof SequenceNode;
+  }
+
   public List<Setting> items() {
     if (!(required() instanceof SequenceNode list)) {
       throw wrong("expected a list");

@@ -1,0 +1,29 @@
+package org.highwater.traffic;
+
+import java.net.InetSocketAddress;
+import java.net.URI;
+import org.highwater.traffic.export.Protocol;
+
+/** Where exports are received, such as {@code ipfix://0.0.0.0:4739}. */
+public record ListenAddress(Protocol protocol, InetSocketAddress socket) {
+  /** Throws IllegalArgumentException, with a line for the operator, if the text is not one. */
+  public static ListenAddress parse(String spec) {
+    URI uri = URI.create(spec);
+    Protocol protocol =
+        switch (String.valueOf(uri.getScheme())) {
+          case "ipfix", "netflow" -> Protocol.FLOWS;
+          case "sflow" -> Protocol.SFLOW;
+          default ->
+              throw new IllegalArgumentException(
+                  spec + " must begin with ipfix://, netflow:// or sflow://");
+        };
+    if (uri.getHost() == null || uri.getPort() < 0) {
+      throw new IllegalArgumentException(spec + " must end with host:port");
+    }
+    InetSocketAddress socket = new InetSocketAddress(uri.getHost(), uri.getPort());
+    if (socket.isUnresolved()) {
+      throw new IllegalArgumentException("the host of " + spec + " is not known");
+    }
+    return new ListenAddress(protocol, socket);
+  }
+}
