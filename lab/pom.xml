@@ -48,13 +48,6 @@
           </compilerArgs>
         </configuration>
       </plugin>
-      <!-- The build has nothing else to do meanwhile, so these tests use a second core. -->
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <forkCount>2</forkCount>
-        </configuration>
-      </plugin>
       <!-- target/lib holds every jar that ./highwater runs from a checkout. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -33,8 +33,6 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <!-- These tests mostly wait for epochs to pass. Below 16 cores they run one by one. -->
-          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <highwater.lib>${project.basedir}/../lab/target/lib</highwater.lib>
           </systemPropertyVariables>
@@ -42,26 +40,6 @@
             <HIGHWATER_NO_BUILD>1</HIGHWATER_NO_BUILD>
           </environmentVariables>
         </configuration>
-        <executions>
-          <execution>
-            <id>default</id>
-            <configuration>
-              <excludedGroups>timed</excludedGroups>
-            </configuration>
-          </execution>
-          <!-- A test that holds the product to a time limit runs while no other test does. -->
-          <execution>
-            <id>timed</id>
-            <goals>
-              <goal>integration-test</goal>
-            </goals>
-            <configuration>
-              <groups>timed &amp; (${integration.tags})</groups>
-              <forkCount>1</forkCount>
-              <reportNameSuffix>timed</reportNameSuffix>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
