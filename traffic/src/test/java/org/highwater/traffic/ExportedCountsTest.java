@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
@@ -148,14 +149,6 @@ class ExportedCountsTest extends DrivenCollector {
     assertCounted(500);
   }
 
-  @Test
-  @ExpectedToFail("I-32: if no template names a sampler, an unsampled monitor looks sampled")
-  void anUnsampledMonitorIsNeverScaled() {
-    samplingRate = 0;
-    exportEverySecond(2, ms -> join(rate(SAMPLER, 1, 100), packet(256, ms, 100, PADDING, 0)));
-    assertThat(!collector.isComplete(EPOCH) || packetsIn(EPOCH) == 5).isTrue();
-  }
-
   /** Exports 1,400 packets at 16 s, with their times in these elements, beside one a second. */
   private void exportFlow(int startElement, long start, int endElement, long end) {
     delayMs = 7_000;
@@ -209,19 +202,30 @@ class ExportedCountsTest extends DrivenCollector {
 
   /** Beside each exported packet, the router has passed one of IPv6. */
   @Test
-  @ExpectedToFail("I-34: NetFlow v5 has no IPv6, and does not show whether there was any")
   void aDualStackRouterThatExportsNetflowV5IsNotTakenToBeWhole() {
+    ipv4Only = false;
     exportV5(second -> 0);
-    assertThat(!collector.isComplete(EPOCH) || packetsIn(EPOCH) == 10).isTrue();
+    assertMissing(EPOCH, "exporter_without_ipv6");
+    assertThat(collector.problem(EPOCH)).contains("families: [ipv4]");
   }
 
-  /** Each packet has 40 bytes, in a frame of the least length. */
   @Test
-  @ExpectedToFail("I-35: softflowd counts a frame's padding, and its records do not show how much")
-  void softflowdsBytesAreThoseOfTheIpPackets() {
-    exportEverySecond(1, ms -> join(SOFTFLOWD, packet(256, ms, 46, PADDING, 0)));
-    assertThat(!collector.isComplete(EPOCH) || given.stream().allMatch(row -> row.bytes() == 40))
-        .isTrue();
+  void netflowV5CountsIfAnotherStreamHasTheRoutersIpv6() {
+    ipv4Only = false;
+    byte[] template = template(256, 153, 8, 27, 16, 28, 16, 4, 1, 2, 4, 1, 4);
+    exportV5(
+        second -> {
+          Octets record =
+              big()
+                  .ints(8, second * 1_000L)
+                  .address("::1")
+                  .address("::2")
+                  .ints(1, 17)
+                  .ints(4, 1, 100);
+          send(second * 1_000L, message(1, second, template, set(256, record.bytes())));
+          return 0;
+        });
+    assertCounted(10);
   }
 
   /** Exports one packet of TCP every second. */
@@ -284,10 +288,16 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   /** All of it entered by interface 7. */
-  @Test
-  @ExpectedToFail("I-37: an interface that is only sometimes named looks like the router's own")
-  void edgeTrafficWhoseInterfaceIsSometimesUnknownIsNotLeftOut() {
-    exportWithEdge(false, "7", second -> second % 2 * 7);
-    assertThat(!collector.isComplete(EPOCH) || packetsIn(EPOCH) == 5).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void edgeTrafficWhoseInterfaceIsSometimesUnknownIsNotLeftOut(boolean v5) {
+    exportWithEdge(v5, "7", second -> second % 2 * 7);
+    assertCounted(2);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.dropped(3, 300));
+
+    samplingRate = 100;
+    exportWithEdge(v5, "7", second -> second % 2 * 7);
+    assertCounted(200);
+    assertThat(collector.sampling(EPOCH).lostPackets()).isEqualTo(300);
   }
 }

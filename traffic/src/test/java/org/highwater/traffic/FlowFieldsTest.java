@@ -10,7 +10,6 @@ import org.highwater.core.flow.UnknownFields;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a listener can know of the ports and flags of a flow record's packets. */
 class FlowFieldsTest extends DrivenCollector {
@@ -149,22 +148,6 @@ class FlowFieldsTest extends DrivenCollector {
     send(11_000, Ipfix.netflow(9_000, 11, 0, set(0, fields), set(2048, record)));
     runUntil(16_000);
     assertThat(given).hasSize(1);
-    assertThat(collector.unknownFields(2)).isEqualTo(UnknownFields.PORTS);
-  }
-
-  /** Five of its ten packets were later fragments, which pmacct gives their first one's ports. */
-  @Test
-  @ExpectedToFail("I-27: a record that includes later fragments looks like one of whole packets")
-  void laterFragmentsAreNotCountedUnderTheirFirstOnesPorts() {
-    export(17, 10, 0);
-    long withPorts = given.stream().filter(row -> row.dstPort() != 0).mapToLong(Row::packets).sum();
-    assertThat(withPorts == 5 || collector.unknownFields(2) == UnknownFields.PORTS).isTrue();
-  }
-
-  @Test
-  @ExpectedToFail("I-27: UDP that another exporter cut off before its ports looks like a fragment")
-  void anyExportersUdpThatWasCutOffHasUnknownPorts() {
-    exportOne(true, 17, 0, new byte[0]);
     assertThat(collector.unknownFields(2)).isEqualTo(UnknownFields.PORTS);
   }
 

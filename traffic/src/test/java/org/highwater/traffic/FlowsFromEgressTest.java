@@ -17,7 +17,6 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A router with monitors on egress, at a switch whose edge is interfaces 6 and 7. */
 class FlowsFromEgressTest extends DrivenCollector {
@@ -132,7 +131,6 @@ class FlowsFromEgressTest extends DrivenCollector {
   }
 
   @Test
-  @ExpectedToFail("I-38: for a minute, that looks like a line card which exports before another")
   void itIsMissedAtOnce() {
     moveMonitorToEgress();
     assertThat(counted(4)).isIn(-1L, 100L);

@@ -22,6 +22,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
+import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.IpfixWriter;
@@ -172,7 +173,7 @@ class RealCapturesIT {
     ExportSink sink =
         new ExportSink() {
           @Override
-          public void flow(RecordBatch one, ExportedFlow flow) {
+          public void flow(RecordBatch one, ExportedFlow flow, Place place) {
             packet(one, flow.samplingRate());
           }
 

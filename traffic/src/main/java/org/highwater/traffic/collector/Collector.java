@@ -93,7 +93,7 @@ public final class Collector {
     try {
       StreamId id = settings.protocol().identify(from, datagram, length);
       sender = id;
-      Exporter exporter = exporters.find(id, arrivalMs);
+      Exporter exporter = exporters.find(id, datagram, arrivalMs);
       if (exporter == null) {
         router.lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS, id, arrivalMs);
       } else {
@@ -152,8 +152,12 @@ public final class Collector {
     Counter gap = epochs.losses().gap(epoch);
     if (gap == null) {
       Doubt doubt = doubt();
+      if (doubt == null && expectsStatement()) {
+        return false;
+      }
+      doubt = doubt == null ? router.unmonitoredIngress() : doubt;
       if (doubt == null) {
-        return exporters.awaited().noneMatch(each -> each.intake.expectsStatement(drainedMs));
+        return true;
       }
       if (drainedMs < Epochs.closeMs(epoch) + doubt.patienceMs()) {
         return false;
@@ -181,7 +185,13 @@ public final class Collector {
     if (!known.areKept() && known.get().size() > settings.streams()) {
       return new Doubt(Counter.STREAMS_NOT_SAVED, known, patienceMs);
     }
-    return firstDoubt(intake -> intake.doubt(drainedMs));
+    Doubt losing = router.declaredLosses.doubt(drainedMs);
+    return losing != null ? losing : firstDoubt(intake -> intake.doubt(drainedMs));
+  }
+
+  private boolean expectsStatement() {
+    return router.declaredLosses.expectsStatement(drainedMs)
+        || exporters.awaited().anyMatch(each -> each.intake.expectsStatement(drainedMs));
   }
 
   private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {

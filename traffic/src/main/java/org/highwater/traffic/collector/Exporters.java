@@ -110,8 +110,19 @@ final class Exporters {
   }
 
   /** Null if it is new and there is no room for it. */
-  @Nullable Exporter find(StreamId id, long nowMs) {
+  @Nullable Exporter find(StreamId id, byte[] datagram, long nowMs) {
     Exporter exporter = byId.get(id);
+    if (exporter == null) {
+      exporter =
+          byId.values().stream()
+              .filter(
+                  each ->
+                      !each.superseded
+                          && each.id.differsOnlyInPort(id)
+                          && each.stream.isContinuedBy(datagram))
+              .findAny()
+              .orElse(null);
+    }
     if (exporter == null && (byId.size() < MAX_STREAMS || evictGone(nowMs))) {
       exporter = newExporter(id);
       byId.put(id, exporter);

@@ -1,15 +1,16 @@
 package org.highwater.traffic.collector;
 
-import java.util.Locale;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.SourceOptions;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
+import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.ipfix.LossTotals;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li><b>The stream has passed it.</b> A datagram arrived, and by its header was sent, after the
  *       export delay. It has no overdue record of the epoch, and no backlog follows it.
- *   <li><b>Nothing was lost,</b> which only that datagram's sequence number shows.
+ *   <li><b>Nothing was lost,</b> which only that datagram's sequence number shows. What the
+ *       exporter declares as lost is in the bound ({@link DeclaredLosses}).
  *   <li><b>The stream holds nothing back.</b> A flow that it still holds leaves no trace, so its
  *       active timeout must be known: from the operator, its options records, or the {@link
  *       ActiveTimeoutDetector}.
@@ -38,37 +40,19 @@ final class FlowIntake extends StreamIntake {
    */
   private static final int LONGEST_TRANSIT_MS = 2_250;
 
-  /**
-   * However late a record is, the switch tries again after this. It is twice the 30 minutes that
-   * routers have as their longest default timeout.
-   */
-  private static final int LONGEST_ABSENCE_MS = 3_600_000;
+  /** How much longer one line card may hold a packet sample than another. */
+  private static final int SAMPLE_HOLD_MS = 1_000;
 
   private final ExportStream stream;
   private final SampleIntake samples;
   private final FlowStallDetector stalls = new FlowStallDetector();
-  private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
+  private final FlowTimeouts timeouts;
 
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
 
-  /** The longest that it has been seen to hold traffic when nothing was wrong. */
-  private long shownHoldMs;
-
-  /** The longest timeout that its options records state at present. */
-  private long statedHoldMs;
-
-  /** Flows that began before this may have been sampled at an earlier rate. */
-  private long rateChangedMs = Long.MIN_VALUE;
-
   private boolean carriesFlows;
   private boolean carriesSamples;
-
-  /** Whether its options records have stated an active timeout. */
-  private boolean statedTimeout;
-
-  /** Whether the detector has seen it apply an active timeout that can be waited for. */
-  private boolean showedTimeout;
 
   /** Of the flows in the datagram being read. */
   private long oldestStartMs;
@@ -79,6 +63,7 @@ final class FlowIntake extends StreamIntake {
     super(router, id);
     this.stream = stream;
     samples = new SampleIntake(router, id);
+    timeouts = new FlowTimeouts(router, id, stalls);
   }
 
   @Override
@@ -145,8 +130,11 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   @Nullable Doubt doubt(long drainedMs) {
-    if (!hasOnlySamples() && !statedTimeout && !showedTimeout && !settings.timeoutStated()) {
+    if (!hasOnlySamples() && !timeouts.areKnown()) {
       return new Doubt(Counter.EXPORTER_TIMEOUT_UNKNOWN, id, router.delay.patienceMs());
+    }
+    if (stream.cannotShowIpv6() && !settings.ipv4Only()) {
+      return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
     }
     long epoch = epochs.first();
     long endMs = Math.max(Epochs.closeMs(epoch), losses.latestEndMs(epoch));
@@ -166,8 +154,7 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   long longestHoldMs() {
-    boolean canWait = statedHoldMs <= settings.longestDelayMs() - Collector.MAX_SKEW_MS;
-    return Math.max(shownHoldMs, canWait ? statedHoldMs : 0);
+    return timeouts.longestHoldMs();
   }
 
   @Override
@@ -177,8 +164,12 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public void flow(RecordBatch one, ExportedFlow flow) {
+  public void flow(RecordBatch one, ExportedFlow flow, Place place) {
     carriesFlows = true;
+    if (place == Place.TRANSIT || place == Place.LEAVING) {
+      leaveOut(one, flow, place);
+      return;
+    }
     if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
       spoil(Counter.RECORDS_WITHOUT_START);
       return;
@@ -208,75 +199,81 @@ final class FlowIntake extends StreamIntake {
         losses.markIncomplete(Epochs.at(endMs), Epochs.at(endMs), Counter.RECORDS_EARLY);
       }
     } else {
-      take(one, flow, endMs - Math.min(spanMs, LONGEST_ABSENCE_MS), endMs);
+      take(one, flow, place, endMs - Math.min(spanMs, FlowTimeouts.LONGEST_ABSENCE_MS), endMs);
     }
   }
 
-  private void take(RecordBatch one, ExportedFlow flow, long startMs, long endMs) {
+  /**
+   * A flow that is not counted can still show the stream's timeout, or a port without a monitor.
+   */
+  private void leaveOut(RecordBatch one, ExportedFlow flow, Place place) {
+    router.counters.add(Counter.RECORDS_NOT_EDGE);
+    super.skipped(flow.samplingRate());
+    boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
+    long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
+    long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
+    timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+    if (place == Place.LEAVING) {
+      sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate());
+    }
+  }
+
+  private void sawLeaving(RecordBatch one, long startMs, long endMs, int statedRate) {
+    if (!router
+        .monitorsOf(id.sender())
+        .sawLeaving(one, startMs, endMs, Math.max(1, rateOf(statedRate)))) {
+      spoil(Counter.RECORDS_UNKNOWN_DIRECTION);
+    }
+  }
+
+  private void take(RecordBatch one, ExportedFlow flow, Place place, long startMs, long endMs) {
     int rate = rateOf(flow.samplingRate());
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
       refuse(fault, rate);
       return;
     }
-    if (startMs < rateChangedMs) {
+    if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
-    checkAge(one, startMs, endMs, flow.endReason());
+    timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
     oldestStartMs = Math.min(oldestStartMs, startMs);
+    long lateMs = flow.inWholeSeconds() ? HEADER_ERROR_MS : 0;
+    if (place == Place.UNKNOWN_INTERFACE) {
+      boundUnknownInterface(one, startMs, endMs + lateMs, rate);
+      return;
+    }
+    // The same packets may have other times in a record from egress.
+    long errorMs =
+        TimeBudget.CLOCK_ERROR_MS + (settings.stampByArrival() ? router.delay.ms() : lateMs);
+    router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
+    if (flow.inWholeSeconds()) {
+      checkCoarseTimes(startMs, endMs);
+    }
     spread(one, flow, startMs, endMs);
   }
 
-  /** Takes what the record shows of how long its exporter holds traffic. */
-  private void checkAge(RecordBatch one, long startMs, long endMs, int endReason) {
-    ExportDelay delay = router.delay;
-    long ageMs = arrival.earliestMs() - startMs;
-    boolean heldUp = stalls.heldUp(startMs, ageMs, delay.ms());
-    boolean showsTimeout =
-        (!showedTimeout || ageMs + Collector.MAX_SKEW_MS > settings.delayMs())
-            && ageMs <= Math.max(delay.ms(), settings.longestDelayMs() - Collector.MAX_SKEW_MS)
-            && detector.observe(one, startMs, endMs, endReason);
-    showedTimeout |= showsTimeout;
-    if (showsTimeout || (!heldUp && stalls.wasAudibleSince(startMs))) {
-      // Nothing but its timeouts can explain this age, so the wait stays with the stream.
-      shownHoldMs = delay.extendFor(ageMs) ? Math.max(shownHoldMs, ageMs) : shownHoldMs;
-    } else if (!heldUp) {
-      delay.extendForAWhile(ageMs, arrival.latestMs());
-    }
-    boolean finalized = Epochs.at(startMs) < epochs.first();
-    if (heldUp) {
-      spoil(Counter.EXPORTER_STALLS);
-    } else if (ageMs > (finalized ? delay.ms() : SourceOptions.MAX_EXPORT_DELAY_MS)) {
-      rejectLateExporter(ageMs, 2 * ageMs);
-    } else if (finalized) {
-      router.counters.add(Counter.RECORDS_LATE);
-    }
-    if (finalized) {
-      losses.markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);
-    }
+  /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
+  private void boundUnknownInterface(RecordBatch one, long startMs, long endMs, int rate) {
+    router.counters.add(Counter.RECORDS_UNKNOWN_INTERFACE);
+    losses.sampler(epochs.first(), rate);
+    router.bound(
+        Epochs.at(startMs),
+        Epochs.at(endMs),
+        one.packets[0],
+        one.bytes[0],
+        Counter.RECORDS_UNKNOWN_INTERFACE);
   }
 
-  /**
-   * The exporter holds traffic for longer than it can be waited for. Flows that it holds now will
-   * come as late, so no epoch is complete until the absence has passed without another.
-   */
-  private void rejectLateExporter(long ageMs, long absenceMs) {
-    showedTimeout = false;
-    router.counters.add(Counter.RECORDS_LATE);
-    router.log.note(Counter.RECORDS_LATE, arrival.latestMs(), () -> lateAdvice(ageMs));
-    long untilMs = arrival.latestMs() + Math.min(absenceMs, LONGEST_ABSENCE_MS);
-    losses.markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
-  }
-
-  private String lateAdvice(long ageMs) {
-    return String.format(
-        Locale.ROOT,
-        "%s: traffic is exported up to %.0f s after it flowed, and at most %.0f s can be waited for."
-            + " Set the exporter's active and inactive timeouts to 15 s or less, check its clock,"
-            + " and leave export_delay_ms unset",
-        id,
-        ageMs / 1000.0,
-        settings.longestDelayMs() / 1000.0);
+  /** Whole seconds show which epochs a flow may have touched, but not their parts. */
+  private void checkCoarseTimes(long startMs, long endMs) {
+    long laterMs = settings.stampByArrival() ? 0 : HEADER_ERROR_MS - TimeBudget.CLOCK_ERROR_MS;
+    long last = Epochs.at(endMs + laterMs);
+    if (Epochs.at(startMs) != last) {
+      note(Counter.RECORDS_COARSE_TIME);
+      losses.markIncomplete(
+          Math.max(epochs.first(), Epochs.at(startMs)), last, Counter.RECORDS_COARSE_TIME);
+    }
   }
 
   /** Gives each open epoch its part. The parts are whole numbers that add up exactly. */
@@ -284,14 +281,6 @@ final class FlowIntake extends StreamIntake {
     if (Epochs.at(startMs) == Epochs.at(endMs)) {
       countPart(one, flow, endMs, 0, 1);
       return;
-    }
-    if (flow.inWholeSeconds()) {
-      // Closes fall on whole seconds, so the flow's epochs are known, but not their parts.
-      note(Counter.RECORDS_COARSE_TIME);
-      losses.markIncomplete(
-          Math.max(epochs.first(), Epochs.at(startMs)),
-          Epochs.at(endMs),
-          Counter.RECORDS_COARSE_TIME);
     }
     double durationMs = (double) (endMs - startMs);
     for (long fromMs = Math.max(startMs, Epochs.startMs(epochs.first())); fromMs < endMs; ) {
@@ -328,20 +317,41 @@ final class FlowIntake extends StreamIntake {
   public void rateChanged(int before, int after) {
     // Records without a usable rate have spoilt their epochs already.
     if (rateOf(before) > 0 && rateOf(before) != rateOf(after)) {
-      rateChangedMs = arrival.latestMs();
+      router.rateChangedMs = arrival.latestMs();
       spoil(Counter.EXPORTER_RATE_CHANGES);
     }
   }
 
   @Override
   public void timeout(long timeoutMs, boolean includesActive) {
-    statedTimeout = includesActive;
-    statedHoldMs = timeoutMs;
-    if (timeoutMs > 0) {
-      router.delay.extendForAWhile(timeoutMs, arrival.latestMs());
-    }
-    if (timeoutMs > router.delay.ms()) {
-      rejectLateExporter(timeoutMs, timeoutMs + ExportDelay.SILENCE_GRACE_MS);
+    timeouts.stated(timeoutMs, includesActive, arrival);
+  }
+
+  @Override
+  public void declared(LossTotals totals) {
+    boolean timed = !settings.stampByArrival() && exportMs != 0;
+    long sentMs = timed ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();
+    router.declaredLosses.take(id, totals, sentMs, arrival.latestMs());
+  }
+
+  @Override
+  public void sampledAt(RecordBatch one, int statedRate, Place place) {
+    long nowMs = arrival.latestMs();
+    int rate = rateOf(statedRate);
+    Counter fault = scalingFault(one, rate);
+    if (place == Place.TRANSIT || place == Place.LEAVING) {
+      router.counters.add(Counter.RECORDS_NOT_EDGE);
+      if (place == Place.LEAVING) {
+        sawLeaving(one, nowMs, nowMs, statedRate);
+      }
+    } else if (place == Place.EDGE) {
+      router
+          .monitorsOf(id.sender())
+          .sawEntering(one, nowMs - SAMPLE_HOLD_MS, nowMs + SAMPLE_HOLD_MS, Math.max(1, rate));
+    } else if (fault == null) {
+      boundUnknownInterface(one, arrival.earliestMs(), nowMs, rate);
+    } else {
+      refuse(fault, rate);
     }
   }
 

@@ -1,5 +1,10 @@
 package org.highwater.traffic.collector;
 
+import java.net.InetAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.OptionalInt;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -14,7 +19,13 @@ final class Router {
   final LossLog log = new LossLog();
   final ExportDelay delay;
   final OpenEpochs epochs;
+  final DeclaredLosses declaredLosses = new DeclaredLosses(this);
   final @Nullable RepeatedStarts repeatedStarts;
+
+  private final Map<InetAddress, IngressMonitors> monitors = new HashMap<>();
+
+  /** Flows that began before this may have been sampled at an earlier rate. */
+  long rateChangedMs = Long.MIN_VALUE;
 
   /** Whether any record from an edge interface has been counted. */
   boolean countedAny;
@@ -50,5 +61,38 @@ final class Router {
     }
     epochs.markIncompleteUntil(
         nowMs + (settings.stampByArrival() ? 0 : Collector.MAX_SKEW_MS), why);
+  }
+
+  /** Those of the device at this address, by which its ports are numbered. */
+  IngressMonitors monitorsOf(InetAddress sender) {
+    return monitors.computeIfAbsent(sender, unused -> new IngressMonitors());
+  }
+
+  /**
+   * Puts packets that are in no record into the bounds of these epochs, as far as they are open. At
+   * a router that samples, each is taken for a lost sample.
+   */
+  void bound(long fromEpoch, long toEpoch, long packets, long bytes, Counter why) {
+    if (epochs.losses().sampling(toEpoch, settings.largestPacketBytes()).isSampled()) {
+      epochs.losses().loseSamples(Math.max(epochs.first(), fromEpoch), toEpoch, packets, why);
+    } else {
+      epochs.declare(fromEpoch, toEpoch, InputLoss.dropped(packets, bytes));
+    }
+  }
+
+  /** Null unless the first open epoch's traffic of some edge port was seen only as it left. */
+  @Nullable Doubt unmonitoredIngress() {
+    for (Map.Entry<InetAddress, IngressMonitors> each : monitors.entrySet()) {
+      OptionalInt port = each.getValue().unmonitoredPort(epochs.first());
+      if (port.isPresent()) {
+        String about =
+            each.getKey().getHostAddress()
+                + " (interface "
+                + Integer.toUnsignedString(port.getAsInt())
+                + ")";
+        return new Doubt(Counter.RECORDS_UNKNOWN_DIRECTION, about, 0);
+      }
+    }
+    return null;
   }
 }

@@ -3,6 +3,7 @@ package org.highwater.traffic.export;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.ipfix.LossTotals;
 
 /**
  * Takes what an exporter's datagram turns out to hold. The default methods are for a sink that also
@@ -35,7 +36,15 @@ public interface ExportSink {
    * @param one a batch of one record, with the flow's end and its counts as exported; the sink may
    *     change it
    */
-  default void flow(RecordBatch one, ExportedFlow flow) {}
+  default void flow(RecordBatch one, ExportedFlow flow, Place place) {}
+
+  /**
+   * Says where a packet sample in IPFIX was taken. Only at the edge does {@link #packet} follow.
+   */
+  default void sampledAt(RecordBatch one, int samplingRate, Place place) {}
+
+  /** The exporter states how much it has lost since it started. */
+  default void declared(LossTotals totals) {}
 
   /** Takes one packet, which was sampled 1 in so many and exported as it passed. */
   void packet(RecordBatch one, int samplingRate);

@@ -30,6 +30,16 @@ public interface ExportStream {
   /** The same with each stream from the same address, whatever its port, version and domain. */
   default void joinSender(ExportStream sibling) {}
 
+  /** Whether a datagram from another source port belongs to this stream all the same. */
+  default boolean isContinuedBy(byte[] datagram) {
+    return false;
+  }
+
+  /** Whether its format has no place for IPv6, and no other stream of its router has had any. */
+  default boolean cannotShowIpv6() {
+    return false;
+  }
+
   /** Before the first datagram: goes by a saved preamble, if that datagram is of the same run. */
   default void resume(byte[] preamble, byte[] first) {}
 

@@ -36,6 +36,11 @@ final class FlowClock {
   private long earliestBootInRoundMs;
   private int secondsInRound;
 
+  /** The time in the present datagram's header, cut to seconds. */
+  long exportMs() {
+    return exportMs;
+  }
+
   void beginIpfix(long exportSeconds) {
     exportMs = exportSeconds * 1000;
   }
@@ -135,6 +140,12 @@ final class FlowClock {
     return fineEnd
         ? !fineStart && template.has(Element.START_SECONDS)
         : template.has(Element.END_SECONDS);
+  }
+
+  /** Whether its flows' times are relative to the router's boot. */
+  static boolean isInUptime(Template template, byte[] bytes, int at) {
+    return template.has(Element.START_UPTIME)
+        && absoluteStartMs(template, bytes, at) == ExportSink.NO_TIME;
   }
 
   /** The start as the record states it, so without the error of an estimated boot time. */

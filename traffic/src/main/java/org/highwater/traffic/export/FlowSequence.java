@@ -19,11 +19,18 @@ final class FlowSequence {
   private int expectedWays = STANDARD_WAYS;
   private boolean forgotten;
   private boolean known;
+  private boolean repeated;
   private int last;
   private int lastFlows;
   private int lastOptions;
 
+  /** Whether this datagram is the next, and no number has come twice, as from two exporters. */
+  boolean isNextDatagram(int sequence) {
+    return known && !repeated && sequence == last + 1;
+  }
+
   boolean followsDatagram(int sequence) {
+    repeated |= known && sequence == last;
     boolean follows = !known || sequence == last + 1;
     known = true;
     last = sequence;

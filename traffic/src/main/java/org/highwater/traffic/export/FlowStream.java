@@ -6,6 +6,8 @@ import static org.highwater.traffic.decode.Bytes.u32;
 
 import java.net.InetSocketAddress;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
@@ -14,8 +16,11 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
+import org.highwater.traffic.ipfix.LossTotals;
+import org.highwater.traffic.ipfix.StampResolution;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
+import org.highwater.traffic.packet.FrameParser.Outcome;
 
 /**
  * IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. Its records are flows, or
@@ -39,8 +44,9 @@ final class FlowStream implements ExportStream {
   private final FlowSequence sequence = new FlowSequence();
   private final RecordBatch one;
 
-  /** A router's streams share it: a flow enters at one line card, and leaves at another. */
-  private IngressMonitors monitors = new IngressMonitors();
+  private final Map<Integer, StampResolution> resolutions = new HashMap<>();
+  private final long domain;
+  private RouterFacts facts = new RouterFacts();
 
   private boolean carriedFlows;
   private boolean carriedPackets;
@@ -52,16 +58,15 @@ final class FlowStream implements ExportStream {
 
   private boolean isSoftflowd;
 
-  /** Until then, interface 0 is an unknown one, and not that of the router's own packets. */
-  private boolean namedAnInterface;
-
   // Of the datagram being read.
   private int flows;
   private int options;
   private boolean counted;
   private boolean traffic;
 
-  FlowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
+  FlowStream(long domain, EdgeInterfaces edges, Counters counters, RecordBatch one) {
+    this.domain = domain;
+    rates.join(facts, domain);
     this.one = one;
     this.edges = edges;
     this.counters = counters;
@@ -94,9 +99,22 @@ final class FlowStream implements ExportStream {
 
   @Override
   public void joinSender(ExportStream sibling) {
-    if (sibling instanceof FlowStream other) {
-      monitors = other.monitors;
-    }
+    facts = factsOf(sibling);
+    rates.join(facts, domain);
+  }
+
+  /** The facts that a stream of IPFIX or of any NetFlow shares with the others of its router. */
+  static RouterFacts factsOf(ExportStream stream) {
+    return stream instanceof FlowStream flows ? flows.facts : ((NetflowV5Stream) stream).facts();
+  }
+
+  /**
+   * A NetFlow v9 stream is named by its address and source id alone (RFC 3954, section 5.1). But
+   * several probes on one host share those, so the sequence number must fit too.
+   */
+  @Override
+  public boolean isContinuedBy(byte[] datagram) {
+    return u16(datagram, 0) == NETFLOW && sequence.isNextDatagram(i32(datagram, 12));
   }
 
   @Override
@@ -110,6 +128,7 @@ final class FlowStream implements ExportStream {
     } else {
       readIpfix(datagram, length, sink);
     }
+    resolutions.keySet().removeIf(id -> templates.get(id) == null);
     timeouts.report(templates, sink);
     return traffic;
   }
@@ -199,7 +218,7 @@ final class FlowStream implements ExportStream {
       return;
     }
     boolean readable = template.describesTraffic() || template.describesPackets();
-    if (!template.isOptions() && !readable) {
+    if (!template.isOptions() && !readable && !template.describesEvents()) {
       // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
       sink.lose(Counter.SETS_UNUSABLE);
     }
@@ -227,6 +246,7 @@ final class FlowStream implements ExportStream {
             || edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, at)))) {
       sink.samples(rate);
     }
+    LossTotals.in(template, bytes, at).forEach(sink::declared);
     clock.learn(template, bytes, at);
     timeouts.learn(id, template, bytes, at, sink.latestArrivalMs());
     if (template.describesProbeRun()) {
@@ -245,52 +265,48 @@ final class FlowStream implements ExportStream {
     carriedPackets |= !template.describesTraffic();
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
-    namedAnInterface |= template.value(Element.INGRESS_INTERFACE, bytes, at) != 0;
-    if (!edges.isAll() && showsInterface(template)) {
-      checkIngressIsExported(template, bytes, at, rate, sink);
-    }
-    if (!edges.isAll() && !showsInterface(template)) {
-      sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
-    } else if (edges.isAll() && wasSeenLeaving(template, bytes, at)) {
-      sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
-    } else if (!edges.isAll() && !entersAtEdge(template, bytes, at)) {
-      counters.add(Counter.RECORDS_NOT_EDGE);
-      sink.skipped(rate);
-    } else if (template.describesTraffic()) {
-      template.append(bytes, at, clock.endMs(template, bytes, at), one);
-      passFlow(template, bytes, at, rate, false, sink);
-    } else {
-      SflowStream.pass(
-          template.appendPacket(bytes, at, ExportSink.NO_TIME, one), one, rate, counters, sink);
-    }
-    if (template.describesTraffic()) {
-      readReverse(template, bytes, at, rate, sink);
-    }
-  }
-
-  /** A flow from egress is left out, so its edge port must export it too. */
-  private void checkIngressIsExported(
-      Template template, byte[] bytes, int at, int rate, ExportSink sink) {
     long input = template.value(Element.INGRESS_INTERFACE, bytes, at);
-    if (entersAtEdge(template, bytes, at)) {
-      monitors.sawEntering(input, rate);
-    } else if (edges.contains(input) && !monitors.covers(input, rate, sink.latestArrivalMs())) {
+    facts.sawInterfaces(input, template.value(Element.EGRESS_INTERFACE, bytes, at));
+    boolean leaving =
+        edges.isAll() && !facts.forwardsBetweenInterfaces()
+            ? wasSeenLeaving(template, bytes, at)
+            : template.value(Element.DIRECTION, bytes, at) == EGRESS;
+    if (leaving && !template.has(Element.INGRESS_INTERFACE)) {
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
+      return;
+    }
+    Place place = facts.place(edges, input, leaving, sink);
+    if (place != null && template.describesTraffic()) {
+      template.append(bytes, at, clock.endMs(template, bytes, at), one);
+      facts.exportsIpv6 |= Header.isV6(one.header[0]);
+      sink.flow(one, describe(id, template, bytes, at, rate, false, sink), place);
+      readReverse(id, template, bytes, at, rate, leaving, sink);
+    } else if (place != null) {
+      Outcome outcome = template.appendPacket(bytes, at, ExportSink.NO_TIME, one);
+      if (outcome.hasRecord()) {
+        sink.sampledAt(one, rate, place);
+      }
+      if (place == Place.EDGE || (place == Place.UNKNOWN_INTERFACE && !outcome.hasRecord())) {
+        SflowStream.pass(outcome, one, rate, counters, sink);
+      } else {
+        sink.skipped(rate);
+      }
     }
   }
 
   /** The other direction of a biflow (RFC 5103) entered by the interface that the first left by. */
-  private void readReverse(Template template, byte[] bytes, int at, int rate, ExportSink sink) {
+  private void readReverse(
+      int id, Template template, byte[] bytes, int at, int rate, boolean leaving, ExportSink sink) {
     if (template.value(Element.REVERSE_PACKETS, bytes, at) == 0
         && template.value(Element.REVERSE_BYTES, bytes, at) == 0) {
       return;
     }
     if (!template.has(Element.REVERSE_PACKETS) || !template.has(Element.REVERSE_BYTES)) {
       sink.lose(Counter.SETS_UNUSABLE);
-    } else if (edges.isAll()) {
+    } else if (edges.isAll() && !leaving) {
       one.size = 0;
       template.appendReverse(bytes, at, clock.endMs(template, bytes, at), one);
-      passFlow(template, bytes, at, rate, true, sink);
+      sink.flow(one, describe(id, template, bytes, at, rate, true, sink), Place.EDGE);
     } else if (!template.has(Element.EGRESS_INTERFACE)
         || edges.contains(template.value(Element.EGRESS_INTERFACE, bytes, at))) {
       // That interface's own monitor may or may not export the same packets.
@@ -298,24 +314,35 @@ final class FlowStream implements ExportStream {
     }
   }
 
-  private void passFlow(
-      Template template, byte[] bytes, int at, int rate, boolean reverse, ExportSink sink) {
+  /** Completes the flow that was just appended, and gives the rest of what its record says. */
+  private ExportedFlow describe(
+      int id, Template template, byte[] bytes, int at, int rate, boolean reverse, ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
+    long endMs = one.timeMs[0];
     long durationMs = FlowClock.durationMs(template, bytes, at);
+    long start = FlowClock.startStamp(template, bytes, at, endMs - durationMs);
+    StampResolution resolution = resolutions.computeIfAbsent(id, unused -> new StampResolution());
+    if (durationMs != ExportSink.NO_TIME
+        && resolution.observe(
+            start,
+            start + durationMs,
+            FlowClock.isInUptime(template, bytes, at),
+            endMs >= clock.exportMs(),
+            sink.latestArrivalMs())) {
+      sink.lose(Counter.RECORDS_COARSE_TIME);
+    }
     // softflowd gives IPv6's later fragments the protocol 0.
     boolean hadPorts =
         (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
-    sink.flow(
-        one,
-        new ExportedFlow(
-            durationMs,
-            rate,
-            FlowClock.startStamp(template, bytes, at, one.timeMs[0] - durationMs),
-            (int) template.value(Element.END_REASON, bytes, at),
-            template.absentFields(reverse),
-            !hadPorts,
-            FlowClock.isInWholeSeconds(template),
-            isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one)));
+    return new ExportedFlow(
+        durationMs,
+        rate,
+        start,
+        (int) template.value(Element.END_REASON, bytes, at),
+        template.absentFields(reverse),
+        !hadPorts,
+        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
+        isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one));
   }
 
   /** Packets there really have up to 64 kB. */
@@ -335,15 +362,5 @@ final class FlowStream implements ExportStream {
             && template.has(Element.EGRESS_INTERFACE)
             && template.value(Element.INGRESS_INTERFACE, bytes, at)
                 == template.value(Element.EGRESS_INTERFACE, bytes, at));
-  }
-
-  private boolean showsInterface(Template template) {
-    return template.has(Element.INGRESS_INTERFACE) && (namedAnInterface || edges.contains(0));
-  }
-
-  /** A flow that was seen leaving was also seen entering, if the edge is watched as it must be. */
-  private boolean entersAtEdge(Template template, byte[] bytes, int at) {
-    return edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, at))
-        && template.value(Element.DIRECTION, bytes, at) != EGRESS;
   }
 }

@@ -9,9 +9,9 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Counter;
-import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.ipfix.StampResolution;
 
 /** NetFlow version 5 from one flow engine: fixed records of IPv4 flows. */
 final class NetflowV5Stream implements ExportStream {
@@ -21,23 +21,34 @@ final class NetflowV5Stream implements ExportStream {
   private static final int RECORD_BYTES = 48;
 
   private final EdgeInterfaces edges;
-  private final Counters counters;
   private final RecordBatch one;
   private final FlowSequence sequence = new FlowSequence();
+  private final StampResolution resolution = new StampResolution();
   private int lastRate = ExportSink.UNUSABLE_RATE;
+  private RouterFacts facts = new RouterFacts();
 
-  /** Until then, interface 0 is an unknown one, and not that of the router's own packets. */
-  private boolean namedAnInterface;
-
-  NetflowV5Stream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
+  NetflowV5Stream(EdgeInterfaces edges, RecordBatch one) {
     this.edges = edges;
-    this.counters = counters;
     this.one = one;
   }
 
   /** The engine's type and id. */
   static int engine(byte[] datagram) {
     return u16(datagram, 20);
+  }
+
+  RouterFacts facts() {
+    return facts;
+  }
+
+  @Override
+  public void joinSender(ExportStream sibling) {
+    facts = FlowStream.factsOf(sibling);
+  }
+
+  @Override
+  public boolean cannotShowIpv6() {
+    return !facts.exportsIpv6;
   }
 
   @Override
@@ -60,14 +71,9 @@ final class NetflowV5Stream implements ExportStream {
     }
     for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES; at += RECORD_BYTES) {
       int input = u16(datagram, at + 12);
-      namedAnInterface |= input != 0;
-      if (!edges.contains(input) && !namedAnInterface) {
-        sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
-        continue;
-      }
-      if (!edges.contains(input)) {
-        counters.add(Counter.RECORDS_NOT_EDGE);
-        sink.skipped(rate);
+      facts.sawInterfaces(input, u16(datagram, at + 14));
+      Place place = facts.place(edges, input, false, sink);
+      if (place == null) {
         continue;
       }
       int first = i32(datagram, at + 24);
@@ -87,17 +93,27 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
+      long start = Integer.toUnsignedLong(first);
+      if (resolution.observe(
+          start,
+          start + (last - first),
+          /* uptimes= */ true,
+          uptimeMs - last < 1_000,
+          sink.latestArrivalMs())) {
+        sink.lose(Counter.RECORDS_COARSE_TIME);
+      }
       sink.flow(
           one,
           new ExportedFlow(
               FlowClock.plausible(last - first),
               rate,
               first,
-              0,
+              /* endReason= */ 0,
               UnknownFields.NONE,
-              true,
-              false,
-              false));
+              /* mayBeFragment= */ true,
+              resolution.isWholeSeconds(),
+              /* mayBeMerged= */ false),
+          place);
     }
     return count > 0;
   }

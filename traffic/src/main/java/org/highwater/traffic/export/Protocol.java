@@ -27,7 +27,7 @@ public enum Protocol {
       return new SflowStream(edges, counters, scratch);
     }
     return FlowStream.version(id) == NetflowV5Stream.VERSION
-        ? new NetflowV5Stream(edges, counters, scratch)
-        : new FlowStream(edges, counters, scratch);
+        ? new NetflowV5Stream(edges, scratch)
+        : new FlowStream(id.domain(), edges, counters, scratch);
   }
 }

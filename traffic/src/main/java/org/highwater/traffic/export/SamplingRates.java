@@ -5,9 +5,12 @@ import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.highwater.core.flow.Hashing;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
@@ -16,10 +19,28 @@ import org.jspecify.annotations.Nullable;
 /**
  * The packet sampling rates that an exporter has stated in options records. A router announces a
  * new rate only with its next options, so a rate is known only up to when it was last stated.
+ *
+ * <p>Each observation domain has a table. Its records take a rate from another domain of the router
+ * if that speaks for the whole device, as IOS XE's domain of options does. Any other domain's rate
+ * can only contradict the one that the operator promised.
  */
 final class SamplingRates {
   /** Chosen, not measured: more samplers or interfaces than one line card has. */
   private static final int MAX_SCOPES = 1024;
+
+  /** The selectorAlgorithms that pick 1 packet in n (RFC 5477): by count, n of N, and by chance. */
+  private static final Set<Long> ONE_IN_N = Set.of(1L, 3L, 4L);
+
+  /** A rate that is no coarser may be meant as it stands, even if it looks byte-swapped. */
+  private static final int COARSEST_USUAL_RATE = 65_536;
+
+  private static final List<Element> RATES =
+      List.of(
+          Element.SAMPLING_INTERVAL,
+          Element.SAMPLER_INTERVAL,
+          Element.PACKET_SPACE,
+          Element.SAMPLE_POPULATION,
+          Element.SAMPLING_PROBABILITY);
 
   private static class Statement {
     int rate = UNSTATED_RATE;
@@ -56,8 +77,14 @@ final class SamplingRates {
   /** Of the samplers and interfaces, for records that name none of them. */
   private final Agreement unanimous = new Agreement();
 
-  private final Statement unstated = new Statement();
-  private final List<Statement> fallbacks = List.of(ofDomain, unanimous, unstated);
+  /** Those that records have taken for want of one of their own scope, other domains' too. */
+  private final Set<Statement> fallbacks = new HashSet<>();
+
+  private RouterFacts router = new RouterFacts();
+  private long domain;
+  private boolean carriesTraffic;
+  private boolean describesDevice;
+  private boolean hasTemplateOfRates;
 
   /** Whether the exporter cannot change its rate without announcing a new run. */
   private boolean fixed;
@@ -68,20 +95,36 @@ final class SamplingRates {
   /** Whether options have stated the rate of a particular interface. Number 0 is none. */
   private boolean interfacesAreNamed;
 
+  /** Before the first record: shares rates with the other domains of this router. */
+  void join(RouterFacts facts, long ownDomain) {
+    router = facts;
+    domain = ownDomain;
+  }
+
   /** Takes the templates in force, after a change. */
   void learn(Templates templates) {
-    samplersAreNamed =
-        samplersAreNamed
-            || templates.any(each -> !each.isOptions() && samplerElement(each) != null);
+    samplersAreNamed |= templates.any(each -> !each.isOptions() && samplerElement(each) != null);
+    carriesTraffic |= templates.any(each -> each.describesTraffic() || each.describesPackets());
+    hasTemplateOfRates =
+        templates.any(each -> each.isOptions() && RATES.stream().anyMatch(each::has));
   }
 
   /** Returns the rate that the record states. */
   int learn(Template options, byte[] bytes, int at, ExportSink sink) {
-    int rate = stated(options, bytes, at);
+    int rate = stated(options, bytes, at, sink.promisedRate());
     if (rate == UNSTATED_RATE) {
       return rate;
     }
     fixed = options.describesProbeRun();
+    describesDevice = options.isAboutDevice();
+    if (!fixed) {
+      router.statedRates(domain, this);
+    }
+    if (!selectsFlows(options, bytes, at)) {
+      router.flowSelectors.remove(selectorScope(options, bytes, at));
+    } else if (router.flowSelectors.size() < MAX_SCOPES) {
+      router.flowSelectors.add(selectorScope(options, bytes, at));
+    }
     Element sampler = samplerElement(options);
     if (sampler != null) {
       put(bySampler, options.value(sampler, bytes, at), rate, unanimous, sink);
@@ -98,43 +141,94 @@ final class SamplingRates {
   }
 
   /**
-   * The narrowest statement wins: the record's own, its sampler's, interface's, template's, then
-   * domain's.
+   * The narrowest statement wins: the record's own, its sampler's, interface's, template's,
+   * domain's, then router's.
    *
    * @param promisedRate what the caller takes an unstated rate to be, if anything
    */
   int of(int templateId, Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
-    int rate = stated(template, bytes, at);
+    int rate = stated(template, bytes, at, promisedRate);
+    if (!router.flowSelectors.isEmpty()) {
+      return UNUSABLE_RATE;
+    }
     if (rate != UNSTATED_RATE) {
       return rate;
     }
-    Element sampler = samplerElement(template);
-    Statement found = sampler == null ? null : bySampler.get(template.value(sampler, bytes, at));
-    if (found == null && template.has(Element.INGRESS_INTERFACE)) {
-      found = byInterface.get(template.value(Element.INGRESS_INTERFACE, bytes, at));
-    }
+    Statement found = named(template, bytes, at);
     if (found == null && !byTemplate.isEmpty()) {
       found = byTemplate.get((long) templateId);
     }
-    if (found == null && ofDomain.rate != UNSTATED_RATE) {
-      found = ofDomain;
+    if (found != null) {
+      found.usedMs = nowMs;
+      return found.rate;
     }
-    if (found == null) {
-      found = sampler != null || unanimous.rate == UNSTATED_RATE ? unstated : unanimous;
-      // A monitor that does not sample has no options, so the others' rate may not be its own.
-      boolean setApart =
-          samplersAreNamed
-              || (interfacesAreNamed && template.value(Element.INGRESS_INTERFACE, bytes, at) != 0);
-      if (setApart && unanimous.rate != UNSTATED_RATE && unanimous.rate != promisedRate) {
-        unstated.usedMs = nowMs;
-        return promisedRate == UNSTATED_RATE ? UNSTATED_RATE : UNUSABLE_RATE;
+    found = general(template, bytes, at);
+    return found == null
+        ? ofRouter(template, bytes, at, nowMs, promisedRate)
+        : fallBackOn(found, nowMs);
+  }
+
+  /** The statement about the record's sampler or interface. */
+  private @Nullable Statement named(Template template, byte[] bytes, int at) {
+    Element sampler = samplerElement(template);
+    Statement found = sampler == null ? null : bySampler.get(template.value(sampler, bytes, at));
+    return found == null && template.has(Element.INGRESS_INTERFACE)
+        ? byInterface.get(template.value(Element.INGRESS_INTERFACE, bytes, at))
+        : found;
+  }
+
+  /** The domain's rate, or that of all its samplers if nothing sets the record apart from them. */
+  private @Nullable Statement general(Template template, byte[] bytes, int at) {
+    if (ofDomain.rate != UNSTATED_RATE) {
+      return ofDomain;
+    }
+    return unanimous.rate == UNSTATED_RATE || setsApart(template, bytes, at) ? null : unanimous;
+  }
+
+  /** A monitor that does not sample has no options, so the others' rate may not be its own. */
+  private boolean setsApart(Template template, byte[] bytes, int at) {
+    return samplersAreNamed
+        || samplerElement(template) != null
+        || (interfacesAreNamed && template.value(Element.INGRESS_INTERFACE, bytes, at) != 0);
+  }
+
+  /** The rate of a record that its own domain says nothing about. */
+  private int ofRouter(Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+    int rate = UNSTATED_RATE;
+    boolean contradicted = contradicts(promisedRate);
+    for (SamplingRates other : router.rates()) {
+      contradicted |= other.contradicts(promisedRate);
+      if (hasTemplateOfRates || (other.carriesTraffic && !other.describesDevice)) {
+        // Line cards that each describe their samplers may use one number for different ones.
+        continue;
+      }
+      Statement found = other.named(template, bytes, at);
+      found = found == null ? other.general(template, bytes, at) : found;
+      if (found != null && !(samplersAreNamed && found.equals(other.unanimous))) {
+        int offered = fallBackOn(found, nowMs);
+        rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }
     }
-    found.usedMs = nowMs;
-    return found.rate;
+    if (rate != UNSTATED_RATE) {
+      return rate;
+    }
+    router.usedUnstatedRate = true;
+    return promisedRate != UNSTATED_RATE && contradicted ? UNUSABLE_RATE : UNSTATED_RATE;
+  }
+
+  private boolean contradicts(int promisedRate) {
+    return (unanimous.rate != UNSTATED_RATE && unanimous.rate != promisedRate)
+        || (ofDomain.rate != UNSTATED_RATE && ofDomain.rate != promisedRate);
+  }
+
+  private int fallBackOn(Statement statement, long nowMs) {
+    statement.usedMs = nowMs;
+    fallbacks.add(statement);
+    return statement.rate;
   }
 
   boolean anyUnconfirmed(long fromMs, long untilMs, int promisedRate) {
+    fallbacks.removeIf(each -> each.usedMs < fromMs);
     return !fixed
         && Stream.of(bySampler.values(), byInterface.values(), byTemplate.values(), fallbacks)
             .flatMap(Collection::stream)
@@ -156,9 +250,12 @@ final class SamplingRates {
     if (statement == null) {
       // Until now this scope's records fell back on a wider one.
       for (Statement wider : fallbacks) {
-        if (wider.usedMs != Long.MIN_VALUE && wider.rate != rate) {
+        if (wider.rate != rate) {
           sink.rateChanged(wider.rate, rate);
         }
+      }
+      if (router.usedUnstatedRate) {
+        sink.rateChanged(UNSTATED_RATE, rate);
       }
       if (statements.size() >= MAX_SCOPES) {
         if (agreement != null) {
@@ -185,7 +282,39 @@ final class SamplingRates {
         : template.has(Element.SAMPLER_ID) ? Element.SAMPLER_ID : null;
   }
 
-  private static int stated(Template template, byte[] bytes, int at) {
+  /** Tells selectors apart, and a selector of flows from one of packets with the same scope. */
+  private long selectorScope(Template options, byte[] bytes, int at) {
+    long scope =
+        Hashing.mix(options.scope(bytes, at), options.value(Element.SELECTOR_ID, bytes, at));
+    boolean ofFlows =
+        Stream.of(Element.FLOW_SELECTOR_ALGORITHM, Element.FLOW_SPACING, Element.FLOW_TIME_SPACING)
+            .anyMatch(options::has);
+    return Hashing.mix(scope, 2 * domain + (ofFlows ? 1 : 0));
+  }
+
+  /** Whether the record says that only some flows are exported (RFC 7014). */
+  private static boolean selectsFlows(Template template, byte[] bytes, int at) {
+    long skipped =
+        template.value(Element.FLOW_SPACING, bytes, at)
+            | template.value(Element.FLOW_TIME_SPACING, bytes, at);
+    boolean takesAll =
+        template.has(Element.FLOW_SPACING) || counted(template, bytes, at, UNSTATED_RATE) == 1;
+    return skipped != 0
+        || (template.value(Element.FLOW_SELECTOR_ALGORITHM, bytes, at) != 0 && !takesAll);
+  }
+
+  /** Selection by flow, time, hash or filter keeps or drops a key's packets together. */
+  private static int stated(Template template, byte[] bytes, int at, int promisedRate) {
+    long algorithm = template.value(Element.SELECTOR_ALGORITHM, bytes, at);
+    int rate = counted(template, bytes, at, promisedRate);
+    boolean dependent =
+        (algorithm != 0 && !ONE_IN_N.contains(algorithm) && rate != 1)
+            || template.value(Element.TIME_SPACE, bytes, at) != 0
+            || selectsFlows(template, bytes, at);
+    return dependent ? UNUSABLE_RATE : rate;
+  }
+
+  private static int counted(Template template, byte[] bytes, int at, int promisedRate) {
     long taken = template.value(Element.PACKET_INTERVAL, bytes, at);
     // Cisco sends an interval without a space beside the size and population that it means.
     if (taken != 0 && template.has(Element.PACKET_SPACE)) {
@@ -200,13 +329,21 @@ final class SamplingRates {
       interval = template.value(Element.SAMPLER_INTERVAL, bytes, at);
     }
     if (interval != 0) {
-      return oneIn(1, interval);
+      // RouterOS 6 writes its rate in the wrong byte order.
+      boolean swapped =
+          interval > COARSEST_USUAL_RATE
+              && interval == Integer.toUnsignedLong(Integer.reverseBytes(promisedRate));
+      return swapped ? promisedRate : oneIn(1, interval);
     }
     long bits = template.value(Element.SAMPLING_PROBABILITY, bytes, at);
     if (bits == 0) {
       return UNSTATED_RATE;
     }
-    double rate = 1 / Double.longBitsToDouble(bits);
+    double rate =
+        1
+            / (bits >>> 32 == 0
+                ? (double) Float.intBitsToFloat((int) bits)
+                : Double.longBitsToDouble(bits));
     return Math.abs(rate - Math.rint(rate)) < 1e-6 * rate
         ? oneIn(1, Math.round(rate))
         : UNUSABLE_RATE;

@@ -25,6 +25,14 @@ import org.jspecify.annotations.Nullable;
 public final class Template {
   static final int VARIABLE = 0xffff;
 
+  // IP protocol numbers.
+  private static final int IPV4_INSIDE = 4;
+  private static final int IPV6_INSIDE = 41;
+  private static final int IPV6_ROUTING_HEADER = 43;
+
+  /** The dataLinkFrameType of IEEE 802.3 (RFC 7133). */
+  private static final int ETHERNET = 1;
+
   final int id;
 
   /** Null unless this is a template of the usual kind. */
@@ -34,7 +42,6 @@ public final class Template {
   private final int shortestRecord;
   private final int[] word = new int[Element.COUNT];
   private final long[] mask = new long[Element.COUNT];
-  private final long present;
 
   /** Kept only if some field's length varies, when each record must be walked. */
   private final Element @Nullable [] elements;
@@ -63,15 +70,13 @@ public final class Template {
     Arrays.fill(word, -8);
     boolean varies = false;
     int offset = 0;
-    long seen = 0;
     for (int i = 0; i < lengths.length; i++) {
       boolean variable = lengths[i] == VARIABLE;
       Element element = elements[i];
       // A repeated element describes an inner header, and the outermost counts.
       if (element != null
-          && (seen & bit(element)) == 0
+          && !has(element)
           && (variable ? element.mayVary() : element.fits(lengths[i]))) {
-        seen |= bit(element);
         place(element, offset, variable ? 1 : lengths[i]);
       } else {
         elements[i] = null;
@@ -80,7 +85,6 @@ public final class Template {
       offset += variable ? 1 : lengths[i];
       scopeBytes = i < scopes ? offset : scopeBytes;
     }
-    this.present = seen;
     this.shortestRecord = offset;
     this.elements = varies ? elements : null;
     this.lengths = varies ? lengths : null;
@@ -93,7 +97,7 @@ public final class Template {
   }
 
   public boolean has(Element element) {
-    return (present & bit(element)) != 0;
+    return mask(element) != 0;
   }
 
   private boolean hasAddresses() {
@@ -133,6 +137,16 @@ public final class Template {
         && (rest == 8 || rest == 12 || rest == 24);
   }
 
+  /** Whether its options are about the whole exporting device, and not one domain of it. */
+  public boolean isAboutDevice() {
+    return has(Element.EXPORTER);
+  }
+
+  /** Whether its records only log address translations, and count no packet. */
+  public boolean describesEvents() {
+    return has(Element.NAT_EVENT) && !has(Element.PACKETS) && !has(Element.BYTES);
+  }
+
   /** Whether its records are single packets, each given by its first bytes. */
   public boolean describesPackets() {
     return !options && (has(Element.FRAME_SECTION) || has(Element.IP_SECTION));
@@ -143,9 +157,19 @@ public final class Template {
     boolean frame = has(Element.FRAME_SECTION);
     int end = at + word(frame ? Element.FRAME_SECTION : Element.IP_SECTION) + 8;
     int start = end - sectionLengths[frame ? 1 : 0];
+    if (value(Element.SECTION_OFFSET, bytes, at) != 0
+        || (frame && (value(Element.FRAME_TYPE, bytes, at) & ~ETHERNET) != 0)) {
+      return FrameParser.Outcome.UNKNOWN_LINK;
+    }
+    long exported = value(Element.SECTION_BYTES, bytes, at);
+    // The rest of a section of fixed length is padding.
+    end = exported > 0 && exported < end - start ? start + (int) exported : end;
+    LinkType link = frame ? LinkType.ETHERNET : LinkType.RAW_IP;
+    long frameBytes = frame ? value(Element.FRAME_SIZE, bytes, at) & Integer.MAX_VALUE : 0;
     FrameParser.Outcome outcome =
-        FrameParser.parse(
-            frame ? LinkType.ETHERNET : LinkType.RAW_IP, bytes, start, end, timeMs, batch);
+        frameBytes > end - start
+            ? FrameParser.parse(link, bytes, start, end, start + frameBytes, timeMs, batch)
+            : FrameParser.parse(link, bytes, start, end, timeMs, batch);
     if (outcome.hasRecord()) {
       batch.setLastInIf(value(Element.INGRESS_INTERFACE, bytes, at));
     }
@@ -220,7 +244,7 @@ public final class Template {
     if ((packetCount | byteCount) < 0) {
       throw new MalformedInputException(at, "a record counts 2^63 or more");
     }
-    boolean v6 = hasV6() && (!hasV4() || prefersV6(bytes, at));
+    boolean v6 = hasV6() && (!hasV4() || isOuterV6(bytes, at));
     long header =
         Header.of(
             v6,
@@ -262,16 +286,29 @@ public final class Template {
     return mask[element.ordinal()];
   }
 
-  /** Some exporters send both families in each record, with zeros in the one not meant. */
-  private boolean prefersV6(byte[] bytes, int at) {
-    long version = value(Element.IP_VERSION, bytes, at);
-    if (version == 4 || version == 6) {
-      return version == 6;
-    }
+  /**
+   * Chooses the family of a record that has a place for both. Most exporters fill the other with
+   * zeros. For a tunnel, such as IPv4 in SRv6, they fill both, and the outer header counts: the
+   * protocol and the bytes are its own.
+   */
+  private boolean isOuterV6(byte[] bytes, int at) {
     long v4 = value(Element.SRC_V4, bytes, at) | value(Element.DST_V4, bytes, at);
     long src = high(Element.SRC_V6, bytes, at) | value(Element.SRC_V6, bytes, at);
-    long dst = high(Element.DST_V6, bytes, at) | value(Element.DST_V6, bytes, at);
-    return v4 == 0 && (src | dst) != 0;
+    long v6 = src | high(Element.DST_V6, bytes, at) | value(Element.DST_V6, bytes, at);
+    long version = value(Element.IP_VERSION, bytes, at);
+    if (v4 == 0 || v6 == 0) {
+      return v6 != 0 || (v4 == 0 && version == 6);
+    }
+    // An exporter lists outer headers first.
+    boolean v6First = word(Element.SRC_V6) < word(Element.SRC_V4);
+    if (version == (v6First ? 6 : 4)) {
+      return v6First;
+    }
+    return switch ((int) value(Element.PROTO, bytes, at)) {
+      case IPV4_INSIDE, IPV6_ROUTING_HEADER -> true;
+      case IPV6_INSIDE -> false;
+      default -> version == 6 || (version != 4 && v6First);
+    };
   }
 
   private long high(Element address, byte[] bytes, int at) {
@@ -316,10 +353,6 @@ public final class Template {
       sectionLengths[element == Element.FRAME_SECTION ? 1 : 0] = length;
     }
     word[element.ordinal()] = offset + length - 8;
-    mask[element.ordinal()] = length >= 8 ? -1 : (1L << (8 * length)) - 1;
-  }
-
-  private static long bit(Element element) {
-    return 1L << element.ordinal();
+    mask[element.ordinal()] = length >= 8 || element.isSection() ? -1 : (1L << (8 * length)) - 1;
   }
 }

@@ -17,6 +17,7 @@ public final class Templates {
 
   private static final int ENTERPRISE = 0x8000;
   private static final int REVERSE_ENTERPRISE = 29_305;
+  private static final int SYSTEM_SCOPE = 1;
   private static final int INTERFACE_SCOPE = 2;
   private static final int TEMPLATE_SCOPE = 5;
 
@@ -73,7 +74,10 @@ public final class Templates {
     weight = 0;
   }
 
-  /** Applies the definitions and withdrawals in the body of an IPFIX template set. */
+  /**
+   * Applies the definitions in the body of an IPFIX template set, and in a trace its withdrawals.
+   * Over UDP those must be ignored (RFC 7011, section 8.4).
+   */
   public void readIpfix(boolean options, byte[] bytes, int start, int end) {
     int at = start;
     while (at + 4 <= end) {
@@ -83,7 +87,9 @@ public final class Templates {
         int scopes = options && at + 6 <= end ? u16(bytes, at + 4) : 0;
         at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, scopes, true);
       } else {
-        withdraw(id, options);
+        if (ofTrace) {
+          withdraw(id, options);
+        }
         at += 4;
       }
     }
@@ -163,6 +169,7 @@ public final class Templates {
 
   private static @Nullable Element scope(int netflowScope) {
     return switch (netflowScope) {
+      case SYSTEM_SCOPE -> Element.EXPORTER;
       case INTERFACE_SCOPE -> Element.INGRESS_INTERFACE;
       case TEMPLATE_SCOPE -> Element.TEMPLATE_ID;
       default -> null;

@@ -60,7 +60,8 @@ public final class LossLog {
               + " counts, or a packet's first bytes";
       case RECORDS_UNKNOWN_RATE ->
           "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
-              + " (1 if unsampled), which must agree with any rate that is exported";
+              + " (1 if unsampled), which must agree with any rate that is exported."
+              + " Selection by flow, time or hash cannot be used";
       case FRAMES_FIELDS_CUT ->
           "samples end before their ports or flags, so this switch may be missing from the queries that use those; have the agent send more bytes of each packet";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
@@ -77,7 +78,7 @@ public final class LossLog {
           "a flow's rate is unknown without a start before its end; export that";
       case RECORDS_COARSE_TIME ->
           "a flow whose times are in whole seconds cannot be split between epochs; export its start"
-              + " and end in milliseconds, or as uptimes";
+              + " and end in milliseconds, or send packet samples";
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
@@ -88,7 +89,7 @@ public final class LossLog {
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
           "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
-              + " delete the switch's .streams file and restart the switch";
+              + " correct streams, delete the switch's .streams file and restart the switch";
       case STREAMS_NOT_SAVED ->
           "cannot be written, so a restart would hide a silent line card. Set STATE_DIRECTORY to a"
               + " folder that this switch may write, or give the number of the router's observation"
@@ -107,6 +108,13 @@ public final class LossLog {
               + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out";
       case LISTENER_CLOCK_STEPS -> "this host's clock was stepped; have it slewed instead";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
+      case EXPORTER_DECLARED_LOSSES ->
+          "the exporter says that it ignored packets or did not send flows, which widens the bound if"
+              + " it counts them in time. Enlarge its cache, raise its export limit or sample fewer packets,"
+              + " and have it repeat its statistics every 10 s";
+      case EXPORTER_WITHOUT_IPV6 ->
+          "NetFlow v5 cannot carry IPv6. Export v9 or IPFIX, or if no IPv6 enters at this router,"
+              + " add 'families: [ipv4]' to its source";
       case EXPORTER_TIMEOUT_UNKNOWN ->
           "the exporter has neither stated its active timeout nor been seen to apply one, so it may"
               + " be holding back a long flow. Set its timeouts to 15 s or less, and give the active"

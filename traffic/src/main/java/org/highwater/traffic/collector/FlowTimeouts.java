@@ -1,0 +1,141 @@
+package org.highwater.traffic.collector;
+
+import java.util.Locale;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.live.OpenEpochs;
+
+/**
+ * Knows how long one stream's exporter holds a flow, from the operator, from options records, or
+ * from the records' own ages. It has the router wait that long, or marks epochs as incomplete if no
+ * answer can.
+ */
+final class FlowTimeouts {
+  /**
+   * However late a record is, the switch tries again after this. It is twice the 30 minutes that
+   * routers have as their longest default timeout.
+   */
+  static final int LONGEST_ABSENCE_MS = 3_600_000;
+
+  private final Router router;
+  private final CollectorSettings settings;
+  private final OpenEpochs epochs;
+  private final StreamId id;
+  private final FlowStallDetector stalls;
+  private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
+
+  /** The longest that it has been seen to hold traffic when nothing was wrong. */
+  private long shownHoldMs;
+
+  /** The longest timeout that its options records state at present. */
+  private long statedHoldMs;
+
+  /** Whether its options records have stated an active timeout. */
+  private boolean statedTimeout;
+
+  /** Whether the detector has seen it apply an active timeout that can be waited for. */
+  private boolean showedTimeout;
+
+  FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
+    this.router = router;
+    this.id = id;
+    this.stalls = stalls;
+    settings = router.settings;
+    epochs = router.epochs;
+  }
+
+  boolean areKnown() {
+    return statedTimeout || showedTimeout || settings.timeoutStated();
+  }
+
+  /** Takes any flow, and says whether it proves an active timeout that can be waited for. */
+  boolean lookForTimeout(
+      RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
+    long ageMs = arrival.earliestMs() - startMs;
+    boolean shows =
+        (!showedTimeout || ageMs + Collector.MAX_SKEW_MS > settings.delayMs())
+            && ageMs
+                <= Math.max(router.delay.ms(), settings.longestDelayMs() - Collector.MAX_SKEW_MS)
+            && detector.observe(one, startMs, endMs, endReason);
+    if (shows) {
+      showedTimeout = true;
+      alwaysWaitFor(ageMs);
+    }
+    return shows;
+  }
+
+  /** Nothing but its timeouts can explain this age, so the wait stays with the stream. */
+  private void alwaysWaitFor(long ageMs) {
+    if (router.delay.extendFor(ageMs)) {
+      shownHoldMs = Math.max(shownHoldMs, ageMs);
+    }
+  }
+
+  /** Takes what the record shows of how long its exporter holds traffic. */
+  void checkAge(RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
+    ExportDelay delay = router.delay;
+    long ageMs = arrival.earliestMs() - startMs;
+    boolean heldUp = stalls.heldUp(startMs, ageMs, delay.ms());
+    boolean showsTimeout = lookForTimeout(one, startMs, endMs, endReason, arrival);
+    if (!heldUp && stalls.wasAudibleSince(startMs)) {
+      alwaysWaitFor(ageMs);
+    } else if (!heldUp && !showsTimeout) {
+      delay.extendForAWhile(ageMs, arrival.latestMs());
+    }
+    boolean finalized = Epochs.at(startMs) < epochs.first();
+    if (heldUp) {
+      router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());
+    } else if (ageMs > (finalized ? delay.ms() : SourceOptions.MAX_EXPORT_DELAY_MS)) {
+      rejectLateExporter(ageMs, 2 * ageMs, arrival);
+    } else if (finalized) {
+      router.counters.add(Counter.RECORDS_LATE);
+    }
+    if (finalized) {
+      epochs.losses().markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);
+    }
+  }
+
+  /**
+   * The exporter holds traffic for longer than it can be waited for. Flows that it holds now will
+   * come as late, so no epoch is complete until the absence has passed without another.
+   */
+  private void rejectLateExporter(long ageMs, long absenceMs, Arrival arrival) {
+    showedTimeout = false;
+    router.counters.add(Counter.RECORDS_LATE);
+    router.log.note(Counter.RECORDS_LATE, arrival.latestMs(), () -> lateAdvice(ageMs));
+    long untilMs = arrival.latestMs() + Math.min(absenceMs, LONGEST_ABSENCE_MS);
+    epochs.losses().markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
+  }
+
+  private String lateAdvice(long ageMs) {
+    return String.format(
+        Locale.ROOT,
+        "%s: traffic is exported up to %.0f s after it flowed, and at most %.0f s can be waited for."
+            + " Set the exporter's active and inactive timeouts to 15 s or less, check its clock,"
+            + " and leave export_delay_ms unset",
+        id,
+        ageMs / 1000.0,
+        settings.longestDelayMs() / 1000.0);
+  }
+
+  /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
+  long longestHoldMs() {
+    boolean canWait = statedHoldMs <= settings.longestDelayMs() - Collector.MAX_SKEW_MS;
+    return Math.max(shownHoldMs, canWait ? statedHoldMs : 0);
+  }
+
+  /** Takes the longest timeout that the options state at present, or 0. */
+  void stated(long timeoutMs, boolean includesActive, Arrival arrival) {
+    statedTimeout = includesActive;
+    statedHoldMs = timeoutMs;
+    if (timeoutMs > 0) {
+      router.delay.extendForAWhile(timeoutMs, arrival.latestMs());
+    }
+    if (timeoutMs > router.delay.ms()) {
+      rejectLateExporter(timeoutMs, timeoutMs + ExportDelay.SILENCE_GRACE_MS, arrival);
+    }
+  }
+}

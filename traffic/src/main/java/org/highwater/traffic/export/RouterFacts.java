@@ -1,0 +1,69 @@
+package org.highwater.traffic.export;
+
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the IPFIX and NetFlow streams from one address have stated or proven about their router. A
+ * sampler may be described in one observation domain and used in another, and a flow enters at one
+ * line card and leaves at another.
+ */
+final class RouterFacts {
+  /** As many as a listener has streams for one router. */
+  private static final int MAX_DOMAINS = 64;
+
+  /** A domain that restarts on another source port replaces its earlier statements. */
+  private final SequencedMap<Long, SamplingRates> ratesByDomain = new LinkedHashMap<>();
+
+  /** Whether a record has been left to the rate that the operator promised. */
+  boolean usedUnstatedRate;
+
+  /** The scopes that pick whole flows, which they may do on top of any sampling of packets. */
+  final Set<Long> flowSelectors = new HashSet<>();
+
+  boolean exportsIpv6;
+
+  private boolean namesInterfaces;
+  private boolean forwardsBetweenInterfaces;
+
+  void statedRates(long domain, SamplingRates rates) {
+    ratesByDomain.putLast(domain, rates);
+    if (ratesByDomain.size() > MAX_DOMAINS) {
+      ratesByDomain.pollFirstEntry();
+    }
+  }
+
+  Collection<SamplingRates> rates() {
+    return ratesByDomain.values();
+  }
+
+  /** Notes a record's interfaces, each of which is 0 if it is not stated. */
+  void sawInterfaces(long input, long output) {
+    namesInterfaces |= input != 0;
+    forwardsBetweenInterfaces |= input != output && input != 0 && output != 0;
+  }
+
+  /** False for a probe on one link, which gives one interface as the way in and the way out. */
+  boolean forwardsBetweenInterfaces() {
+    return forwardsBetweenInterfaces;
+  }
+
+  /** Null, after telling the sink, if the router's records have named no interface to go by. */
+  @Nullable Place place(EdgeInterfaces edges, long input, boolean leaving, ExportSink sink) {
+    if (edges.contains(input) && (!leaving || input != 0 || !edges.isAll())) {
+      return leaving ? Place.LEAVING : Place.EDGE;
+    }
+    if (!namesInterfaces) {
+      sink.lose(
+          edges.isAll() ? Counter.RECORDS_UNKNOWN_DIRECTION : Counter.RECORDS_UNKNOWN_INTERFACE);
+      return null;
+    }
+    return input == 0 && !leaving ? Place.UNKNOWN_INTERFACE : Place.TRANSIT;
+  }
+}

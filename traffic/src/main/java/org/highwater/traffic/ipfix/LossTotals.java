@@ -1,0 +1,60 @@
+package org.highwater.traffic.ipfix;
+
+import static org.highwater.traffic.ipfix.Element.IGNORED_BYTES;
+import static org.highwater.traffic.ipfix.Element.IGNORED_FRAMES;
+import static org.highwater.traffic.ipfix.Element.IGNORED_FRAME_BYTES;
+import static org.highwater.traffic.ipfix.Element.IGNORED_PACKETS;
+import static org.highwater.traffic.ipfix.Element.IGNORED_RECORDS;
+import static org.highwater.traffic.ipfix.Element.UNSENT_BYTES;
+import static org.highwater.traffic.ipfix.Element.UNSENT_FLOWS;
+import static org.highwater.traffic.ipfix.Element.UNSENT_FRAME_BYTES;
+import static org.highwater.traffic.ipfix.Element.UNSENT_PACKETS;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.highwater.core.flow.Hashing;
+
+/**
+ * What an exporter says that it has lost since it started (RFC 7011, sections 4.2 and 4.3). A count
+ * that it does not state is 0.
+ *
+ * @param scope a hash of the process or domain that the counts are about
+ * @param ofCachedFlows true for flows that it metered and did not send, and false for packets that
+ *     it did not meter
+ */
+public record LossTotals(
+    long scope, boolean ofCachedFlows, long packets, long bytes, long records) {
+
+  /** The totals that the options record last located states, each with a scope of its own. */
+  public static List<LossTotals> in(Template options, byte[] bytes, int at) {
+    List<LossTotals> totals = new ArrayList<>();
+    long scope = Hashing.mix(options.scope(bytes, at), options.id);
+    ToLongFunction<Element> value = element -> options.value(element, bytes, at) & Long.MAX_VALUE;
+    if (Stream.of(IGNORED_PACKETS, IGNORED_FRAMES, IGNORED_BYTES, IGNORED_FRAME_BYTES)
+        .anyMatch(options::has)) {
+      totals.add(
+          new LossTotals(
+              scope,
+              false,
+              Math.max(value.applyAsLong(IGNORED_PACKETS), value.applyAsLong(IGNORED_FRAMES)),
+              Math.max(value.applyAsLong(IGNORED_BYTES), value.applyAsLong(IGNORED_FRAME_BYTES)),
+              0));
+    }
+    if (Stream.of(UNSENT_PACKETS, UNSENT_BYTES, UNSENT_FRAME_BYTES, UNSENT_FLOWS)
+        .anyMatch(options::has)) {
+      totals.add(
+          new LossTotals(
+              scope + 1,
+              true,
+              value.applyAsLong(UNSENT_PACKETS),
+              Math.max(value.applyAsLong(UNSENT_BYTES), value.applyAsLong(UNSENT_FRAME_BYTES)),
+              value.applyAsLong(UNSENT_FLOWS)));
+    }
+    if (options.has(IGNORED_RECORDS)) {
+      totals.add(new LossTotals(scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
+    }
+    return totals;
+  }
+}

@@ -1,0 +1,91 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.LongFunction;
+import org.highwater.core.flow.InputLoss;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A router that exports 500 packets an epoch, and states running totals of what it has lost. */
+class DeclaredLossesTest extends ScriptedRouter {
+  private static final String DECLARED = "exporter_declared_losses";
+
+  private int statisticsDomain = 1;
+
+  private void stateEvery(int seconds, LongFunction<Fields> totalsAt) {
+    run(
+        200,
+        ms -> {
+          if (ms % (1_000L * seconds) == 50) {
+            export(statisticsDomain, OPTIONS, totalsAt.apply(ms));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+  }
+
+  private static Fields total(int element, long count) {
+    return about(149, 1).with(element, count);
+  }
+
+  /** The loss is at 22 s, and the statistics show it at 30 s. */
+  @ParameterizedTest
+  @CsvSource({"164, 165, 1", "167, 168, 1", "433, 426, 1", "164, 165, 0"})
+  void aCountedLossIsInTheBoundOfEachEpochThatItMayBelongTo(int packets, int bytes, int domain) {
+    trustSilence = true;
+    statisticsDomain = domain;
+    stateEvery(10, ms -> total(packets, ms < 22_000 ? 0 : 7).with(bytes, ms < 22_000 ? 0 : 700));
+    for (int epoch : new int[] {4, 5}) {
+      assertThat(counted(epoch, VICTIM)).isEqualTo(500);
+      assertThat(collector.countedLoss(epoch)).isEqualTo(InputLoss.dropped(7, 700));
+    }
+    assertThat(collector.countedLoss(3).isNone())
+        .as("an unsent flow may be older")
+        .isEqualTo(packets != 167);
+    assertThat(collector.countedLoss(2)).isEqualTo(InputLoss.NONE);
+    assertThat(collector.countedLoss(7)).isEqualTo(InputLoss.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"164, 200, 13115000", "165, 10, 200"})
+  void packetsAloneOrBytesAloneBoundTheOther(int element, long packets, long bytes) {
+    stateEvery(1, ms -> total(element, ms < 22_000 ? 0 : 200));
+    assertThat(collector.countedLoss(4)).isEqualTo(InputLoss.dropped(packets, bytes));
+  }
+
+  @Test
+  void aSampledRoutersLossIsOfSamples() {
+    samplingRate = 100;
+    stateEvery(1, ms -> total(164, ms < 22_000 ? 0 : 3));
+    assertThat(counted(4, VICTIM)).isEqualTo(50_000);
+    assertThat(collector.sampling(4).lostPackets()).isEqualTo(300);
+  }
+
+  /** Flows or records of unknown size, or a total that began again. */
+  @ParameterizedTest
+  @CsvSource({"166, 0, 1", "407, 0, 1", "164, 9, 2"})
+  void aLossOfUnknownSizeSpoilsItsEpoch(int element, int before, int after) {
+    stateEvery(1, ms -> total(element, ms < 22_000 ? before : after));
+    assertMissing(4, DECLARED);
+    assertThat(counted(6, VICTIM)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 60, 600})
+  void anOldLossCostsNothingHoweverSeldomItIsStated(int seconds) {
+    stateEvery(seconds, ms -> total(164, 1_000));
+    for (int epoch = 1; epoch < 35; epoch++) {
+      assertThat(counted(epoch, VICTIM)).isEqualTo(500);
+      assertThat(collector.countedLoss(epoch)).isEqualTo(InputLoss.NONE);
+    }
+  }
+
+  @Test
+  void aLossThatIsStatedTooLateGuardsLaterEpochsUntilTheTotalStandsStill() {
+    stateEvery(60, ms -> total(164, ms < 22_000 ? 0 : 7));
+    assertMissing(14, DECLARED);
+    assertThat(counted(26, VICTIM)).isEqualTo(500);
+  }
+}

@@ -1,0 +1,201 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The limits of docs/reference/input-limits.md. In each, a faulty exporter and a healthy one see
+ * different traffic, and send the same bytes at the same times. The healthy one must be counted.
+ */
+class FlowExportLimitsTest extends ScriptedRouter {
+  private static final int EPOCH = 4;
+
+  /** What an exporter can know of a packet. A later fragment has the port 0. */
+  private record Packet(int card, String destination, int port, int bytes) {}
+
+  private static final Packet PLAIN = new Packet(1, VICTIM, 53, 100);
+  private static final Packet ELSEWHERE = new Packet(1, OTHER, 53, 100);
+  private static final Packet FRAGMENT = new Packet(1, VICTIM, 0, 100);
+
+  /** The packets of each 100 ms, and what the exporter makes of them. */
+  private record History(List<Packet> traffic, UnaryOperator<Stream<Packet>> meter) {
+    static History healthy(Packet... traffic) {
+      return new History(List.of(traffic), all -> all);
+    }
+  }
+
+  private final List<String> received = new ArrayList<>();
+
+  @Override
+  void send(long arrivalMs, byte[] datagram) {
+    received.add(arrivalMs + " " + HexFormat.of().formatHex(datagram));
+    super.send(arrivalMs, datagram);
+  }
+
+  private List<String> receivedIn(Runnable history) {
+    received.clear();
+    history.run();
+    return List.copyOf(received);
+  }
+
+  private void play(History history) {
+    run(40, ms -> history.meter().apply(history.traffic().stream()).forEach(this::exportPacket));
+  }
+
+  private void exportPacket(Packet packet) {
+    Fields key =
+        new Fields()
+            .with(8, OTHER)
+            .with(12, packet.destination())
+            .with(4, 17)
+            .with(7, packet.port())
+            .with(11, packet.port());
+    export(packet.card(), FLOWS, key.with(2, 1).with(1, packet.bytes()).from(nowMs, nowMs));
+    export(packet.card(), OPTIONS, about(48, 1).with(34, samplingRate));
+  }
+
+  private void assertIndistinguishable(History faulty, History healthy) {
+    assertThat(faulty.traffic()).isNotEqualTo(healthy.traffic());
+    assertThat(receivedIn(() -> play(faulty))).isEqualTo(receivedIn(() -> play(healthy)));
+    assertThat(counted(EPOCH, VICTIM) + counted(EPOCH, OTHER))
+        .isEqualTo(50L * healthy.traffic().size());
+    assertThat(
+            given.stream()
+                .map(
+                    row ->
+                        new Packet(
+                            1, row.dst(), row.dstPort(), (int) (row.bytes() / row.packets()))))
+        .hasSameElementsAs(healthy.traffic());
+    assertThat(collector.unknownFields(EPOCH)).isZero();
+  }
+
+  @Test
+  void aLineCardThatWasNeverHeardOrCountedLooksLikeNone() {
+    assertIndistinguishable(
+        new History(
+            List.of(PLAIN, new Packet(2, OTHER, 53, 100)),
+            all -> all.filter(each -> each.card() == 1)),
+        History.healthy(PLAIN));
+  }
+
+  @Test
+  void aFamilyWithoutAMonitorLooksLikeNoSuchTraffic() {
+    assertIndistinguishable(
+        new History(
+            List.of(PLAIN, new Packet(1, "2001:db8::1", 53, 100)),
+            all -> all.filter(each -> !each.destination().contains(":"))),
+        History.healthy(PLAIN));
+  }
+
+  @Test
+  void udpThatTheExporterGaveUpOnLooksLikeALaterFragment() {
+    assertIndistinguishable(new History(List.of(PLAIN), withPort(0)), History.healthy(FRAGMENT));
+  }
+
+  @Test
+  void aLaterFragmentUnderItsFirstOnesPortsLooksLikeAWholePacket() {
+    assertIndistinguishable(
+        new History(List.of(PLAIN, FRAGMENT), withPort(PLAIN.port())),
+        History.healthy(PLAIN, PLAIN));
+  }
+
+  private static UnaryOperator<Stream<Packet>> withPort(int port) {
+    return all -> all.map(each -> new Packet(each.card(), each.destination(), port, each.bytes()));
+  }
+
+  @Test
+  void countedPaddingLooksLikeALongerPacket() {
+    assertIndistinguishable(
+        new History(
+            List.of(new Packet(1, VICTIM, 53, 40)),
+            all -> all.map(each -> new Packet(1, VICTIM, 53, Math.max(46, each.bytes())))),
+        History.healthy(new Packet(1, VICTIM, 53, 46)));
+  }
+
+  /** The sampler picks the first of two packets. */
+  @Test
+  void anUnsampledMonitorThatNothingSetsApartLooksSampled() {
+    samplingRate = 2;
+    assertIndistinguishable(
+        new History(List.of(PLAIN), all -> all),
+        new History(List.of(PLAIN, PLAIN), all -> all.limit(1)));
+  }
+
+  @Test
+  void undeclaredFlowSamplingLooksLikePacketSampling() {
+    samplingRate = 2;
+    assertIndistinguishable(
+        new History(List.of(PLAIN, ELSEWHERE, ELSEWHERE), all -> all.filter(PLAIN::equals)),
+        new History(List.of(PLAIN, PLAIN), all -> all.limit(1)));
+  }
+
+  @Test
+  void aPeriodicSamplerInStepWithItsTrafficLooksLikeARandomOne() {
+    samplingRate = 2;
+    SplittableRandom random = new SplittableRandom(1);
+    assertIndistinguishable(
+        new History(List.of(PLAIN, ELSEWHERE), all -> all.limit(1)),
+        new History(List.of(PLAIN, PLAIN), all -> all.skip(random.nextInt(2)).limit(1)));
+  }
+
+  /** Single packets, and perhaps one flow that begins at 10 s and is cut at this timeout. */
+  private void exportWithTimeout(int seconds, long timeoutMs, boolean hasLongFlow) {
+    delayMs = 17_000;
+    run(
+        seconds,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (hasLongFlow && ms > 10_050 && (ms - 10_050) % timeoutMs == 0) {
+            export(1, FLOWS, packets(VICTIM, timeoutMs).from(ms - timeoutMs, ms));
+          }
+        });
+  }
+
+  @Test
+  void aFlowThatARaisedTimeoutStillHoldsLooksLikeNoFlow() {
+    assertThat(receivedIn(() -> exportWithTimeout(130, 120_000, true)))
+        .isEqualTo(receivedIn(() -> exportWithTimeout(130, 10_000, false)));
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(50);
+  }
+
+  @Test
+  void theFirstRecordOfAHeldFlowIsShownAndGuardsLaterEpochs() {
+    exportWithTimeout(400, 120_000, true);
+    LongStream.range(Epochs.at(115_000), Epochs.at(380_000))
+        .forEach(epoch -> assertMissing(epoch, "records_late"));
+  }
+
+  /** Once a second by its uptime, the router exports a packet of that moment. */
+  private void exportUptimes(long bootMs, long transitMs) {
+    byte[] template =
+        Ipfix.set(0, Ipfix.shorts(256, 7, 22, 4, 21, 4, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4));
+    start();
+    for (int second = 1; second < 40; second++) {
+      long uptimeMs = 1_000L * second + 10;
+      long sentMs = bootMs + uptimeMs;
+      Octets record =
+          Octets.big().ints(4, uptimeMs, uptimeMs, 1).address(VICTIM).ints(1, 17).ints(4, 1, 100);
+      send(
+          sentMs + transitMs,
+          Ipfix.netflow(
+              uptimeMs, sentMs / 1_000, second, template, Ipfix.set(256, record.bytes())));
+    }
+  }
+
+  @Test
+  void aPathThatIsAlwaysSlowLooksLikeALaterBoot() {
+    assertThat(receivedIn(() -> exportUptimes(5_000, 600)))
+        .isEqualTo(receivedIn(() -> exportUptimes(5_600, 0)));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(5);
+    assertThat(given).allMatch(row -> row.timeMs() % 1_000 == 610);
+  }
+}

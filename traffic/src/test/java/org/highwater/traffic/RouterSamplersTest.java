@@ -1,0 +1,188 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Which rate a router's flows are scaled by. Each flow has one sampled packet every 100 ms. */
+class RouterSamplersTest extends ScriptedRouter {
+  private static final int EPOCH = 4;
+  private static final int SYSTEM = 1;
+  private static final int INTERFACE = 10;
+  private static final int RATE = 34;
+  private static final int SAMPLER = 48;
+  private static final int DOMAIN = 149;
+
+  @BeforeEach
+  void promiseNoRate() {
+    samplingRate = 0;
+  }
+
+  private static Fields sampler(int id, int rate) {
+    return about(SAMPLER, id).with(RATE, rate);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 100", "false, 0", "false, 100"})
+  void samplersOfAnOptionsDomainApplyInOthersWhateverIsPromised(boolean v9, int promised) {
+    netflow = v9;
+    samplingRate = promised;
+    int scope = v9 ? SYSTEM : DOMAIN;
+    run(
+        40,
+        ms -> {
+          export(
+              6,
+              OPTIONS,
+              about(scope, 6).with(SAMPLER, 1).with(RATE, 1_000),
+              about(scope, 6).with(SAMPLER, 2).with(RATE, 10));
+          export(256, FLOWS, flow(VICTIM, 1).with(SAMPLER, 1));
+          export(512, FLOWS, flow(OTHER, 1).with(SAMPLER, 2));
+        });
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {DOMAIN, INTERFACE})
+  void ratesOfOtherScopesApplyAcrossDomainsAndSourcePorts(int scope) {
+    run(
+        40,
+        ms -> {
+          router = new InetSocketAddress(ROUTER.getAddress(), 998);
+          export(0, OPTIONS, about(scope, 7).with(RATE, 1_000));
+          router = ROUTER;
+          export(256, FLOWS, flow(VICTIM, 1).with(INTERFACE, 7));
+        });
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @Test
+  void aLineCardMaySpeakForTheWholeSystem() {
+    netflow = true;
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, about(SYSTEM, 0).with(SAMPLER, 1).with(RATE, 10));
+          export(1, FLOWS, flow(OTHER, 1).with(SAMPLER, 1));
+          export(2, FLOWS, flow(VICTIM, 1).with(SAMPLER, 1));
+        });
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(500);
+  }
+
+  @Test
+  void lineCardsKeepTheirOwnSamplersOfOneNumber() {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, sampler(1, 10));
+          export(2, OPTIONS, sampler(1, 1_000));
+          export(1, FLOWS, flow(OTHER, 1).with(SAMPLER, 1));
+          export(2, FLOWS, flow(VICTIM, 1).with(SAMPLER, 1));
+        });
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(500);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void anotherLineCardsSamplerIsNotTakenButContradictsAPromise(int promised) {
+    samplingRate = promised;
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, sampler(1, 10));
+          export(1, FLOWS, flow(OTHER, 1).with(SAMPLER, 1));
+          export(2, FLOWS, flow(VICTIM, 1).with(SAMPLER, 1));
+        });
+    assertMissing(EPOCH, "records_unknown_rate");
+  }
+
+  /** The rate changes at 21 s, and the options say so at 30 s. */
+  @Test
+  void aChangeInAnotherDomainCostsTheEpochsSinceItsLastOptions() {
+    run(
+        60,
+        ms -> {
+          int rate = ms < 21_000 ? 100 : 10;
+          if (ms % 10_000 == 50) {
+            export(6, OPTIONS, sampler(1, rate));
+          }
+          export(256, FLOWS, flow(VICTIM, 100 / rate).with(SAMPLER, 1));
+        });
+    assertThat(counted(3, VICTIM)).isEqualTo(5_000);
+    assertMissing(4, "exporter_rate_changes");
+    assertMissing(5, "exporter_rate_changes");
+    assertThat(counted(7, VICTIM)).isEqualTo(5_000);
+  }
+
+  /** By flow (390, 397, 399), by time (304, 308), by filter and by hash (304). */
+  @ParameterizedTest
+  @CsvSource({
+    "390, 1",
+    "390, 3",
+    "390, 6",
+    "397, 99",
+    "399, 900",
+    "304, 2",
+    "308, 900",
+    "304, 5",
+    "304, 6"
+  })
+  void selectionThatKeepsAKeysPacketsTogetherIsNotTakenForSampling(int element, int value) {
+    samplingRate = 100;
+    run(
+        40,
+        ms -> {
+          export(
+              1,
+              OPTIONS,
+              about(DOMAIN, 1).with(302, 2).with(309, 1).with(310, 100).with(element, value));
+          export(1, FLOWS, flow(VICTIM, 1).with(302, 2));
+        });
+    assertMissing(EPOCH, "records_unknown_rate");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void flowSelectionOnTopOfPacketSamplingIsRefusedInAnyDomain(int domain) {
+    run(
+        40,
+        ms -> {
+          export(domain, OPTIONS, about(DOMAIN, 1).with(390, 3).with(309, 1).with(310, 100));
+          export(1, FLOWS, flow(VICTIM, 1).with(RATE, 10));
+        });
+    assertMissing(EPOCH, "records_unknown_rate");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"304, 1, 100", "304, 3, 100", "304, 4, 100", "390, 3, 1"})
+  void packetSamplersAndASelectorOfAllFlowsAreCounted(int element, int value, int rate) {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, about(DOMAIN, 1).with(309, 1).with(310, rate).with(element, value));
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50L * rate);
+  }
+
+  @Test
+  void aProbabilityInFourBytesIsRead() {
+    samplingRate = 100;
+    run(40, ms -> export(1, FLOWS, flow(VICTIM, 1).with(311, Float.floatToIntBits(0.001f))));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @Test
+  void thePromisedRateInTheWrongByteOrderIsThatRate() {
+    samplingRate = 1_000;
+    run(40, ms -> export(1, FLOWS, flow(VICTIM, 1).with(RATE, Integer.reverseBytes(1_000))));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+}

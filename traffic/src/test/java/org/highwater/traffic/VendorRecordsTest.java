@@ -1,0 +1,276 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Records as real routers and the specifications lay them out. */
+class VendorRecordsTest extends ScriptedRouter {
+  private static final String SEGMENT = "2001:db8:1:2:3:4:5:6";
+  private static final byte[] FRAME = Frames.ethernet(Frames.TCP_V4, 0x800);
+
+  /** IPv4 in SRv6, IPv6 in IPv4, GRE either way, and a version that names the outer header. */
+  @ParameterizedTest
+  @CsvSource({
+    "true, 4, 0, true",
+    "true, 4, 4, true",
+    "false, 4, 0, true",
+    "true, 43, 0, true",
+    "false, 41, 0, false",
+    "false, 41, 6, false",
+    "true, 41, 0, false",
+    "true, 47, 0, true",
+    "false, 47, 0, false",
+    "false, 47, 6, true"
+  })
+  void aTunnelCountsUnderItsOuterAddresses(
+      boolean v6First, int proto, int version, boolean outerV6) {
+    run(
+        20,
+        ms -> {
+          Fields record = v6First ? new Fields() : new Fields().with(8, OTHER).with(12, VICTIM);
+          record = record.with(27, "2001:db8::1").with(28, SEGMENT).with(8, OTHER).with(12, VICTIM);
+          export(
+              1,
+              FLOWS,
+              record.with(4, proto).with(60, version).with(2, 1).with(1, 100).from(ms, ms));
+        });
+    assertThat(counted(2, outerV6 ? SEGMENT : VICTIM)).isEqualTo(50);
+    assertThat(counted(2, outerV6 ? VICTIM : SEGMENT)).isZero();
+  }
+
+  /** Beside single packets, 1,000 flow from 14.9 to 15.9 s. The stamps advance in these steps. */
+  private void exportBurst(int startElement, int endElement, int stepMs, int phaseMs) {
+    delayMs = 4_000;
+    long offsetMs = startElement == 22 ? UPTIME_AT_START_MS : 0;
+    LongUnaryOperator stamp = ms -> offsetMs + ms - Math.floorMod(ms - phaseMs, stepMs);
+    run(
+        40,
+        ms -> {
+          if (ms > 1_000) {
+            boolean burst = ms == 17_050;
+            export(
+                1,
+                FLOWS,
+                packets(burst ? VICTIM : OTHER, burst ? 1_000 : 1)
+                    .with(startElement, stamp.applyAsLong(burst ? 14_900 : ms))
+                    .with(endElement, stamp.applyAsLong(burst ? 15_900 : ms)));
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 21, 0", "152, 153, 0", "152, 153, 437"})
+  void millisecondsThatAdvanceInWholeSecondsAreNotSplitAtAClose(int start, int end, int phaseMs) {
+    netflow = true;
+    exportBurst(start, end, 1_000, phaseMs);
+    assertMissing(2, "records_coarse_time");
+    assertMissing(3, "records_coarse_time");
+  }
+
+  @Test
+  void secondsThatBeginAtACloseStillPlaceShortFlows() {
+    exportBurst(152, 153, 1_000, 0);
+    assertThat(counted(5, OTHER)).isEqualTo(50);
+  }
+
+  @Test
+  void aSecondThatSpansACloseCannotPlaceEvenOnePacket() {
+    exportBurst(152, 153, 1_000, 437);
+    assertMissing(5, "records_coarse_time");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 100})
+  void finerStampsAreSplit(int stepMs) {
+    exportBurst(152, 153, stepMs, 0);
+    assertThat(counted(2, VICTIM)).isEqualTo(100);
+    assertThat(counted(3, VICTIM)).isEqualTo(900);
+  }
+
+  @Test
+  void aLoneFlowInWholeSecondsIsNotSplitEither() {
+    delayMs = 4_000;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS, about(149, 1).with(41, 0));
+          if (ms % 10_000 == 7_050) {
+            export(1, FLOWS, packets(VICTIM, 1_000).from(ms - 3_050, ms - 2_050));
+          }
+        });
+    assertMissing(2, "records_coarse_time");
+  }
+
+  @Test
+  void aWithdrawalOverUdpIsIgnored() {
+    start();
+    send(100, Ipfix.message(1, 0, Ipfix.PLAIN, Ipfix.set(2, Ipfix.shorts(256, 0))));
+    send(200, Ipfix.message(1, 0, Ipfix.set(256, Ipfix.plain(200, 1))));
+    assertThat(counters.snapshot())
+        .containsKey("exporter_arrivals")
+        .doesNotContainKey("sets_without_template");
+  }
+
+  @Test
+  void aNetflowV9StreamMayChangeItsSourcePort() {
+    netflow = true;
+    run(
+        20,
+        ms -> {
+          router = new InetSocketAddress(ROUTER.getAddress(), (int) ms);
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+  }
+
+  @Test
+  void twoNetflowV9ProbesWhoseNumbersKeepStepAreBothCounted() {
+    netflow = true;
+    run(
+        20,
+        ms -> {
+          byte[] datagram = datagram(1, FLOWS, flow(VICTIM, 1));
+          for (int port : ms == 50 ? new int[] {1} : new int[] {2, 1}) {
+            router = new InetSocketAddress(ROUTER.getAddress(), port);
+            send(ms, datagram);
+          }
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(100);
+  }
+
+  @Test
+  void natEventsBesideFlowsCostNothing() {
+    run(
+        20,
+        ms -> {
+          export(1, FLOWS + 1, new Fields().with(8, OTHER).with(12, VICTIM).with(230, 1));
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+  }
+
+  /** An 802.11 frame, or a section that begins inside its frame. */
+  @ParameterizedTest
+  @CsvSource({"408, 2", "409, 14"})
+  void aSectionThatIsNotTheStartOfAnEthernetFrameIsNotReadAsOne(int element, int value) {
+    run(20, ms -> export(1, FLOWS, new Fields().with(315, FRAME).with(element, value)));
+    assertThat(given).isEmpty();
+    assertThat(counters.snapshot()).containsEntry("frames_unknown_link", 200L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"34, false", "54, true"})
+  void paddingAfterASectionIsNotReadAsPorts(int exportedBytes, boolean hasPorts) {
+    byte[] padded = Arrays.copyOf(Arrays.copyOf(FRAME, exportedBytes), 128);
+    run(
+        20,
+        ms ->
+            export(1, FLOWS, new Fields().with(408, 1).with(410, exportedBytes).with(315, padded)));
+    assertThat(counted(2, "198.51.100.2")).isEqualTo(50);
+    assertThat(counters.snapshot().containsKey("frames_fields_cut")).isNotEqualTo(hasPorts);
+  }
+
+  /** An edge flow may be in its cache for half an hour. */
+  @Test
+  void aStreamOfOnlyTransitMustShowItsTimeoutToo() {
+    timeoutStated = false;
+    delayMs = 17_000;
+    edges = new EdgeInterfaces(List.of("7"));
+    run(
+        100,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1).with(10, 8));
+          if (ms > 50_000 && ms % 10_000 == 50) {
+            export(1, FLOWS, packets(VICTIM, 9).from(ms - 10_000, ms).with(10, 8));
+          }
+        });
+    assertMissing(2, "exporter_timeout_unknown");
+    assertThat(counted(14, VICTIM)).isZero();
+  }
+
+  private static Fields seen(Fields flow, int input, int output, int direction) {
+    return flow.with(10, input).with(14, output).with(61, direction);
+  }
+
+  @Test
+  void aRouterThatMarksBothDirectionsCountsEachPacketOnceEvenIfItTurnsRound() {
+    run(
+        20,
+        ms -> {
+          for (int direction : new int[] {1, 0}) {
+            export(
+                1,
+                FLOWS,
+                seen(flow(VICTIM, 1), 1, 2, direction),
+                seen(flow(OTHER, 1), 1, 1, direction));
+          }
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+    assertThat(counted(2, OTHER)).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void ipv6ThatIsSeenOnlyLeavingIsNotCoveredByAMonitorOfIpv4(int rate) {
+    samplingRate = rate;
+    run(
+        20,
+        ms -> {
+          export(1, FLOWS, seen(flow(VICTIM, 1), 1, 2, 0));
+          Fields v6 = new Fields().with(27, "2001:db8::1").with(28, SEGMENT).with(4, 17);
+          export(1, FLOWS + 1, seen(v6.with(2, 1).with(1, 100).from(ms, ms), 1, 2, 1));
+        });
+    assertMissing(2, "records_unknown_direction");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 20, 200})
+  void independentSamplersOfBothDirectionsRaiseNoAlarm(int ticksPerSample) {
+    samplingRate = 100;
+    SplittableRandom random = new SplittableRandom(ticksPerSample);
+    run(
+        1_010,
+        ms -> {
+          export(1, FLOWS, seen(flow(OTHER, 1), 3, 2, 0));
+          for (int direction = 0; direction < 2; direction++) {
+            if (ms == 50 || random.nextInt(ticksPerSample) == 0) {
+              export(1, FLOWS, seen(flow(VICTIM, 1), 1, 2, direction));
+            }
+          }
+        });
+    assertThat(LongStream.range(1, 200)).allMatch(collector::isComplete);
+  }
+
+  /** One flow runs from 10 to 100 s. Its two caches cut it 7 s apart. */
+  @Test
+  void cachesThatCutAFlowAtDifferentTimesRaiseNoAlarm() {
+    delayMs = 17_000;
+    long[] exportedMs = {10_000, 10_000};
+    run(
+        150,
+        ms -> {
+          export(1, FLOWS, seen(flow(OTHER, 1), 3, 2, 0));
+          for (int direction = 0; direction < 2; direction++) {
+            long endMs = Math.min(ms, 100_000);
+            if (ms % 15_000 == 50 + 7_000L * direction && endMs > exportedMs[direction]) {
+              Fields part = packets(VICTIM, endMs - exportedMs[direction]);
+              export(1, FLOWS, seen(part.from(exportedMs[direction], endMs), 1, 2, direction));
+              exportedMs[direction] = endMs;
+            }
+          }
+        });
+    assertThat(LongStream.range(2, 20).map(epoch -> counted(epoch, VICTIM))).containsOnly(5_000L);
+    assertThat(counted(21, VICTIM)).isZero();
+  }
+}
