@@ -73,7 +73,26 @@ public final class HighwaterClient implements AutoCloseable {
     return call(Request.post("/v1/queries/explain", QueryJson.write(query)));
   }
 
-  /** Returns the query's last epoch. */
+  /**
+   * Saves the query's next version once, however many attempts it takes. A refusal changes nothing.
+   *
+   * @param patch the fields to replace, as {@link QueryJson#patchTo} gives them; a null removes one
+   */
+  public SavedEdit edit(String id, JsonNode patch) {
+    return edit(id, patch, null);
+  }
+
+  /** With a key of one's own, the call can also be repeated after it was unavailable. */
+  public SavedEdit edit(String id, JsonNode patch, @Nullable String idempotencyKey) {
+    return SavedEdit.of(call(new Request("PATCH", queryPath(id), patch, idempotencyKey)));
+  }
+
+  /** What admission would say of an edit. Saves nothing. */
+  public JsonNode explainEdit(String id, JsonNode patch) {
+    return call(Request.post(queryPath(id) + "/explain", patch));
+  }
+
+  /** Returns the query's last epoch. Its alert rules end with it. */
   public long cancel(String id) {
     return call(Request.delete(queryPath(id))).required("last_epoch").asLong();
   }

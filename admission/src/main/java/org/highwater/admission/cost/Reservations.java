@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.FilteredTrafficCache;
@@ -117,8 +116,8 @@ public final class Reservations {
             nothing,
             none,
             none);
-    Map<Long, List<PlannedQuery>> standing = group(plan, Reservations::isStanding);
-    Map<Long, List<PlannedQuery>> ran = group(plan, query -> query.isActiveIn(snapshot.epoch));
+    Map<Long, List<PlannedQuery>> standing = group(plan.standing());
+    Map<Long, List<PlannedQuery>> ran = group(plan.activeIn(snapshot.epoch));
     ReservedCapacity promised = nothing.copy();
     double widest = standing.values().stream().mapToDouble(empty::widestGrowth).max().orElse(1);
     EveryRecord everyRecord = new EveryRecord(labelsOf(standing), widest);
@@ -154,7 +153,7 @@ public final class Reservations {
 
   /** The same snapshot with another plan. Costs only the measurements that differ. */
   public Reservations with(Plan other) {
-    Map<Long, List<PlannedQuery>> standing = group(other, Reservations::isStanding);
+    Map<Long, List<PlannedQuery>> standing = group(other.standing());
     ReservedCapacity newPromised = modelledPromised.copy();
     ReservedCapacity newHeld = modelledHeld.copy();
     List<String> changedLists =
@@ -364,16 +363,10 @@ public final class Reservations {
     return part;
   }
 
-  private static boolean isStanding(PlannedQuery query) {
-    return query.lastEpoch() == PlannedQuery.STANDING;
-  }
-
-  private static Map<Long, List<PlannedQuery>> group(Plan plan, Predicate<PlannedQuery> wanted) {
+  private static Map<Long, List<PlannedQuery>> group(List<PlannedQuery> queries) {
     Map<Long, List<PlannedQuery>> groups = new HashMap<>();
-    for (PlannedQuery query : plan.queries()) {
-      if (wanted.test(query)) {
-        groups.computeIfAbsent(query.measurement().id(), id -> new ArrayList<>(2)).add(query);
-      }
+    for (PlannedQuery query : queries) {
+      groups.computeIfAbsent(query.measurement().id(), id -> new ArrayList<>(2)).add(query);
     }
     return groups;
   }

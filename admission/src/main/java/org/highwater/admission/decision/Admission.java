@@ -17,15 +17,16 @@ import org.highwater.admission.traffic.RefreshSchedule;
 import org.highwater.admission.traffic.StatsCoverage;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.ListVerdict;
+import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.query.Query;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
@@ -111,8 +112,18 @@ public final class Admission implements AutoCloseable {
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
-  public Verdict assess(Query query, Catalog catalog) {
-    return policy.assess(query, catalog);
+  public Verdict assess(Proposal proposal, Catalog catalog) {
+    return policy.assess(proposal, catalog);
+  }
+
+  /** For a query that fits the budgets, but not its caller's quota. */
+  public Offers offers(Proposal proposal, Catalog catalog) {
+    return policy.offers(proposal, catalog);
+  }
+
+  /** The largest part of any budget that this cost takes. */
+  public double shareOf(Cost cost, Catalog catalog) {
+    return policy.shareOf(cost, catalog);
   }
 
   /** Whether the standing queries would fit if a prefix list had these entries. */
@@ -129,15 +140,15 @@ public final class Admission implements AutoCloseable {
     policy.hear(answer);
   }
 
-  /** From the query's newest answer that was heard; empty if there has been none. */
-  public Optional<MatchedTraffic> trafficOf(long query) {
-    return policy.trafficOf(query);
+  /** From this version's newest answer that was heard; empty if there has been none. */
+  public Optional<MatchedTraffic> trafficOf(PlannedQuery version) {
+    return policy.trafficOf(version);
   }
 
   /** Whether the query stands, and its newest answer had more traffic than its envelope. */
   public boolean isOutsideEnvelope(PlannedQuery query) {
     return query.lastEpoch() == PlannedQuery.STANDING
-        && trafficOf(query.number()).filter(seen -> seen.partOf(query.envelope()) > 1).isPresent();
+        && trafficOf(query).filter(seen -> seen.partOf(query.envelope()) > 1).isPresent();
   }
 
   /** Larger envelopes that fit, for the queries that need them. It can take a second. */

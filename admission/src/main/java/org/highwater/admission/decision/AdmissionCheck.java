@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
@@ -70,9 +71,9 @@ final class AdmissionCheck {
   /** What it would take with a measurement of its own. */
   final SwitchLoads alone;
 
-  private final Query query;
+  final Query query;
   private final Reservations standing;
-  private final SampledInputs inputs;
+  final SampledInputs inputs;
   private final boolean stands;
   private final BudgetLimits limits;
   private final FilteredTraffic matching;
@@ -208,6 +209,33 @@ final class AdmissionCheck {
   /** As {@link #loosened}, at some switches only. What does not fit there does not fit. */
   AdmissionCheck loosenedAt(Query other, int[] places) {
     return new AdmissionCheck(other, standing, inputs, model, limits, this, places, null);
+  }
+
+  /**
+   * The same query without these switches. Empty if it would then watch nothing: no switch that has
+   * traffic, or on an idle network no enrolled one.
+   */
+  Optional<AdmissionCheck> without(DeviceSet leftOut, DeviceSet enrolled) {
+    if (leftOut.isEmpty()) {
+      return Optional.of(this);
+    }
+    TrafficSnapshot snapshot = standing.snapshot;
+    return query
+        .filter()
+        .withoutDevices(leftOut)
+        .filter(rest -> enrolled.stream().anyMatch(rest::includesDevice))
+        .filter(rest -> snapshot.isIdle() || snapshot.switchesIn(rest) > 0)
+        .map(rest -> new AdmissionCheck(query.withFilter(rest), standing, inputs, model, limits));
+  }
+
+  /** Whether any switch has lately shown traffic that passes the query's filter. */
+  boolean matchesTraffic() {
+    return matching.seen;
+  }
+
+  /** What it would count against a quota. */
+  double share() {
+    return added.highest().shareOf(limits::of);
   }
 
   /** The same query, if the standing ones held more by this part. */

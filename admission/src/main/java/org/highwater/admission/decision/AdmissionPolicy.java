@@ -1,6 +1,5 @@
 package org.highwater.admission.decision;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.function.ToLongFunction;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.BudgetLimits;
@@ -20,12 +18,12 @@ import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.ListVerdict;
+import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.TrafficStats;
@@ -35,7 +33,6 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
-import org.highwater.core.query.Rates;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class AdmissionPolicy {
@@ -73,11 +70,13 @@ public final class AdmissionPolicy {
     newestInputs = SampledInputs.of(fresh);
   }
 
+  /** A new query, from a caller without a quota. */
   public Verdict assess(Query query, Catalog catalog) {
-    Reservations standing = standing(catalog);
-    SampledInputs inputs =
-        standing.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());
-    AdmissionCheck fit = new AdmissionCheck(query, standing, inputs, model, limits(catalog));
+    return assess(Proposal.of(query), catalog);
+  }
+
+  public Verdict assess(Proposal proposal, Catalog catalog) {
+    AdmissionCheck fit = check(proposal, catalog);
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
       Cost alone = fit.alone.highest();
@@ -86,54 +85,35 @@ public final class AdmissionPolicy {
           fit.claim(),
           fit.ownMeasurement);
     }
-    CounterOffers offers = new CounterOffers(query, fit);
-    OptionalDouble epsilon = offers.epsilon();
-    OptionalDouble threshold = offers.threshold();
-    DeviceSet sampled = inputs.within(query.filter());
-    DeviceSet unfit = inputs.lackingFields.unfitFor(query);
-    // So that no one switch, honest or not, can keep a query from running on all the others.
-    DeviceSet others =
-        sampled.isEmpty() && catalog.enrolled().size() > 1
-            ? fit.tightestSwitch(shortage.budget())
-            : sampled;
-    DeviceSet leftOut = unfit;
-    Optional<Query> narrowed = fittingWithout(leftOut, query, standing, inputs, catalog);
-    if (narrowed.isEmpty()) {
-      leftOut = unfit.plus(others);
-      narrowed = fittingWithout(leftOut, query, standing, inputs, catalog);
-    }
+    Offers offers = CounterOffers.to(fit, proposal.maxShare(), catalog.enrolled());
     return new Verdict.Refused(
         fit.envelope,
         fit.added.highest(),
         shortage.budget(),
         shortage.needed(),
         shortage.available(),
-        shortage.sentence()
-            + offerSentence(
-                query,
-                epsilon,
-                threshold,
-                narrowed.isEmpty() ? Optional.empty() : Optional.of(leftOut)),
-        epsilon,
-        threshold,
-        narrowed);
+        shortage.sentence() + " " + offers.sentence(),
+        offers);
   }
 
-  private Optional<Query> fittingWithout(
-      DeviceSet leftOut,
-      Query query,
-      Reservations standing,
-      SampledInputs inputs,
-      Catalog catalog) {
-    return query
-        .filter()
-        .withoutDevices(leftOut)
-        .filter(unused -> !leftOut.isEmpty())
-        .map(query::withFilter)
-        .filter(
-            other ->
-                new AdmissionCheck(other, standing, inputs, model, limits(catalog)).shortage(1)
-                    == null);
+  /** For a query that fits the budgets, but not its caller's quota. */
+  public Offers offers(Proposal proposal, Catalog catalog) {
+    return CounterOffers.to(check(proposal, catalog), proposal.maxShare(), catalog.enrolled());
+  }
+
+  /** The largest part of any budget that this cost takes. */
+  public double shareOf(Cost cost, Catalog catalog) {
+    return cost.shareOf(limits(catalog)::of);
+  }
+
+  private AdmissionCheck check(Proposal proposal, Catalog catalog) {
+    Reservations others = standing(catalog);
+    if (proposal.replaces().isPresent()) {
+      others = others.with(others.plan.asIfCancelled(proposal.replaces().getAsLong()));
+    }
+    SampledInputs inputs =
+        others.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());
+    return new AdmissionCheck(proposal.query(), others, inputs, model, limits(catalog));
   }
 
   /**
@@ -180,8 +160,8 @@ public final class AdmissionPolicy {
 
   private static Optional<String> objectionToKeys(
       String name, Reservations before, Reservations after) {
-    for (PlannedQuery user : after.plan.queries()) {
-      if (user.lastEpoch() == PlannedQuery.STANDING && user.uses(name)) {
+    for (PlannedQuery user : after.plan.standing()) {
+      if (user.uses(name)) {
         double keys = after.listedKeys(user);
         if (keys > ListingCutoff.MAX_KEYS && keys > before.listedKeys(user)) {
           return Optional.of(
@@ -202,9 +182,9 @@ public final class AdmissionPolicy {
     growth.hear(answer);
   }
 
-  /** From the query's newest answer that was heard; empty if there has been none. */
-  public Optional<MatchedTraffic> trafficOf(long query) {
-    return growth.trafficOf(query);
+  /** From this version's newest answer that was heard; empty if there has been none. */
+  public Optional<MatchedTraffic> trafficOf(PlannedQuery version) {
+    return growth.trafficOf(version);
   }
 
   /** Larger envelopes for the queries that have used up most of theirs, as far as they fit. */
@@ -274,26 +254,5 @@ public final class AdmissionPolicy {
       highest = stats == null ? highest : Math.max(highest, amount.applyAsLong(stats));
     }
     return highest;
-  }
-
-  private static String offerSentence(
-      Query query, OptionalDouble epsilon, OptionalDouble threshold, Optional<DeviceSet> leftOut) {
-    List<String> offers = new ArrayList<>();
-    epsilon.ifPresent(value -> offers.add("an epsilon of " + percent(value)));
-    threshold.ifPresent(
-        value ->
-            offers.add(
-                query.threshold().isShare()
-                    ? "a share of " + percent(value)
-                    : "a threshold of " + Rates.format(query.measure().kind(), value)));
-    leftOut.ifPresent(ids -> offers.add("a device filter that leaves out " + ids));
-    return offers.isEmpty()
-        ? " No other epsilon or threshold would fit."
-        : " It would fit with " + String.join(", or with ", offers) + ".";
-  }
-
-  private static String percent(double fraction) {
-    return BigDecimal.valueOf(fraction).movePointRight(2).stripTrailingZeros().toPlainString()
-        + "%";
   }
 }

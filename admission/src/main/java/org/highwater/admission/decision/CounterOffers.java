@@ -3,14 +3,22 @@ package org.highwater.admission.decision;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.DoubleFunction;
 import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
+import org.highwater.admission.Shortage;
+import org.highwater.admission.decision.DeviceExclusion.Narrowed;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Offers;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Rates;
 
 /**
- * The nearest round epsilon, and the nearest round threshold, at which a refused query fits.
+ * The nearest round epsilon, and the nearest round threshold, at which a refused query fits both
+ * the budgets and its caller's quota. {@link DeviceExclusion} finds a third offer.
  *
  * <p>The search looks only at the few switches where the query was tightest. What it finds is then
  * tried everywhere, and if another switch is short, that one joins them and the search goes on.
@@ -39,20 +47,89 @@ final class CounterOffers {
   private final Query query;
   private final AdmissionCheck refused;
   private final AdmissionCheck besideHigher;
+  private final double maxShare;
   private int[] watched;
 
-  CounterOffers(Query query, AdmissionCheck refused) {
-    this.query = query;
+  private CounterOffers(AdmissionCheck refused, double maxShare) {
+    query = refused.query;
+    this.maxShare = maxShare;
     this.refused = refused;
     besideHigher = refused.besideHigher(STANDING_MARGIN);
     watched = refused.tightestPlaces().distinct().toArray();
   }
 
-  OptionalDouble epsilon() {
+  /**
+   * @param maxShare the largest part of any budget that an offer may take
+   */
+  static Offers to(AdmissionCheck refused, double maxShare, DeviceSet enrolled) {
+    Query query = refused.query;
+    CounterOffers search = new CounterOffers(refused, maxShare);
+    OptionalDouble epsilon = search.epsilon();
+    OptionalDouble threshold = search.threshold();
+    List<String> phrases = new ArrayList<>();
+    epsilon.ifPresent(value -> phrases.add(change(query, query.withEpsilon(value))));
+    threshold.ifPresent(value -> phrases.add(change(query, query.withThreshold(value))));
+
+    DeviceExclusion exclusion = new DeviceExclusion(refused, enrolled);
+    Optional<Narrowed> narrowed =
+        exclusion
+            .least(check -> check.shortage(1) == null)
+            .filter(each -> search.isWithinQuota(each.check()));
+    Optional<Query> withoutDevices = narrowed.map(each -> each.check().query);
+    narrowed.ifPresent(each -> phrases.add(leavingOut(each)));
+    if (phrases.isEmpty()) {
+      Narrowed served = exclusion.least(CounterOffers::isServedByItsInput).orElse(null);
+      if (served != null) {
+        withoutDevices = new CounterOffers(served.check(), maxShare).loosened();
+        withoutDevices.ifPresent(
+            other -> phrases.add(leavingOut(served) + " and " + change(query, other)));
+      }
+    }
+    return new Offers(
+        epsilon,
+        threshold,
+        withoutDevices,
+        phrases.isEmpty()
+            ? "No other epsilon or threshold would fit."
+            : "It would fit with " + String.join(", or with ", phrases) + ".");
+  }
+
+  private static boolean isServedByItsInput(AdmissionCheck check) {
+    Shortage shortage = check.shortage(1);
+    return shortage == null || shortage.budget() != Budget.ACCURACY;
+  }
+
+  private static String leavingOut(Narrowed narrowed) {
+    return "a device filter that leaves out " + narrowed.leftOut();
+  }
+
+  private static String change(Query asked, Query offered) {
+    if (offered.epsilon() != asked.epsilon()) {
+      return "an epsilon of " + percent(offered.epsilon());
+    }
+    double value = offered.threshold().value();
+    return offered.threshold().isShare()
+        ? "a share of " + percent(value)
+        : "a threshold of " + Rates.format(offered.measure().kind(), value);
+  }
+
+  private static String percent(double fraction) {
+    return BigDecimal.valueOf(fraction).movePointRight(2).stripTrailingZeros().toPlainString()
+        + "%";
+  }
+
+  private Optional<Query> loosened() {
+    return epsilon().stream()
+        .mapToObj(query::withEpsilon)
+        .findAny()
+        .or(() -> threshold().stream().mapToObj(query::withThreshold).findAny());
+  }
+
+  private OptionalDouble epsilon() {
     return least(roundNumbers(query.epsilon(), LOOSEST_EPSILON), query::withEpsilon);
   }
 
-  OptionalDouble threshold() {
+  private OptionalDouble threshold() {
     boolean share = query.threshold().isShare();
     double above = Math.max(query.threshold().value(), share ? 0 : 1);
     return least(
@@ -94,8 +171,12 @@ final class CounterOffers {
     return search(candidates, value -> fits(base.loosened(loosened.apply(value))));
   }
 
-  private static boolean fits(AdmissionCheck fit) {
-    return fit.shortage(OFFERED_PART) == null;
+  private boolean fits(AdmissionCheck fit) {
+    return fit.shortage(OFFERED_PART) == null && isWithinQuota(fit);
+  }
+
+  private boolean isWithinQuota(AdmissionCheck fit) {
+    return fit.share() <= OFFERED_PART * maxShare;
   }
 
   private static OptionalDouble search(List<Double> candidates, DoublePredicate fits) {

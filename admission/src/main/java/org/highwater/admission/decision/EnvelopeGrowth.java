@@ -1,8 +1,7 @@
 package org.highwater.admission.decision;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -23,7 +22,6 @@ import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Follows each query's matching traffic, as its answers state it, and finds the envelopes that
@@ -64,13 +62,20 @@ final class EnvelopeGrowth {
     }
   }
 
+  /** Each version of a query has its own envelope, and may match other traffic. */
+  private record Subject(long query, int version) {
+    static Subject of(PlannedQuery planned) {
+      return new Subject(planned.number(), planned.queryVersion());
+    }
+  }
+
   private final double headroom;
-  private final Map<Long, Heard> latest = new ConcurrentHashMap<>();
+  private final Map<Subject, Heard> latest = new ConcurrentHashMap<>();
 
   /** Guarded by this, as is the next. The queries that have had traffic, and their headroom too. */
-  private final Set<Long> confirmed = new HashSet<>();
+  private final Set<Subject> confirmed = new HashSet<>();
 
-  private final Map<Long, Long> retryAtEpoch = new TreeMap<>();
+  private final Map<Subject, Long> retryAtEpoch = new HashMap<>();
 
   EnvelopeGrowth(double headroom) {
     this.headroom = headroom;
@@ -80,7 +85,7 @@ final class EnvelopeGrowth {
     if (answer.traffic() != null && answer.status() != Answer.Status.NO_DATA) {
       MatchedTraffic seen = new MatchedTraffic(answer.epoch(), answer.traffic());
       latest.merge(
-          answer.query(),
+          new Subject(answer.query(), answer.version()),
           new Heard(seen, answer.revision() > 0, answer.contributors().size()),
           (before, now) ->
               before.outranks(now) || (!now.outranks(before) && before.seen.epoch() > seen.epoch())
@@ -89,21 +94,20 @@ final class EnvelopeGrowth {
     }
   }
 
-  Optional<MatchedTraffic> trafficOf(long query) {
-    return Optional.ofNullable(latest.get(query)).map(Heard::seen);
+  Optional<MatchedTraffic> trafficOf(PlannedQuery version) {
+    return Optional.ofNullable(latest.get(Subject.of(version))).map(Heard::seen);
   }
 
   /** Drops what it knows of the queries that have left the plan. */
   synchronized void retain(Plan plan) {
-    Set<Long> numbers =
-        plan.queries().stream().map(PlannedQuery::number).collect(Collectors.toSet());
-    latest.keySet().retainAll(numbers);
-    confirmed.retainAll(numbers);
-    retryAtEpoch.keySet().retainAll(numbers);
+    Set<Subject> subjects = plan.queries().stream().map(Subject::of).collect(Collectors.toSet());
+    latest.keySet().retainAll(subjects);
+    confirmed.retainAll(subjects);
+    retryAtEpoch.keySet().retainAll(subjects);
     for (PlannedQuery planned : plan.queries()) {
-      MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
+      MatchedTraffic seen = trafficOf(planned).orElse(null);
       if (seen != null && seen.traffic().total() > 0 && !isTight(planned, seen)) {
-        confirmed.add(planned.number());
+        confirmed.add(Subject.of(planned));
       }
     }
   }
@@ -114,13 +118,12 @@ final class EnvelopeGrowth {
     Map<Long, Envelope> raised = new TreeMap<>();
     Reservations standing = before;
 
-    for (PlannedQuery planned : before.plan.queries()) {
-      MatchedTraffic seen = trafficOf(planned.number()).orElse(null);
+    for (PlannedQuery planned : before.plan.standing()) {
+      MatchedTraffic seen = trafficOf(planned).orElse(null);
       if (seen == null
-          || planned.lastEpoch() != PlannedQuery.STANDING
           || before.snapshot.isIdle()
           || !isTight(planned, seen)
-          || seen.epoch() < retryAtEpoch.getOrDefault(planned.number(), 0L)) {
+          || seen.epoch() < retryAtEpoch.getOrDefault(Subject.of(planned), 0L)) {
         continue;
       }
       Envelope wanted = wanted(planned, seen, standing);
@@ -130,12 +133,12 @@ final class EnvelopeGrowth {
           && standing.matching(planned.measurement()).mostListedKeys(planned.query(), wanted)
               <= ListingCutoff.MAX_KEYS
           && (takesOnlyPlentifulRoom(standing, after, limits)
-              || (!confirmed.contains(planned.number())
+              || (!confirmed.contains(Subject.of(planned))
                   && wouldBeAdmitted(planned, wanted, standing, model, limits)))) {
         raised.put(planned.number(), wanted);
         standing = after;
       } else {
-        retryAtEpoch.put(planned.number(), seen.epoch() + RETRY_EPOCHS);
+        retryAtEpoch.put(Subject.of(planned), seen.epoch() + RETRY_EPOCHS);
       }
     }
     return raised.isEmpty()
@@ -182,26 +185,22 @@ final class EnvelopeGrowth {
       Reservations standing,
       CostModel model,
       BudgetLimits limits) {
-    Reservations others = standing.with(replaced(standing.plan, planned, null));
+    Reservations others = standing.with(standing.plan.asIfCancelled(planned.number()));
     AdmissionCheck check =
         AdmissionCheck.ofRaised(
             planned.withEnvelope(wanted, planned.changedVersion()), others, model, limits);
     return check.shortage(1) == null && !check.needsReserve();
   }
 
-  /**
-   * @param envelope null to leave the query out
-   */
-  private static Plan replaced(Plan plan, PlannedQuery planned, @Nullable Envelope envelope) {
-    List<PlannedQuery> queries = new ArrayList<>();
-    for (PlannedQuery each : plan.queries()) {
-      if (each.number() != planned.number()) {
-        queries.add(each);
-      } else if (envelope != null) {
-        queries.add(each.withEnvelope(envelope, each.changedVersion()));
-      }
-    }
-    return plan.withQueries(queries);
+  private static Plan replaced(Plan plan, PlannedQuery planned, Envelope envelope) {
+    return plan.withQueries(
+        plan.queries().stream()
+            .map(
+                each ->
+                    each.entryId() == planned.entryId()
+                        ? each.withEnvelope(envelope, each.changedVersion())
+                        : each)
+            .toList());
   }
 
   private static CapacityClaim claim(Reservations before, Reservations after, BudgetLimits limits) {

@@ -112,6 +112,20 @@ public final class SampledInputs {
     return DeviceSet.copyOf(ids);
   }
 
+  /** Those whose traffic can pass the filter, in groups of like rates, the coarsest first. */
+  public List<DeviceSet> coarsestFirst(Filter filter) {
+    Map<Integer, BitSet> byRate = new TreeMap<>(Comparator.reverseOrder());
+    byDevice.forEach(
+        (device, input) -> {
+          if (filter.includesDevice(device)) {
+            byRate
+                .computeIfAbsent(Stratum.numberOf(input.rate()), rate -> new BitSet())
+                .set(device);
+          }
+        });
+    return byRate.values().stream().map(DeviceSet::copyOf).toList();
+  }
+
   /** The same envelope, with as much of the query's epsilon left to the switches as can be. */
   public Envelope leaveRoom(Query query, FilteredTraffic matching, Envelope envelope) {
     if (query.measure().isDistinct() || !affects(query)) {

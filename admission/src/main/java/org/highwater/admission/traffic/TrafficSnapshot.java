@@ -202,7 +202,7 @@ public final class TrafficSnapshot {
   }
 
   /** How many of the switches that have traffic the filter includes. */
-  int switchesIn(Filter filter) {
+  public int switchesIn(Filter filter) {
     return filter.device().isEmpty()
         ? switches()
         : (int) peaks.stream().filter(each -> includes(filter, each)).count();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -248,8 +249,8 @@ class AdmissionPolicyTest {
     assertThat(refused.needed()).isGreaterThan(refused.available());
     assertThat(refused.detail()).contains("(switch ", "It would fit with an epsilon of");
     network.carry(420_000);
-    Query looser = spreaders(refused.offeredEpsilon().orElseThrow());
-    Query higher = spreaders(0.05).withThreshold(refused.offeredThreshold().orElseThrow());
+    Query looser = spreaders(refused.offers().epsilon().orElseThrow());
+    Query higher = spreaders(0.05).withThreshold(refused.offers().threshold().orElseThrow());
     assertThat(network.assess(looser)).isInstanceOf(Verdict.Admitted.class);
     assertThat(network.assess(higher)).isInstanceOf(Verdict.Admitted.class);
   }
@@ -261,9 +262,9 @@ class AdmissionPolicyTest {
       String filter = "'filter':{'src_port':[[%d,%d]]}".formatted(port, port + 8_000);
       Query wanted = query(SPREADERS + ",'epsilon':0.05," + filter);
       if (network.assess(wanted) instanceof Verdict.Refused refused
-          && refused.offeredThreshold().isPresent()) {
+          && refused.offers().threshold().isPresent()) {
         network.carry(400_000);
-        assertThat(network.submit(wanted.withThreshold(refused.offeredThreshold().orElseThrow())))
+        assertThat(network.submit(wanted.withThreshold(refused.offers().threshold().orElseThrow())))
             .as("the offer for the ports from %d", port)
             .isTrue();
       }
@@ -280,7 +281,8 @@ class AdmissionPolicyTest {
     }
     Query wanted = greedy(most).withEpsilon(0.05);
     Verdict.Refused refused = (Verdict.Refused) network.assess(wanted);
-    assertThat(network.submit(wanted.withEpsilon(refused.offeredEpsilon().orElseThrow()))).isTrue();
+    assertThat(network.submit(wanted.withEpsilon(refused.offers().epsilon().orElseThrow())))
+        .isTrue();
   }
 
   @Test
@@ -292,9 +294,9 @@ class AdmissionPolicyTest {
       Query wanted = query(SPREADERS + ",'epsilon':0.05," + filter);
       if (!(network.assess(wanted) instanceof Verdict.Refused refused)) {
         network.submit(wanted);
-      } else if (refused.offeredEpsilon().isPresent()) {
+      } else if (refused.offers().epsilon().isPresent()) {
         network.carry(400_000);
-        assertThat(network.submit(wanted.withEpsilon(refused.offeredEpsilon().orElseThrow())))
+        assertThat(network.submit(wanted.withEpsilon(refused.offers().epsilon().orElseThrow())))
             .as("the offer for the ports from %d", port)
             .isTrue();
       }
@@ -504,8 +506,8 @@ class AdmissionPolicyTest {
     for (Query query : List.of(spreaders(0.5), heavy("", 0.1), query(sum.formatted(1e8)))) {
       Verdict.Refused refused = (Verdict.Refused) network.assess(query);
       assertThat(refused.detail()).startsWith("Switch 2 sees only 1 packet in 4,096");
-      assertThat(refused.offeredEpsilon()).isEmpty();
-      Query offered = refused.offeredWithoutDevices().orElseThrow();
+      assertThat(refused.offers().epsilon()).isEmpty();
+      Query offered = refused.offers().withoutDevices().orElseThrow();
       assertThat(offered.filter().includesDevice(2)).isFalse();
       assertThat(network.assess(offered).envelope().leavesRoomForSampling()).isFalse();
       assertThat(network.submit(offered)).isTrue();
@@ -534,7 +536,8 @@ class AdmissionPolicyTest {
     String every = "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':100},'epsilon':0.2";
     Verdict.Refused refused = (Verdict.Refused) network.assess(query(every));
     assertThat(refused.budget()).isEqualTo(Budget.ANSWER_KEYS);
-    assertThat(network.submit(query(every).withThreshold(refused.offeredThreshold().orElseThrow())))
+    assertThat(
+            network.submit(query(every).withThreshold(refused.offers().threshold().orElseThrow())))
         .isTrue();
   }
 
@@ -561,7 +564,7 @@ class AdmissionPolicyTest {
         .isEqualTo(
             "Switch 2 gets flow records, which do not show each packet's tcp_flags."
                 + " It would fit with a device filter that leaves out 2.");
-    assertThat(network.submit(refused.offeredWithoutDevices().orElseThrow())).isTrue();
+    assertThat(network.submit(refused.offers().withoutDevices().orElseThrow())).isTrue();
     assertThat(network.submit(heavy("'proto':[17],'dst_port':[53]", 0.1))).isTrue();
     assertThat(network.submit(spreaders(0.5))).isTrue();
   }
@@ -573,5 +576,63 @@ class AdmissionPolicyTest {
         new TrafficStats.Input(InputSampling.NONE, 0, 0, 0, 0, UnknownFields.PORTS);
     network.policy.noteSampling(List.of(network.stats(2, 1_000, 0, input)));
     assertThat(network.assess(heavy("'dst_port':[53]", 0.1))).isInstanceOf(Verdict.Refused.class);
+  }
+
+  @Test
+  void noOfferLeavesOutEverySwitchThatHasTraffic() {
+    network.carry(
+        device -> network.stats(device, device < 4 ? 1_000 : 0, 0, device < 4 ? 1024 : 1));
+    assertThat(((Verdict.Refused) network.assess(spreaders(0.25))).offers().withoutDevices())
+        .isEmpty();
+
+    network.carry(device -> network.stats(device, 0, 0, 1024));
+    assertThat(((Verdict.Refused) network.assess(spreaders(0.25))).offers().withoutDevices())
+        .isEmpty();
+  }
+
+  @Test
+  void ofManySampledSwitchesOnlyTheOneThatIsTooCoarseIsLeftOut() {
+    network.carry(device -> network.stats(device, 1_000, 0, device == 4 ? 65_536 : 256));
+    Query floods =
+        query("'key':['dst_ip'],'measure':'bytes','epsilon':0.2,'threshold':{'absolute':6e9}");
+
+    assertThat(((Verdict.Refused) network.assess(floods)).detail())
+        .endsWith("a device filter that leaves out 4.");
+  }
+
+  @Test
+  void anOfferWithoutSomeSwitchesIsLoosenedToFitTheQuota() {
+    network.carry(device -> network.stats(device, 100_000, 0, device == 2 ? 4096 : 1));
+    Query narrowed =
+        ((Verdict.Refused) network.assess(spreaders(0.25))).offers().withoutDevices().orElseThrow();
+    double maxShare =
+        network.policy.shareOf(network.assess(narrowed).cost(), network.catalog()) / 2;
+
+    Verdict.Refused refused =
+        (Verdict.Refused)
+            network.policy.assess(
+                new Proposal(spreaders(0.25), OptionalLong.empty(), maxShare), network.catalog());
+
+    assertThat(refused.detail()).contains("leaves out 2 and an epsilon of");
+    Verdict offered = network.assess(refused.offers().withoutDevices().orElseThrow());
+    assertThat(offered).isInstanceOf(Verdict.Admitted.class);
+    assertThat(network.policy.shareOf(offered.cost(), network.catalog())).isLessThan(maxShare);
+  }
+
+  @Test
+  void anEditIsPricedInPlaceOfTheVersionBeforeIt() {
+    network.carry(100_000);
+    Cost alone = network.assess(spreaders(0.3)).cost();
+    network.submit(spreaders(0.25));
+    long number = network.catalog().plan().queries().get(0).number();
+
+    Verdict edit =
+        network.policy.assess(
+            new Proposal(spreaders(0.3), OptionalLong.of(number), 1), network.catalog());
+
+    assertThat(network.assess(spreaders(0.3)).cost().uplinkBytes())
+        .as("beside it")
+        .isLessThan(alone.uplinkBytes());
+    assertThat(edit.cost().uplinkBytes()).isPositive().isEqualTo(alone.uplinkBytes());
   }
 }

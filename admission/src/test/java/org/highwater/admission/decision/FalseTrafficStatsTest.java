@@ -53,7 +53,7 @@ class FalseTrafficStatsTest {
     hear(traffic(50_000).setThrottled(1).setCountersNeeded(Integer.MAX_VALUE));
 
     Query offer =
-        ((Verdict.Refused) network.assess(EXPENSIVE)).offeredWithoutDevices().orElseThrow();
+        ((Verdict.Refused) network.assess(EXPENSIVE)).offers().withoutDevices().orElseThrow();
     assertThat(offer.filter().includesDevice(LIAR)).isFalse();
     assertThat(network.submit(offer)).isTrue();
   }

@@ -76,11 +76,11 @@ public final class PlanCompiler {
 
   private static Plan merge(List<PlannedQuery> held, PlanUpdate update) {
     NavigableMap<Long, PlannedQuery> queries = new TreeMap<>();
-    held.forEach(query -> queries.put(query.number(), query));
+    held.forEach(query -> queries.put(query.entryId(), query));
     PlanCodec.dropRetired(queries, update);
     for (ByteString entry : update.getEntriesList()) {
       PlannedQuery query = PlanCodec.decode(entry);
-      queries.put(query.number(), query);
+      queries.put(query.entryId(), query);
     }
     queries.values().removeIf(query -> query.lastEpoch() < update.getValidFromEpoch());
     return new Plan(
@@ -132,9 +132,9 @@ public final class PlanCompiler {
             .toList();
     Contents contents =
         new Contents(
-            numbersOf(active),
+            entryIdsOf(active),
             active.stream().map(PlannedQuery::envelope).toList(),
-            numbersOf(own),
+            entryIdsOf(own),
             lists.stream().map(ListVersion::id).toList(),
             plan.switches());
     lastCompiled = compiledPlans.containsKey(contents) ? compiledPlans.get(contents).get() : null;
@@ -170,8 +170,8 @@ public final class PlanCompiler {
     return buffer;
   }
 
-  private static List<Long> numbersOf(List<PlannedQuery> queries) {
-    return queries.stream().map(PlannedQuery::number).toList();
+  private static List<Long> entryIdsOf(List<PlannedQuery> queries) {
+    return queries.stream().map(PlannedQuery::entryId).toList();
   }
 
   private static void keepNewest(Map<?, ?> map, int count) {

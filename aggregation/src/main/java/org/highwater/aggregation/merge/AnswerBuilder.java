@@ -227,7 +227,8 @@ final class AnswerBuilder {
         lists.labelled(finding.keys()),
         traffic,
         lists.numbers(),
-        basis.sampled().behind(wanted.query().query()).plus(question.losses().inexactTotals()));
+        basis.sampled().behind(wanted.query().query()).plus(question.losses().inexactTotals()),
+        wanted.query().queryVersion());
   }
 
   static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {

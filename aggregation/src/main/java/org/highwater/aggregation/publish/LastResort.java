@@ -242,7 +242,8 @@ public final class LastResort {
         answer.keys(),
         answer.traffic(),
         answer.lists(),
-        answer.sampled());
+        answer.sampled(),
+        answer.version());
   }
 
   private void stop() {

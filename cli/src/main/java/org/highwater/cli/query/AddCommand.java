@@ -2,18 +2,14 @@ package org.highwater.cli.query;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.UUID;
-import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
-import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
-import org.highwater.client.ProblemException;
 import org.highwater.client.SavedQuery;
-import org.highwater.client.UnavailableException;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +40,8 @@ final class AddCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
-    SavedQuery saved = submit(client, output);
+    Query wanted = query.read(DeviceNames.of(client::deviceNames));
+    SavedQuery saved = Saving.once(key, output, used -> client.submit(wanted, used));
     String sentence =
         "Added %s. Its first answer is for epoch %d, which closes at %s."
             .formatted(
@@ -59,20 +56,5 @@ final class AddCommand extends RemoteCommand {
       Verdicts.sayPrice(saved.json(), output);
     }
     return 0;
-  }
-
-  private SavedQuery submit(HighwaterClient client, Output output) throws IOException {
-    String used = key == null ? UUID.randomUUID().toString() : key;
-    try {
-      return client.submit(query.read(DeviceNames.of(client::deviceNames)), used);
-    } catch (UnavailableException e) {
-      output.note("It may have been saved. To try again safely, add --idempotency-key " + used);
-      throw e;
-    } catch (ProblemException e) {
-      if (output.isJson()) {
-        throw e;
-      }
-      throw new CommandException(ExitCodes.of(e), e.getMessage() + Verdicts.offers(e.problem()));
-    }
   }
 }

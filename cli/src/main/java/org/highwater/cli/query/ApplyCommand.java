@@ -31,8 +31,9 @@ import picocli.CommandLine.Option;
     name = "apply",
     description = {
       "Make your standing queries match files kept in version control.",
-      "Queries are matched by name. A changed one is added before the old one is cancelled, so no"
-          + " epoch goes unanswered, and the old one stays if the new one is refused."
+      "Queries are matched by name. A changed one is edited, and keeps its id, history and alerts."
+          + " One with another key or measure is added before the old one is cancelled."
+          + " No epoch goes unanswered, and a refusal changes nothing."
     })
 final class ApplyCommand extends RemoteCommand {
   @Option(
@@ -48,13 +49,15 @@ final class ApplyCommand extends RemoteCommand {
 
   @Option(
       names = "--dry-run",
-      description = "Change nothing; exit with 7 if anything would change.")
+      description = "Only say what would be done or refused; exit with 7 if there is any.")
   boolean dryRun;
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
     Map<String, Query> wanted = read(DeviceNames.of(client::deviceNames));
-    String owner = client.call(Request.get("/v1/me")).path("owner").asText();
+    JsonNode caller = client.call(Request.get("/v1/me"));
+    String owner = caller.path("owner").asText();
+    DryRun forecast = new DryRun(client, caller);
     Map<String, List<JsonNode>> standing = standingByName(client, owner);
     Set<String> names = new LinkedHashSet<>(wanted.keySet());
     if (prune) {
@@ -63,6 +66,7 @@ final class ApplyCommand extends RemoteCommand {
     ObjectNode report = object();
     ArrayNode changes = report.putArray("changes");
     int exitCode = 0;
+    boolean differs = false;
     for (String name : names) {
       Change change = Change.of(wanted.get(name), standing.getOrDefault(name, List.of()));
       ObjectNode row =
@@ -71,12 +75,20 @@ final class ApplyCommand extends RemoteCommand {
               .put("name", name)
               .put("action", change.action())
               .put("id", change.keptId());
-      if (change.isNeeded() && dryRun) {
-        exitCode = ExitCodes.ATTENTION;
-      } else if (change.isNeeded()) {
-        output.note("[%d/%d] %s %s".formatted(changes.size(), names.size(), change.action(), name));
+      if (change.isNeeded()) {
+        differs = true;
         try {
-          row.put("id", change.carryOut(client, owner));
+          String consequence = change.consequence(client, owner);
+          if (dryRun) {
+            forecast.rehearse(change);
+          } else {
+            output.note(
+                "[%d/%d] %s %s".formatted(changes.size(), names.size(), change.action(), name));
+            row.put("id", change.carryOut(client, owner));
+          }
+          if (consequence != null) {
+            row.put("detail", consequence);
+          }
         } catch (ProblemException e) {
           row.put("action", "refused").put("detail", e.getMessage());
           exitCode = ExitCodes.of(e);
@@ -94,7 +106,7 @@ final class ApplyCommand extends RemoteCommand {
             Column.text("ACTION", "action"),
             Column.text("ID", "id"),
             Column.text("DETAIL", "detail")));
-    return exitCode;
+    return dryRun && differs ? ExitCodes.ATTENTION : exitCode;
   }
 
   /** All files are read and checked before anything changes. */

@@ -2,13 +2,13 @@ package org.highwater.cli.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
-import org.highwater.client.SavedQuery;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  * that, wherever they are interrupted, applying again finishes the job.
  *
  * @param wanted null if none should be left
- * @param keptId a standing query that is already as wanted; null if there is none
+ * @param kept the standing query that is as wanted, or can be edited to be; null if there is none
+ * @param stale the other standing queries with that name
  */
-record Change(@Nullable Query wanted, @Nullable String keptId, List<String> staleIds) {
+record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
   /** The guarantees allow clocks to differ by this much. */
   private static final long CLOCK_MARGIN_MS = 250;
 
@@ -29,27 +30,62 @@ record Change(@Nullable Query wanted, @Nullable String keptId, List<String> stal
   private static final long MAX_OVERLAP_EPOCHS = 12;
 
   static Change of(@Nullable Query wanted, List<JsonNode> standing) {
-    String keptId = null;
-    List<String> staleIds = new ArrayList<>();
-    for (JsonNode query : standing) {
-      if (keptId == null && QueryJson.parse(query.path("query")).equals(wanted)) {
-        keptId = query.path("id").asText();
-      } else {
-        staleIds.add(query.path("id").asText());
-      }
-    }
-    return new Change(wanted, keptId, staleIds);
+    JsonNode kept =
+        find(standing, query -> query.equals(wanted))
+            .or(() -> find(standing, query -> wanted != null && query.canBeEditedTo(wanted)))
+            .orElse(null);
+    return new Change(
+        wanted, kept, standing.stream().filter(query -> !query.equals(kept)).toList());
+  }
+
+  private static Optional<JsonNode> find(List<JsonNode> standing, Predicate<Query> test) {
+    return standing.stream()
+        .filter(each -> test.test(QueryJson.parse(each.path("query"))))
+        .findFirst();
+  }
+
+  @Nullable String keptId() {
+    return kept == null ? null : kept.path("id").asText();
+  }
+
+  boolean isEdit() {
+    return kept != null && !QueryJson.parse(kept.path("query")).equals(wanted);
   }
 
   boolean isNeeded() {
-    return keptId == null || !staleIds.isEmpty();
+    return kept == null || isEdit() || !stale.isEmpty();
   }
 
+  /** An edit is a {@code replace} too, but one that keeps the id. */
   String action() {
     if (wanted == null) {
       return "cancel";
     }
-    return !staleIds.isEmpty() ? "replace" : keptId == null ? "add" : "keep";
+    return isEdit() || !stale.isEmpty() ? "replace" : kept == null ? "add" : "keep";
+  }
+
+  /**
+   * What becomes of the query's alert rules; null if there is nothing to say.
+   *
+   * @throws CommandException as {@link #carryOut} does
+   */
+  @Nullable String consequence(HighwaterClient client, String owner) {
+    if (stale.isEmpty()) {
+      return isEdit() ? "edited in place" : null;
+    }
+    List<JsonNode> rules = wanted == null ? staleRules(client) : rulesToMove(client, owner);
+    return rules.isEmpty()
+        ? null
+        : (wanted == null ? "ends " : "restarts ")
+            + String.join(", ", rules.stream().map(Change::describe).toList());
+  }
+
+  static String describe(JsonNode rule) {
+    return "%s's alert rule %s to %s"
+        .formatted(
+            rule.path("owner").asText(),
+            rule.path("id").asText(),
+            rule.path("destination").asText());
   }
 
   /**
@@ -60,23 +96,28 @@ record Change(@Nullable Query wanted, @Nullable String keptId, List<String> stal
    */
   @Nullable String carryOut(HighwaterClient client, String owner) {
     if (wanted == null) {
-      staleIds.forEach(client::cancel);
+      staleIds().forEach(client::cancel);
       return null;
     }
-    if (staleIds.isEmpty()) {
-      return keptId == null ? client.submit(wanted).id() : keptId;
-    }
-    // Nothing is added for a replacement that must be refused.
+    // Nothing is changed for a replacement that must be refused.
     rulesToMove(client, owner);
-    SavedQuery successor = keptId == null ? client.submit(wanted) : client.query(keptId);
-    long lastEpoch = successor.firstEpoch() - 1;
+    JsonNode successor = kept == null ? client.submit(wanted).json() : kept;
+    String id = successor.path("id").asText();
+    long fromEpoch =
+        isEdit()
+            ? client.edit(id, QueryJson.patchTo(wanted)).fromEpoch()
+            : successor.path("first_epoch").asLong();
+    if (stale.isEmpty()) {
+      return id;
+    }
+
+    long lastEpoch = fromEpoch - 1;
     for (JsonNode rule : rulesToMove(client, owner)) {
       ObjectNode copy = rule.deepCopy();
       copy.retain("destination", "on_keys", "on_degraded", "for_epochs", "hold_down_epochs");
-      JsonNode moved =
-          client.call(Request.post("/v1/alerts/rules", copy.put("query", successor.id())));
+      JsonNode moved = client.call(Request.post("/v1/alerts/rules", copy.put("query", id)));
       // The old rule's alerts are resolved only after the new rule can have raised them.
-      long firstEpoch = Math.max(successor.firstEpoch(), moved.path("next_epoch").asLong());
+      long firstEpoch = Math.max(fromEpoch, moved.path("next_epoch").asLong());
       lastEpoch =
           Math.max(
               lastEpoch,
@@ -85,31 +126,43 @@ record Change(@Nullable Query wanted, @Nullable String keptId, List<String> stal
     awaitEpoch(client, lastEpoch);
     // Another owner may have added a rule meanwhile.
     rulesToMove(client, owner);
-    staleIds.forEach(client::cancel);
-    return successor.id();
+    staleIds().forEach(client::cancel);
+    return id;
   }
 
   /**
-   * Rules end with their query, and editing a threshold must not switch an alert off. Another
+   * Rules end with their query, and a new key or measure must not switch an alert off. Another
    * owner's rule cannot move: a copy would be the caller's, and {@code mitigate} obeys by owner.
    */
   private List<JsonNode> rulesToMove(HighwaterClient client, String owner) {
-    List<JsonNode> rules = new ArrayList<>();
-    for (JsonNode rule : client.call(Request.get("/v1/alerts/rules")).path("rules")) {
-      if (staleIds.contains(rule.path("query").asText())
-          && rule.path("state").asText().equals("standing")) {
-        if (!rule.path("owner").asText().equals(owner)) {
-          throw new CommandException(
-              "%s has the alert rule %s on %s. Have it removed first, and added again to the new query."
-                  .formatted(
-                      rule.path("owner").asText(),
-                      rule.path("id").asText(),
-                      rule.path("query").asText()));
-        }
-        rules.add(rule);
+    List<JsonNode> rules = staleRules(client);
+    for (JsonNode rule : rules) {
+      if (!rule.path("owner").asText().equals(owner)) {
+        throw new CommandException(
+            "%s has the alert rule %s on %s. Have it removed first, and added again to the new query."
+                .formatted(
+                    rule.path("owner").asText(),
+                    rule.path("id").asText(),
+                    rule.path("query").asText()));
       }
     }
     return rules;
+  }
+
+  private List<JsonNode> staleRules(HighwaterClient client) {
+    return stale.isEmpty()
+        ? List.of()
+        : client
+            .call(Request.get("/v1/alerts/rules"))
+            .path("rules")
+            .valueStream()
+            .filter(rule -> staleIds().contains(rule.path("query").asText()))
+            .filter(rule -> rule.path("state").asText().equals("standing"))
+            .toList();
+  }
+
+  private List<String> staleIds() {
+    return stale.stream().map(query -> query.path("id").asText()).toList();
   }
 
   /** A cancelled query still answers the open epoch, so this one becomes its last. */

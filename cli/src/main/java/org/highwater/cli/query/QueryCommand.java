@@ -2,13 +2,14 @@ package org.highwater.cli.query;
 
 import picocli.CommandLine.Command;
 
-/** The {@code query} command. Add, watch and cancel standing queries. */
+/** The {@code query} command. Add, watch, edit and cancel standing queries. */
 @Command(
     name = "query",
-    description = "Add, watch and cancel standing queries.",
+    description = "Add, watch, edit and cancel standing queries.",
     subcommands = {
       AddCommand.class,
       ExplainCommand.class,
+      EditCommand.class,
       ListCommand.class,
       ShowCommand.class,
       WatchCommand.class,

@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.remote.ExitCodes;
@@ -7,7 +8,10 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.query.QueryIds;
 
-/** Lets people call a standing query by its name, wherever an id is wanted. */
+/**
+ * Lets people call a standing query by its name, wherever an id is wanted. A name means the
+ * caller's own query, or else that of the owner who had the name first.
+ */
 public final class QueryNames {
   private QueryNames() {}
 
@@ -15,14 +19,19 @@ public final class QueryNames {
     if (QueryIds.number(idOrName).isPresent()) {
       return idOrName;
     }
-    List<String> ids =
+    List<JsonNode> named =
         client
             .call(Request.get("/v1/queries?state=standing"))
             .path("queries")
             .valueStream()
             .filter(query -> query.path("name").asText().equals(idOrName))
-            .map(query -> query.path("id").asText())
             .toList();
+    List<String> ids = idsWith(named, "public_name", idOrName);
+    if (ids.size() < named.size()) {
+      List<String> own =
+          idsWith(named, "owner", client.call(Request.get("/v1/me")).path("owner").asText());
+      ids = own.isEmpty() ? ids : own;
+    }
     if (ids.isEmpty()) {
       throw new CommandException(ExitCodes.NOT_FOUND, "no standing query is named " + idOrName);
     }
@@ -30,5 +39,12 @@ public final class QueryNames {
       throw QuerySources.malformed(idOrName + " could be any of " + String.join(", ", ids));
     }
     return ids.get(0);
+  }
+
+  private static List<String> idsWith(List<JsonNode> queries, String field, String value) {
+    return queries.stream()
+        .filter(query -> query.path(field).asText().equals(value))
+        .map(query -> query.path("id").asText())
+        .toList();
   }
 }

@@ -32,6 +32,8 @@ final class ShowCommand extends RemoteCommand {
             Column.text("State", "state"),
             Column.time("Added", "submitted_at_ms"),
             Column.epoch("First answer", "first_epoch"),
+            Column.number("Version", "version"),
+            Column.epoch("Version from", "from_epoch"),
             Column.epoch("Last answer", "last_epoch")));
     if (output.isForPeople()) {
       output.say("");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -53,7 +54,8 @@ class ChangeTest {
     server.start();
     URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = HighwaterClient.connect(List.of(address), "t")) {
-      new Change(WANTED, null, List.of("q-1")).carryOut(client, "desk");
+      new Change(WANTED, null, List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
+          .carryOut(client, "desk");
     } finally {
       server.stop(0);
     }

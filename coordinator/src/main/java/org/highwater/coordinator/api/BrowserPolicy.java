@@ -49,7 +49,7 @@ final class BrowserPolicy implements Handler<RoutingContext> {
         .putHeader("Vary", "Origin");
     if (routing.request().method().equals(HttpMethod.OPTIONS)) {
       response
-          .putHeader("Access-Control-Allow-Methods", "GET, POST, PUT, DELETE")
+          .putHeader("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
           .putHeader(
               "Access-Control-Allow-Headers",
               "Authorization, Content-Type, Idempotency-Key, Highwater-Last-Change, Last-Event-ID")

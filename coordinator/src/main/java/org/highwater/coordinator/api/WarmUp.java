@@ -7,7 +7,7 @@ import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.AdmissionPolicy;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.coordinator.api.endpoint.QueryViews;
+import org.highwater.coordinator.api.query.QueryViews;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;

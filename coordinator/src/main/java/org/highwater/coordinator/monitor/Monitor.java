@@ -61,7 +61,7 @@ public final class Monitor implements AutoCloseable {
           budgets.sample(admission.capacity(state.catalog()));
           outside.accept(
               (double)
-                  state.catalog().plan().queries().stream()
+                  state.catalog().plan().standing().stream()
                       .filter(admission::isOutsideEnvelope)
                       .count());
           implausible.accept(admission.implausible().size());

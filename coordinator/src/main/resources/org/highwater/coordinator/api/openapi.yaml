@@ -69,6 +69,17 @@ paths:
           description: The query.
           content: {application/json: {schema: {$ref: "#/components/schemas/SavedQuery"}}}
         default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: editQuery
+      summary: Save the next version of one's own query; an administrator may edit any
+      description: It keeps its id, history, alert rules and firing alerts, and misses no epoch. A refusal changes nothing.
+      x-role: operator
+      requestBody: {$ref: "#/components/requestBodies/Edit"}
+      responses:
+        "200":
+          description: Saved. A retry with the same Idempotency-Key gets the same reply.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SavedEdit"}}}
+        default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: cancelQuery
       summary: Cancel one's own query; an administrator may cancel any
@@ -80,8 +91,29 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [id, last_epoch]
-                properties: {id: {type: string}, last_epoch: {type: integer}}
+                required: [id, last_epoch, alert_rules]
+                properties:
+                  id: {type: string}
+                  last_epoch: {type: integer}
+                  alert_rules:
+                    type: array
+                    description: The rules that end with it. Their firing alerts are resolved.
+                    items:
+                      type: object
+                      required: [id, owner, destination]
+                      properties: {id: {type: string}, owner: {type: string}, destination: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/explain:
+    post:
+      operationId: explainEdit
+      summary: An edit's cost and verdict, in place of the present version, without saving it
+      x-role: viewer
+      parameters: [{$ref: "#/components/parameters/Id"}]
+      requestBody: {$ref: "#/components/requestBodies/Edit"}
+      responses:
+        "200":
+          description: What the edit would be told now.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Explanation"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/queries/{id}/answers:
     get:
@@ -624,6 +656,20 @@ components:
       schema: {type: string, pattern: "^([0-9]+|latest)$", default: "0"}
 
   requestBodies:
+    Edit:
+      required: true
+      content:
+        application/json:
+          schema:
+            type: object
+            description: Each field is as in Query, and is replaced whole. Null removes it.
+            additionalProperties: false
+            properties:
+              name: {type: [string, "null"]}
+              threshold: {$ref: "#/components/schemas/Threshold"}
+              epsilon: {type: number}
+              delta: {type: [number, "null"]}
+              filter: {type: [object, "null"]}
     Query:
       required: true
       content:
@@ -787,17 +833,47 @@ components:
       additionalProperties: {type: integer}
     Offer:
       type: object
-      description: Either change is enough alone. Each is absent if no value would fit.
+      description: Any one change is enough, and fits the caller's quota too. Each is absent if no value would fit.
       properties:
         epsilon: {type: number}
         with_epsilon: {$ref: "#/components/schemas/Forms"}
         with_device_filter: {$ref: "#/components/schemas/Forms"}
         threshold: {$ref: "#/components/schemas/Threshold"}
         with_threshold: {$ref: "#/components/schemas/Forms"}
+    QuotaShare: {type: number, description: "Its largest part of any budget, which counts against a quota. 0 if there is no quota."}
+    SavedEdit:
+      type: object
+      required: [id, version, from_epoch, name, query, text, envelope, cost]
+      properties:
+        id: {type: string}
+        version: {type: integer}
+        from_epoch: {type: integer, description: "Its first epoch. Of several versions with the same one, the newest is answered."}
+        name: {type: string}
+        query: {$ref: "#/components/schemas/Query"}
+        text: {type: string}
+        envelope: {$ref: "#/components/schemas/Envelope"}
+        cost: {$ref: "#/components/schemas/Cost"}
+        quota_share: {$ref: "#/components/schemas/QuotaShare"}
     SavedQuery:
       type: object
-      required: [id, first_epoch, name, owner, submitted_at_ms, query, text, envelope, cost]
+      description: The 201 shows the first version, and other replies the newest.
+      required: [id, first_epoch, version, from_epoch, name, owner, submitted_at_ms, query, text, envelope, cost]
       properties:
+        version: {type: integer, description: "1, and one more with each edit."}
+        from_epoch: {type: integer, description: This version's first epoch.}
+        versions:
+          type: array
+          description: "Only when one query is asked for: up to 25 of the newest versions that are kept, oldest first."
+          items:
+            type: object
+            required: [version, from_epoch, saved_at_ms, query, text]
+            properties:
+              version: {type: integer}
+              from_epoch: {type: integer}
+              saved_at_ms: {type: integer}
+              query: {$ref: "#/components/schemas/Query"}
+              text: {type: string}
+        quota_share: {$ref: "#/components/schemas/QuotaShare"}
         id: {type: string}
         first_epoch: {type: integer}
         name: {type: string}
@@ -807,6 +883,7 @@ components:
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
+        public_name: {type: string, description: "Its label in metrics: its name, or its id if it has none or another owner had it first. Not in the 201."}
         state: {enum: [standing, cancelled], description: "Not in the 201, which never changes."}
         traffic:
           type: object
@@ -825,6 +902,7 @@ components:
       required: [verdict, query, text, envelope, cost]
       properties:
         verdict: {enum: [fits, does_not_fit, over_quota]}
+        quota_share: {$ref: "#/components/schemas/QuotaShare"}
         detail: {type: string}
         query: {$ref: "#/components/schemas/Query"}
         text: {type: string}
@@ -842,6 +920,7 @@ components:
         query: {type: string}
         epoch: {type: integer}
         revision: {type: integer}
+        version: {type: integer, description: "Of the query. Answers that were stored before queries had versions lack it, and are of version 1."}
         status: {enum: [ok, degraded, no_data]}
         reason: {type: string, description: "Why it is degraded, or why it was published without the switches of other coordinators."}
         published_at_ms: {type: integer}
@@ -1062,7 +1141,8 @@ components:
         suggestion: {type: string}
         oldest_epoch: {type: integer, description: In a 410.}
         last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}
-        budget: {type: string, description: "This and what follows: in a 422."}
+        quota_share: {$ref: "#/components/schemas/QuotaShare"}
+        budget: {type: string, description: "This and what follows: in a 422. A query that is over_quota has those from offer on."}
         unit: {type: string}
         needed: {type: number}
         available: {type: number}

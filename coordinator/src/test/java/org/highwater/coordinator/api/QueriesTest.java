@@ -14,6 +14,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
+import org.highwater.admission.decision.Proposal;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.core.budget.Verdict;
@@ -223,14 +224,17 @@ class QueriesTest extends TwoNodes {
       assertThat(admission.awaitSnapshot()).isTrue();
       slow.set(true);
       heldUp.await();
-      assertThat(admission.assess(query, catalog)).isInstanceOf(Verdict.Admitted.class);
+      assertThat(admission.assess(Proposal.of(query), catalog))
+          .isInstanceOf(Verdict.Admitted.class);
 
       fleet.samplingRate = 1_024;
       assertThat(
-              withinAnEpoch(Verdict.Refused.class, () -> admission.assess(query, catalog)).detail())
+              withinAnEpoch(
+                      Verdict.Refused.class, () -> admission.assess(Proposal.of(query), catalog))
+                  .detail())
           .contains("1 packet in 1,024");
       fleet.samplingRate = 1;
-      withinAnEpoch(Verdict.Admitted.class, () -> admission.assess(query, catalog));
+      withinAnEpoch(Verdict.Admitted.class, () -> admission.assess(Proposal.of(query), catalog));
     } finally {
       later.complete(catalog);
     }

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.highwater.admission.decision.Proposal;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.coordinator.maintenance.StartNotes;
@@ -597,7 +598,7 @@ class StartConfirmationTest extends TwoNodes {
   private String submitPastTheApi(boolean awaitsSwitches) {
     Query query = QueryJson.parse(Node.QUERY.getBytes(StandardCharsets.UTF_8));
     Verdict verdict =
-        a.backend.admissionWithFreshStats().assess(query, a.backend.state().catalog());
+        a.backend.admissionWithFreshStats().assess(Proposal.of(query), a.backend.state().catalog());
     Command.Builder submit = AdmissionCodec.submit(query, (Verdict.Admitted) verdict, "past", 0);
     return QueryIds.of(sendPastTheApi(submit.setAwaitsSwitches(awaitsSwitches)).getNumber());
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     and a share's {@code threshold} are estimates
  * @param traffic that matched the query at the contributors; null if that is not known
  * @param lists by name, the version of each prefix list that every contributor measured by
+ * @param version of the query, from 1
  */
 public record Answer(
     long query,
@@ -34,7 +35,8 @@ public record Answer(
     List<ListedKey> keys,
     @Nullable Traffic traffic,
     Map<String, Integer> lists,
-    DeviceSet sampled) {
+    DeviceSet sampled,
+    int version) {
 
   /** An answer that does not state its matching traffic. */
   public Answer(
@@ -69,7 +71,8 @@ public record Answer(
         keys,
         null,
         Map.of(),
-        DeviceSet.EMPTY);
+        DeviceSet.EMPTY,
+        1);
   }
 
   /**

@@ -130,6 +130,6 @@ public record CapacityClaim(
   }
 
   private static Stream<PlannedQuery> standing(Plan plan) {
-    return plan.queries().stream().filter(query -> query.lastEpoch() == PlannedQuery.STANDING);
+    return plan.standing().stream();
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.core.budget;
 
+import java.util.function.ToLongFunction;
+
 /**
  * An amount of each {@link Budget}: what a query takes, or what is left. A switch's budgets are
  * given for the switch where the cost is highest, or the room smallest. Whole numbers, so that
@@ -37,6 +39,14 @@ public record Cost(
         answerKeys + other.answerKeys,
         planEntries + other.planEntries,
         processorMicros + other.processorMicros);
+  }
+
+  /** Its largest part of any budget, which is what counts against a quota. */
+  public double shareOf(ToLongFunction<Budget> limit) {
+    long[] amounts = toArray();
+    return Budget.COSTED.stream()
+        .mapToDouble(budget -> (double) amounts[budget.ordinal()] / limit.applyAsLong(budget))
+        .reduce(0, Math::max);
   }
 
   public boolean fitsIn(Cost room) {

@@ -1,9 +1,6 @@
 package org.highwater.core.budget;
 
-import java.util.Optional;
-import java.util.OptionalDouble;
 import org.highwater.core.plan.Envelope;
-import org.highwater.core.query.Query;
 
 /** Admission's decision on one query: admitted with a cost, or refused with counter-offers. */
 public sealed interface Verdict {
@@ -27,15 +24,12 @@ public sealed interface Verdict {
   }
 
   /**
-   * It does not fit. Any offer is enough alone, with the rest of the query as it was; an offer is
-   * absent if no value would fit.
+   * It does not fit.
    *
    * @param budget the one that is shortest
    * @param needed in the budget's unit
    * @param available in the budget's unit
    * @param detail one or two sentences for the operator, with the figures and the offers
-   * @param offeredWithoutDevices the query with a filter that leaves out switches with sampled
-   *     input, or else the one switch that is short of room
    */
   record Refused(
       Envelope envelope,
@@ -44,8 +38,6 @@ public sealed interface Verdict {
       double needed,
       double available,
       String detail,
-      OptionalDouble offeredEpsilon,
-      OptionalDouble offeredThreshold,
-      Optional<Query> offeredWithoutDevices)
+      Offers offers)
       implements Verdict {}
 }

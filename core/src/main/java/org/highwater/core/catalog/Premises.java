@@ -16,13 +16,16 @@ public final class Premises {
 
   /**
    * A digest of what gives one query's reports of one epoch their meaning: the plan's base, the
-   * versions of the query's prefix lists, and for a distinct count the hash secret. It is never 0.
-   * The log's entries hold it, so it must not change between releases.
+   * query's version, the versions of the query's prefix lists, and for a distinct count the hash
+   * secret. It is never 0. The log's entries hold it, so it must not change between releases.
    */
   public static long digest(Plan plan, PlannedQuery query, long epoch) {
     long digest = Hashing.scramble(plan.baseVersion());
     if (query.query().measure().isDistinct()) {
       digest = Hashing.draw(digest, plan.secrets().inForce(epoch).version());
+    }
+    if (query.queryVersion() > 1) {
+      digest = Hashing.draw(digest, query.queryVersion());
     }
     long lists = 0;
     for (String name : query.measurement().filter().listNames()) {

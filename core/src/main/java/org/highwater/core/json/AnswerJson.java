@@ -39,6 +39,7 @@ public final class AnswerJson {
       json.writeStringField("query", QueryIds.of(answer.query()));
       json.writeNumberField("epoch", answer.epoch());
       json.writeNumberField("revision", answer.revision());
+      json.writeNumberField("version", answer.version());
       json.writeStringField("status", answer.status().name().toLowerCase(Locale.ROOT));
       if (answer.reason() != null) {
         json.writeStringField("reason", answer.reason());
@@ -184,7 +185,9 @@ public final class AnswerJson {
         List.copyOf(keys),
         json.has("traffic") ? traffic(json.get("traffic")) : null,
         lists,
-        DeviceSet.parse(json.path("sampled").asText()));
+        DeviceSet.parse(json.path("sampled").asText()),
+        // Stored answers never change, and those from before queries had versions state none.
+        json.path("version").asInt(1));
   }
 
   private static Answer.Traffic traffic(JsonNode json) {

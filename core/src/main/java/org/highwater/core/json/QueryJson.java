@@ -42,6 +42,11 @@ public final class QueryJson {
           .build();
   private static final List<String> FIELDS =
       List.of("name", "key", "measure", "filter", "threshold", "epsilon", "delta");
+
+  /** The fields that an edit may replace. The others say what a query's history is a history of. */
+  public static final List<String> EDITABLE =
+      List.of("name", "threshold", "epsilon", "delta", "filter");
+
   private static final Pattern KEY_PART =
       Pattern.compile(
           "("
@@ -108,6 +113,31 @@ public final class QueryJson {
         Checks.isAbsent(json.get("delta"))
             ? Query.DEFAULT_DELTA
             : Checks.fraction(json.get("delta"), "delta"));
+  }
+
+  /**
+   * The query with each field of the patch in place of its own. A null removes the field.
+   *
+   * @throws InvalidQueryException naming the first field at fault
+   */
+  public static Query patched(Query query, JsonNode patch, DeviceNames names) {
+    for (String field : FIELDS) {
+      if (patch.has(field) && !EDITABLE.contains(field)) {
+        throw new InvalidQueryException(field, "cannot be edited; submit a new query instead");
+      }
+    }
+    Checks.object(patch, "", EDITABLE);
+    ObjectNode json = write(query);
+    json.setAll((ObjectNode) patch);
+    return parse(json, names);
+  }
+
+  /** The patch that turns any query with the same key and measure into this one. */
+  public static ObjectNode patchTo(Query query) {
+    ObjectNode json = write(query);
+    ObjectNode patch = STRICT.createObjectNode();
+    EDITABLE.forEach(field -> patch.set(field, json.get(field)));
+    return patch;
   }
 
   private static String name(JsonNode node) {

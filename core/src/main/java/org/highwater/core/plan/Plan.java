@@ -1,5 +1,6 @@
 package org.highwater.core.plan;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  *     older plan needs the whole plan, not the changes
  * @param secrets seed the hashes that all switches must agree on
  * @param switches how many are enrolled
- * @param queries by rising number
+ * @param queries an entry for each version, by rising number and then by rising version
  * @param lists every version of a prefix list that holds for any of those epochs, by rising id
  */
 public record Plan(
@@ -74,6 +75,31 @@ public record Plan(
 
   public List<PlannedQuery> activeIn(long epoch) {
     return queries.stream().filter(query -> query.isActiveIn(epoch)).toList();
+  }
+
+  /** The newest version of each query that is not cancelled. These hold the reservations. */
+  public List<PlannedQuery> standing() {
+    List<PlannedQuery> standing = new ArrayList<>(queries.size());
+    for (int i = 0; i < queries.size(); i++) {
+      PlannedQuery entry = queries.get(i);
+      boolean isNewest = i + 1 == queries.size() || queries.get(i + 1).number() != entry.number();
+      if (isNewest && entry.lastEpoch() == PlannedQuery.STANDING) {
+        standing.add(entry);
+      }
+    }
+    return standing;
+  }
+
+  /** The plan against which an edit of this query is priced. Its measurement can still be used. */
+  public Plan asIfCancelled(long number) {
+    return withQueries(
+        queries.stream()
+            .map(
+                entry ->
+                    entry.number() == number
+                        ? entry.withEpochs(entry.firstEpoch(), entry.firstEpoch() - 1)
+                        : entry)
+            .toList());
   }
 
   /** The same version with other queries, to work out what they would cost. */

@@ -3,11 +3,16 @@ package org.highwater.core.plan;
 import org.highwater.core.query.Query;
 
 /**
- * A query as switches and coordinators need it.
+ * One version of a query, as switches and coordinators need it. An edit adds an entry to the plan
+ * and ends the one before, so at most one version of a query is active in an epoch.
  *
- * @param lastEpoch {@link #STANDING} until the query is cancelled
- * @param addedVersion the first plan version that has this query
+ * @param lastEpoch {@link #STANDING} until the query is cancelled or its next version is confirmed
+ * @param addedVersion the first plan version that has this entry
  * @param changedVersion the plan version that last changed this entry
+ * @param entryId is never reused, and also names the measurement that this entry brings, if any
+ * @param queryVersion 1 until the query is edited
+ * @param isPendingEdit whether this is an edit that switches have yet to confirm. Until they do,
+ *     the version before it is answered. Switches are not sent this mark, so they measure both
  */
 public record PlannedQuery(
     long number,
@@ -17,11 +22,38 @@ public record PlannedQuery(
     long firstEpoch,
     long lastEpoch,
     long addedVersion,
-    long changedVersion) {
+    long changedVersion,
+    long entryId,
+    int queryVersion,
+    boolean isPendingEdit) {
   public static final long STANDING = Long.MAX_VALUE;
 
+  /** The first version of a query, in a plan that has had no edit. */
+  public PlannedQuery(
+      long number,
+      Query query,
+      Measurement measurement,
+      Envelope envelope,
+      long firstEpoch,
+      long lastEpoch,
+      long addedVersion,
+      long changedVersion) {
+    this(
+        number,
+        query,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        number,
+        1,
+        false);
+  }
+
   public boolean isActiveIn(long epoch) {
-    return firstEpoch <= epoch && epoch <= lastEpoch;
+    return !isPendingEdit && firstEpoch <= epoch && epoch <= lastEpoch;
   }
 
   /** Whether its key, its items or its filter name this prefix list. */
@@ -29,9 +61,79 @@ public record PlannedQuery(
     return measurement.filter().listNames().contains(list);
   }
 
-  /** The same query with another envelope, as changed in that version of the plan. */
+  /** The same entry with another envelope, as changed in that version of the plan. */
   public PlannedQuery withEnvelope(Envelope other, long version) {
     return new PlannedQuery(
-        number, query, measurement, other, firstEpoch, lastEpoch, addedVersion, version);
+        number,
+        query,
+        measurement,
+        other,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        version,
+        entryId,
+        queryVersion,
+        isPendingEdit);
+  }
+
+  public PlannedQuery withQuery(Query other) {
+    return new PlannedQuery(
+        number,
+        other,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPendingEdit);
+  }
+
+  public PlannedQuery withEpochs(long first, long last) {
+    return new PlannedQuery(
+        number,
+        query,
+        measurement,
+        envelope,
+        first,
+        last,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPendingEdit);
+  }
+
+  public PlannedQuery withPlanVersions(long added, long changed) {
+    return new PlannedQuery(
+        number,
+        query,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        added,
+        changed,
+        entryId,
+        queryVersion,
+        isPendingEdit);
+  }
+
+  public PlannedQuery withPendingEdit(boolean isPending) {
+    return new PlannedQuery(
+        number,
+        query,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPending);
   }
 }

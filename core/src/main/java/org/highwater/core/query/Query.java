@@ -23,6 +23,25 @@ public record Query(
     key = List.copyOf(key);
   }
 
+  public Query withName(String other) {
+    return new Query(other, key, measure, filter, threshold, epsilon, delta);
+  }
+
+  /** Whether the other has the same key and measure, which no edit changes. */
+  public boolean canBeEditedTo(Query other) {
+    return key.equals(other.key) && measure.equals(other.measure);
+  }
+
+  /** Whether it counts the same as the other, with no lower threshold and no tighter bound. */
+  public boolean asksNoMoreThan(Query other) {
+    return canBeEditedTo(other)
+        && filter.equals(other.filter)
+        && threshold.basis() == other.threshold.basis()
+        && threshold.value() >= other.threshold.value()
+        && epsilon >= other.epsilon
+        && delta >= other.delta;
+  }
+
   public Query withEpsilon(double other) {
     return new Query(name, key, measure, filter, threshold, other, delta);
   }

@@ -33,7 +33,7 @@ class AnswerJsonTest {
     assertThat(new String(AnswerJson.write(answer(null, 91234567890123L, 0.083)), UTF_8))
         .isEqualTo(
             """
-            {"query":"q-81","epoch":359812345,"revision":0,"status":"ok",\
+            {"query":"q-81","epoch":359812345,"revision":0,"version":1,"status":"ok",\
             "published_at_ms":1799061730412,"contributors":"0-1711,1713-3999","missing":"1712",\
             "total":91234567890123,"threshold":12.5,"epsilon":0.083,"delta":1.0E-6,\
             "keys":[{"key":["203.0.113.0/24",53],"estimate":1310000000000,\

@@ -71,6 +71,20 @@ public final class AlertState {
     return List.copyOf(rules.values());
   }
 
+  /** The number, owner and destination of each rule on this query that has not been removed. */
+  List<AlertRule> standingOn(long query) {
+    return rules.values().stream()
+        .filter(rule -> rule.getQuery() == query && isStanding(rule))
+        .map(
+            rule ->
+                AlertRule.newBuilder()
+                    .setNumber(rule.getNumber())
+                    .setOwner(rule.getOwner())
+                    .setDestination(rule.getDestination())
+                    .build())
+        .toList();
+  }
+
   Optional<AlertRule> find(long number) {
     return Optional.ofNullable(rules.get(number));
   }

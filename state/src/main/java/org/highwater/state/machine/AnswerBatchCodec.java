@@ -4,10 +4,10 @@ import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
@@ -57,16 +57,19 @@ public final class AnswerBatchCodec {
 
   /** With their {@link Premises}, which the log checks. */
   public static List<AnswerBatch> pack(List<Answer> answers, Catalog madeBy) {
-    Map<Long, PlannedQuery> queries = new HashMap<>();
-    madeBy.plan().queries().forEach(query -> queries.put(query.number(), query));
+    Map<Long, List<PlannedQuery>> versions =
+        madeBy.plan().queries().stream().collect(Collectors.groupingBy(PlannedQuery::number));
     List<AnswerBatch> batches = new ArrayList<>();
     for (AnswerBatch plain : pack(answers)) {
       AnswerBatch.Builder batch = plain.toBuilder().setFleetChangedMs(madeBy.fleetChangedMs());
       for (int i = 0; i < plain.getHeadsCount(); i++) {
         AnswerHead.Builder head = plain.getHeads(i).toBuilder();
-        PlannedQuery query = queries.get(head.getQuery());
-        head.setPremises(
-            query == null ? UNKNOWN_QUERY : Premises.digest(madeBy.plan(), query, head.getEpoch()));
+        head.setPremises(UNKNOWN_QUERY);
+        for (PlannedQuery version : versions.getOrDefault(head.getQuery(), List.of())) {
+          if (version.isActiveIn(head.getEpoch())) {
+            head.setPremises(Premises.digest(madeBy.plan(), version, head.getEpoch()));
+          }
+        }
         batch.setHeads(i, head);
       }
       batches.add(batch.build());

@@ -262,7 +262,7 @@ public final class AnswerState {
         if (query != null
             && unconfirmed == null
             && !queries.isPending(query.number())
-            && isCurrent(batch, head, query.planned(), queries.plan(), fleet)
+            && isCurrent(batch, head, query.at(head.getEpoch()), queries.plan(), fleet)
             && revisions.accept(query.planned(), head, contributors)) {
           // Only now, since a repeated merge's copy is usually rejected whole.
           unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;

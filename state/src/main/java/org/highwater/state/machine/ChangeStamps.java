@@ -50,6 +50,7 @@ public final class ChangeStamps {
    */
   static @Nullable String subjectOf(Command command, Token token, AlertState alerts) {
     return switch (command.getKindCase()) {
+      case EDIT -> "query " + command.getEdit().getQuery();
       case PUT_LIST -> "list " + command.getPutList().getName();
       case REMOVE_LIST -> "list " + command.getRemoveList();
       case PUT_DESTINATION -> "destination " + command.getPutDestination().getName();

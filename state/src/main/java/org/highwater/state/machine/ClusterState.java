@@ -44,7 +44,7 @@ public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
   /** The edition of the rules for requests that every new one names. */
-  public static final int RULES = 4;
+  public static final int RULES = 5;
 
   /** A new history is safe as it is if the clock that began it was behind by no more than this. */
   public static final long START_TOLERANCE_MS = RequestApplier.NOTICE_MS;
@@ -93,7 +93,7 @@ public final class ClusterState implements ReplicatedState {
             .description("Writing a snapshot, during which nothing is applied")
             .register(metrics);
     Gauge.builder("highwater.plan.queries", () -> catalog.plan().queries().size())
-        .description("Queries in the plan, with those cancelled in about the last minute")
+        .description("Queries in the plan, with those cancelled or edited in about the last minute")
         .register(metrics);
   }
 

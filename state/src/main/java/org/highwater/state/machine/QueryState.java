@@ -19,26 +19,30 @@ import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Delivered;
+import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.RaiseEnvelopes;
 import org.highwater.state.message.Receipt;
-import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.SavedQueries;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.Allowance;
+import org.highwater.state.model.PublicNames;
+import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.QuotaUse;
 import org.highwater.state.model.StoredList;
 import org.highwater.state.model.StoredQuery;
@@ -65,6 +69,9 @@ public final class QueryState {
   /** The numbers of the queries that wait for the switches. */
   private final Set<Long> pending = new ConcurrentSkipListSet<>();
 
+  /** The numbers of the queries with an edit that waits for the switches. */
+  private final Set<Long> beingEdited = new ConcurrentSkipListSet<>();
+
   /** The first release's refusals. Later ones are among the {@link Outcomes}. */
   private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
 
@@ -80,6 +87,9 @@ public final class QueryState {
   private int switches;
   private volatile long lastNumber;
 
+  /** Queries and edits share the ids of the plan's entries, so the last is their sum. */
+  private long edits;
+
   @SuppressWarnings("NullAway.Init")
   private Plan plan;
 
@@ -90,6 +100,7 @@ public final class QueryState {
     baseVersion = saved.getBaseVersion();
     validFromEpoch = saved.getValidFromEpoch();
     lastNumber = saved.getLastNumber();
+    edits = saved.getEdits();
     costlyListVersion = saved.getCostlyListVersion();
     lists = new PrefixListState(saved.getListsList(), saved.getLateStartsList());
     saved.getRefusedList().forEach(receipt -> refused.put(RetryKey.of(receipt), receipt));
@@ -106,10 +117,12 @@ public final class QueryState {
     return Optional.ofNullable(byNumber.get(number));
   }
 
-  /** Empty while it is pending, when its first epoch may still move. */
+  /** Empty while it is pending, when its first epoch may still move. Pending edits are left out. */
   public Optional<StoredQuery> findConfirmed(long number) {
     // In this order, since the log's thread may add it or confirm it in between.
-    return find(number).isEmpty() || isPending(number) ? Optional.empty() : find(number);
+    return find(number).isEmpty() || isPending(number)
+        ? Optional.empty()
+        : find(number).map(StoredQuery::withoutPendingEdits);
   }
 
   /**
@@ -119,18 +132,38 @@ public final class QueryState {
     return pending.contains(number);
   }
 
-  /** Whether some pending query or list waits for no more than this. */
+  /** Whether some pending query, edit or list waits for no more than this. */
   public boolean waitsFor(Delivered delivered) {
     return !queriesDeliveredBy(delivered).isEmpty()
+        || !editsDeliveredBy(delivered).isEmpty()
         || !lists.deliveredBy(delivered.getListsVersion()).isEmpty();
   }
 
   private List<StoredQuery> queriesDeliveredBy(Delivered delivered) {
     return pending.stream()
         .flatMap(number -> find(number).stream())
-        .filter(query -> query.planned().addedVersion() <= delivered.getPlanVersion())
-        .filter(query -> lists.lastIdUsedBy(query.planned()) <= delivered.getListsVersion())
+        .filter(query -> isCovered(query.first().planned(), delivered))
         .toList();
+  }
+
+  /** The confirmed queries whose oldest pending edit has reached the switches. */
+  private List<StoredQuery> editsDeliveredBy(Delivered delivered) {
+    return beingEdited.stream()
+        .filter(number -> !isPending(number))
+        .flatMap(number -> find(number).stream())
+        .filter(
+            query ->
+                query.versions().stream()
+                    .map(QueryVersion::planned)
+                    .filter(PlannedQuery::isPendingEdit)
+                    .limit(1)
+                    .anyMatch(edit -> isCovered(edit, delivered)))
+        .toList();
+  }
+
+  private boolean isCovered(PlannedQuery entry, Delivered delivered) {
+    return entry.addedVersion() <= delivered.getPlanVersion()
+        && lists.lastIdUsedBy(entry) <= delivered.getListsVersion();
   }
 
   /**
@@ -151,6 +184,14 @@ public final class QueryState {
       replan();
     }
     queries.forEach(query -> pending.remove(query.number()));
+    List<StoredQuery> edited = editsDeliveredBy(delivered);
+    if (!edited.isEmpty()) {
+      raiseVersion(nowMs);
+      for (StoredQuery query : edited) {
+        put(query.confirmingEdits(edit -> isCovered(edit, delivered), queriesFromEpoch, version));
+      }
+      replan();
+    }
   }
 
   /** Has the pending queries up to this number begin no sooner than that epoch. */
@@ -181,7 +222,8 @@ public final class QueryState {
   /** Whether a refusal that rests on this version of the plan may be out of date. */
   public boolean hasFreedCapacitySince(long planVersion) {
     return byNumber.values().stream()
-        .anyMatch(query -> !query.isStanding() && query.planned().changedVersion() > planVersion);
+        .filter(query -> !query.isStanding() || query.versions().size() > 1)
+        .anyMatch(query -> query.newest().planned().changedVersion() > planVersion);
   }
 
   /** By rising number, with the cancelled ones that are still kept. */
@@ -193,32 +235,50 @@ public final class QueryState {
     int queries = 0;
     double share = 0;
     for (StoredQuery query : byNumber.values()) {
-      if (query.isStanding() && query.receipt().getOwner().equals(owner)) {
+      if (query.isStanding() && query.owner().equals(owner)) {
         queries++;
-        share += query.receipt().getShare();
+        share += query.newest().receipt().getShare();
       }
     }
     return new QuotaUse(queries, share);
   }
 
-  /** Why this token may not add a query that parts this share; empty if it may. */
-  public Optional<String> quotaViolation(Token token, double share) {
-    return token.getUnlimited()
-        ? Optional.empty()
-        : quotaUseOf(token.getOwner()).violation(token, share);
+  /** What this token's quota leaves for a new query. */
+  public Allowance allowanceOf(Token token) {
+    return quotaUseOf(token.getOwner()).forNewQuery(token);
+  }
+
+  /** What this token's quota leaves for the next version of a query, beside its owner's others. */
+  public Allowance allowanceOf(Token token, StoredQuery edited) {
+    return quotaUseOf(edited.owner()).forEdit(token, edited);
+  }
+
+  /** Who holds each name now. */
+  public PublicNames publicNames() {
+    return new PublicNames(byNumber.values());
   }
 
   Plan plan() {
     return plan;
   }
 
-  /** For each query of the plan, the listed keys an epoch that it was admitted with. */
+  /** For each query of the plan, the most listed keys an epoch that a version was admitted with. */
   Map<Long, Long> reservedKeys() {
     Map<Long, Long> keys = new HashMap<>();
-    for (PlannedQuery query : plan.queries()) {
-      keys.put(query.number(), requireNonNull(byNumber.get(query.number())).cost().answerKeys());
+    for (PlannedQuery entry : plan.queries()) {
+      keys.computeIfAbsent(entry.number(), this::reservedKeysOf);
     }
     return Collections.unmodifiableMap(keys);
+  }
+
+  private long reservedKeysOf(long number) {
+    long keys = 0;
+    for (QueryVersion each : requireNonNull(byNumber.get(number)).versions()) {
+      if (each.planned().lastEpoch() >= validFromEpoch) {
+        keys = Math.max(keys, each.cost().answerKeys());
+      }
+    }
+    return keys;
   }
 
   /** Whether the first release saved this key or refused it, or a later one saved it. */
@@ -240,7 +300,7 @@ public final class QueryState {
         submit.getReceipt().toBuilder().setOwner(token.getOwner()).setSubmittedAtMs(nowMs).build();
     Optional<StoredQuery> earlier = submittedWith(token.getOwner(), receipt.getIdempotencyKey());
     if (earlier.isPresent()) {
-      if (!earlier.get().isRepeatedBy(query, receipt.getBodyDigest())) {
+      if (!earlier.get().first().isRepeatedBy(query, receipt.getBodyDigest())) {
         throw new CommandRejectedException(
             Code.CONFLICT, "this Idempotency-Key was used for a different query");
       }
@@ -248,9 +308,7 @@ public final class QueryState {
     }
     boolean refusedBefore = refused.containsKey(RetryKey.of(receipt));
     if (submit.getRefused() && !refusedBefore) {
-      if (hasFreedCapacitySince(submit.getAssessedPlanVersion())) {
-        throw new CommandRejectedException(Code.CAPACITY_CHANGED, "room has been freed");
-      }
+      requireNoRoomFreedSince(submit.getAssessedPlanVersion());
       if (limits == null) {
         refused.put(RetryKey.of(receipt), receipt);
       }
@@ -261,50 +319,37 @@ public final class QueryState {
     if (submit.getRefused() || refusedBefore) {
       throw refusedBefore(refused.getOrDefault(RetryKey.of(receipt), receipt).getExceededBudget());
     }
-    Optional<String> violation = quotaViolation(token, receipt.getShare());
-    if (violation.isPresent()) {
-      throw new CommandRejectedException(Code.OVER_QUOTA, violation.get());
-    }
+    requireWithin(allowanceOf(token), receipt.getShare());
     if (limits == null
         && !token.getUnlimited()
         && firstReleaseBytesOf(token.getOwner()) > SizeLimits.MAX_MEMORY_PER_OWNER_BYTES) {
       throw SizeLimits.overQuota(token);
     }
-    if (!holds(AdmissionCodec.of(submit))
-        || (command.getCaller().getRules() >= 3
-            && listsChangedSince(submit.getAssessedPlanVersion(), query))) {
-      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other queries took the room");
-    }
+    requireClaimHolds(submit, query, plan, command.getCaller().getRules());
     long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
     long number = lastNumber + 1;
     long addedVersion = nextVersion(nowMs);
+    long entryId = number + edits;
     PlannedQuery planned =
         new PlannedQuery(
             number,
             query,
-            Planner.measurementFor(
-                query,
-                submit.getLossyFilter(),
-                number,
-                submit.getOwnMeasurement() ? Plan.NONE : plan),
-            AdmissionCodec.of(submit)
-                .envelopeIn(
-                    plan,
-                    new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch()))
-                .withSpread(submit.getEnvelopeSpread())
-                .withCoarseSampling(submit.getSamplesCoarsely())
-                .withEpsilonPart(submit.getEpsilonPart())
-                .withReservation(
-                    submit.getReservedCounters(),
-                    submit.getReservedUplinkBytes(),
-                    submit.getFromReserve()),
+            AdmissionCodec.measurement(submit, query, entryId, plan),
+            AdmissionCodec.envelope(submit, plan),
             Math.max(listsFromEpoch, validFromEpoch),
             PlannedQuery.STANDING,
             addedVersion,
-            addedVersion);
-    StoredQuery stored = new StoredQuery(planned, receipt, 0);
+            addedVersion,
+            entryId,
+            1,
+            false);
+    boolean nameTaken =
+        command.getCaller().getRules() >= 5 && isNameTaken(query.name(), token.getOwner());
+    StoredQuery stored =
+        new StoredQuery(
+            new QueryVersion(planned, receipt.toBuilder().setNameTaken(nameTaken).build()));
     if (limits != null) {
-      limits.requireRoomFor(stored, token);
+      limits.requireRoomFor(stored.first(), token);
     }
     version = addedVersion;
     if (command.getAwaitsSwitches()) {
@@ -319,9 +364,97 @@ public final class QueryState {
     return stored;
   }
 
-  private boolean holds(CapacityClaim claim) {
+  /** Saves the query's next version, which is pending until {@link #confirm}. */
+  StoredQuery edit(Command command, Token token, long firstEpoch, long nowMs, SizeLimits limits) {
+    Edit edit = command.getEdit();
+    StoredQuery stored = changeableBy(token, edit.getQuery());
+    if (!stored.isStanding()) {
+      throw new CommandRejectedException(
+          Code.CONFLICT, QueryIds.of(stored.number()) + " is cancelled");
+    }
+    QueryVersion base = stored.newest();
+    if (base.planned().queryVersion() != edit.getBaseVersion()
+        || edit.getSubmit().getAssessedPlanVersion() < baseVersion) {
+      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "another edit came first");
+    }
+    Submit submit = edit.getSubmit();
+    Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
+    if (submit.getRefused()) {
+      requireNoRoomFreedSince(submit.getAssessedPlanVersion());
+      throw refusedBefore(submit.getReceipt().getExceededBudget());
+    }
+    long entryId = lastNumber + edits + 1;
+    Measurement measurement = base.planned().measurement();
+    Envelope envelope = base.planned().envelope();
+    Receipt price = base.receipt();
+    if (!edit.getKeepsReservation()) {
+      Plan others = plan.asIfCancelled(stored.number());
+      price = submit.getReceipt();
+      requireWithin(allowanceOf(token, stored), price.getShare());
+      requireClaimHolds(submit, query, others, command.getCaller().getRules());
+      measurement = AdmissionCodec.measurement(submit, query, entryId, others);
+      envelope = AdmissionCodec.envelope(submit, others);
+    }
+    long addedVersion = nextVersion(nowMs);
+    QueryVersion next =
+        new QueryVersion(
+            new PlannedQuery(
+                stored.number(),
+                query,
+                measurement,
+                envelope,
+                Math.max(listsInForceFrom(query, firstEpoch, nowMs), validFromEpoch),
+                PlannedQuery.STANDING,
+                addedVersion,
+                addedVersion,
+                entryId,
+                edit.getBaseVersion() + 1,
+                true),
+            Receipt.newBuilder()
+                .setOwner(stored.owner())
+                .setSubmittedAtMs(nowMs)
+                .addAllCost(price.getCostList())
+                .setShare(price.getShare())
+                .setNameTaken(isNameTaken(query.name(), stored.owner()))
+                .build());
+    limits.requireRoomFor(next, token);
+    version = addedVersion;
+    edits++;
+    StoredQuery edited = stored.withPendingEdit(next);
+    put(edited);
+    replan();
+    return edited;
+  }
+
+  private boolean isNameTaken(String name, String owner) {
+    List<StoredQuery> namesakes =
+        byNumber.values().stream().filter(query -> query.name().equals(name)).toList();
+    return new PublicNames(namesakes).isHeldByAnother(name, owner);
+  }
+
+  private static void requireWithin(Allowance allowance, double share) {
+    Optional<String> violation = allowance.violation(share);
+    if (violation.isPresent()) {
+      throw new CommandRejectedException(Code.OVER_QUOTA, violation.get());
+    }
+  }
+
+  private void requireNoRoomFreedSince(long planVersion) {
+    if (hasFreedCapacitySince(planVersion)) {
+      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "room has been freed");
+    }
+  }
+
+  private void requireClaimHolds(Submit submit, Query query, Plan beside, int rules) {
+    if (!holds(AdmissionCodec.of(submit), beside)
+        || (rules >= 3 && listsChangedSince(submit.getAssessedPlanVersion(), query))) {
+      throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other queries took the room");
+    }
+  }
+
+  private boolean holds(CapacityClaim claim, Plan beside) {
     return claim.planVersion() >= costlyListVersion
-        && claim.holds(plan, other -> requireNonNull(byNumber.get(other)).cost());
+        && claim.holds(beside, other -> requireNonNull(byNumber.get(other)).newest().cost());
   }
 
   private boolean listsChangedSince(long planVersion, Query query) {
@@ -368,7 +501,7 @@ public final class QueryState {
     boolean needsRoom = claim.getFreeCapacityCount() > 0;
     if (command.hasListClaim()
         && (hasNewUserSince(claim.getAssessedPlanVersion(), request.getName())
-            || (needsRoom && !holds(AdmissionCodec.of(claim))))) {
+            || (needsRoom && !holds(AdmissionCodec.of(claim), plan)))) {
       throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other changes took the room");
     }
     if (lists.put(request, token, nextVersion(when.nowMs()), when)) {
@@ -397,12 +530,12 @@ public final class QueryState {
 
   private long firstReleaseBytesOf(String owner) {
     return byNumber.values().stream()
-        .filter(query -> query.receipt().getOwner().equals(owner))
-        .mapToLong(StoredQuery::firstReleaseBytes)
+        .filter(query -> query.owner().equals(owner))
+        .mapToLong(query -> query.first().firstReleaseBytes())
         .sum();
   }
 
-  StoredQuery cancel(long number, Token token, long lastEpoch, long nowMs) {
+  private StoredQuery changeableBy(Token token, long number) {
     StoredQuery query = byNumber.get(number);
     String id = QueryIds.of(number);
     if (query == null) {
@@ -410,19 +543,24 @@ public final class QueryState {
           ? new CommandRejectedException(Code.GONE, id + " was cancelled and is past retention")
           : new CommandRejectedException(Code.NOT_FOUND, "no query " + id);
     }
-    String owner = query.receipt().getOwner();
-    if (token.getRole() != Role.ADMINISTRATOR && !owner.equals(token.getOwner())) {
-      throw new CommandRejectedException(Code.FORBIDDEN, id + " belongs to " + owner);
+    if (!query.mayBeChangedBy(token)) {
+      throw new CommandRejectedException(Code.FORBIDDEN, id + " belongs to " + query.owner());
     }
+    return query;
+  }
+
+  /**
+   * @param rules the alert rules that end with it, which the reply and each retry of it name
+   */
+  StoredQuery cancel(long number, Token token, long lastEpoch, long nowMs, List<AlertRule> rules) {
+    StoredQuery query = changeableBy(token, number);
     if (query.isStanding()) {
       raiseVersion(nowMs);
       if (isPending(number)) {
         // Nobody has been promised an answer.
-        long firstEpoch = Math.max(query.planned().firstEpoch(), lastEpoch + 1);
-        query = query.postponed(firstEpoch);
+        query = query.postponed(lastEpoch + 1);
       }
-      long notBefore = Math.max(query.planned().firstEpoch() - 1, validFromEpoch);
-      query = query.cancelled(Math.max(lastEpoch, notBefore), version, nowMs);
+      query = query.cancelled(Math.max(lastEpoch, validFromEpoch), version, nowMs, rules);
       put(query);
       pending.remove(number);
       replan();
@@ -432,13 +570,16 @@ public final class QueryState {
 
   /** Does nothing if the room has been taken since. The leader then proposes it again. */
   void raise(RaiseEnvelopes raise, long fromEpoch, long nowMs) {
-    if (!holds(AdmissionCodec.of(raise))) {
+    if (!holds(AdmissionCodec.of(raise), plan)) {
       return;
     }
     raiseVersion(nowMs);
     for (RaiseEnvelopes.Raised each : raise.getQueriesList()) {
       StoredQuery query = byNumber.get(each.getNumber());
-      if (query != null && query.isStanding()) {
+      // An edit since the assessment has an envelope of its own, perhaps for other traffic.
+      if (query != null
+          && query.isStanding()
+          && query.newest().planned().addedVersion() <= raise.getAssessedPlanVersion()) {
         Envelope larger =
             new Envelope(each.getTotal(), each.getBusiestSwitch()).withSpread(each.getSpread());
         put(query.raised(larger, fromEpoch, version));
@@ -489,14 +630,16 @@ public final class QueryState {
     }
   }
 
-  /** Forgets the cancelled queries that have no answer left, with their idempotency keys. */
+  /** Forgets the cancelled queries and former versions that have no answer left. */
   void forget(long oldestEpoch, long cancelledBeforeMs) {
     refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
     for (StoredQuery query : List.copyOf(byNumber.values())) {
       if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
           && query.cancelledAtMs() < cancelledBeforeMs) {
         byNumber.remove(query.number());
-        byRetryKey.remove(RetryKey.of(query.receipt()));
+        byRetryKey.remove(RetryKey.of(query.first().receipt()));
+      } else if (query.versions().size() > 2) {
+        put(query.forgetting(Math.min(oldestEpoch, validFromEpoch), cancelledBeforeMs));
       }
     }
   }
@@ -527,12 +670,12 @@ public final class QueryState {
         .forEach(
             query ->
                 put(
-                    query.rebased(
+                    query.restarted(
                         query.planned().query().effectiveFilter().listNames().isEmpty()
                             ? firstEpoch
-                            : listsFirstEpoch,
-                        version)));
+                            : listsFirstEpoch)));
     lastNumber = saved.getLastNumber();
+    edits = saved.getEdits();
     rebase(nowMs);
   }
 
@@ -540,7 +683,7 @@ public final class QueryState {
   void rebase(long nowMs) {
     raiseVersion(nowMs);
     baseVersion = version;
-    all().forEach(query -> put(query.rebased(query.planned().firstEpoch(), version)));
+    all().forEach(query -> put(query.rebased(version)));
     replan();
   }
 
@@ -552,12 +695,16 @@ public final class QueryState {
     long from = Math.max(epoch, validFromEpoch);
     boolean moved = lists.bringForward(from, listsSavedAfterMs);
     for (StoredQuery query : all()) {
-      if (query.isStanding() && query.planned().firstEpoch() > from + 2) {
+      if (query.isStanding()
+          && query.versions().stream().anyMatch(each -> each.planned().firstEpoch() > from + 2)) {
         put(
             query.broughtForward(
-                query.planned().query().effectiveFilter().listNames().stream()
-                    .map(lists::inForceFrom)
-                    .reduce(from, Math::max),
+                entry ->
+                    entry.firstEpoch() <= from + 2
+                        ? entry.firstEpoch()
+                        : entry.query().effectiveFilter().listNames().stream()
+                            .map(lists::inForceFrom)
+                            .reduce(from, Math::max),
                 !isPending(query.number())));
         moved = true;
       }
@@ -580,6 +727,7 @@ public final class QueryState {
         .setBaseVersion(baseVersion)
         .setValidFromEpoch(validFromEpoch)
         .setLastNumber(lastNumber)
+        .setEdits(edits)
         .addAllRefused(refused.values())
         .addAllLists(lists.save())
         .addAllLateStarts(lists.lateStarts())
@@ -591,8 +739,13 @@ public final class QueryState {
 
   private void put(StoredQuery query) {
     byNumber.put(query.number(), query);
-    if (!query.receipt().getIdempotencyKey().isEmpty()) {
-      byRetryKey.put(RetryKey.of(query.receipt()), query.number());
+    if (!query.first().receipt().getIdempotencyKey().isEmpty()) {
+      byRetryKey.put(RetryKey.of(query.first().receipt()), query.number());
+    }
+    if (query.hasPendingEdit()) {
+      beingEdited.add(query.number());
+    } else {
+      beingEdited.remove(query.number());
     }
   }
 
@@ -608,7 +761,8 @@ public final class QueryState {
     lists.forgetBefore(validFromEpoch);
     setPlan(
         byNumber.values().stream()
-            .map(StoredQuery::planned)
+            .flatMap(query -> query.versions().stream())
+            .map(QueryVersion::planned)
             .filter(query -> query.lastEpoch() >= validFromEpoch)
             .toList());
   }

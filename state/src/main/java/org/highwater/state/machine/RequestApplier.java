@@ -11,6 +11,7 @@ import org.highwater.core.list.ListLimits;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
@@ -76,7 +77,7 @@ final class RequestApplier {
     return parts
         .queries
         .find(outcome.getNumber())
-        .map(query -> outcome.toBuilder().setQuery(query.save()).build())
+        .map(query -> outcome.toBuilder().setQuery(query.withoutHistory().save()).build())
         .orElse(outcome);
   }
 
@@ -132,7 +133,8 @@ final class RequestApplier {
             .build();
     if (outcome.getCode() == Code.SUPERSEDED
         || outcome.getCode() == Code.TOO_MANY_KEYS
-        || (outcome.getCode() == Code.CAPACITY_CHANGED && command.hasListClaim())) {
+        || (outcome.getCode() == Code.CAPACITY_CHANGED
+            && (command.hasListClaim() || command.hasEdit()))) {
       // Nothing was decided, and the same request may come again.
       return outcome;
     }
@@ -162,7 +164,7 @@ final class RequestApplier {
     }
     Role needed =
         switch (command.getKindCase()) {
-          case SUBMIT, CANCEL, ADD_ALERT_RULE, REMOVE_ALERT_RULE, PUT_LIST, REMOVE_LIST ->
+          case SUBMIT, EDIT, CANCEL, ADD_ALERT_RULE, REMOVE_ALERT_RULE, PUT_LIST, REMOVE_LIST ->
               Role.OPERATOR;
           default -> Role.ADMINISTRATOR;
         };
@@ -231,8 +233,16 @@ final class RequestApplier {
       case SUBMIT -> {
         return about(parts.queries.submit(command, token, firstEpoch(command), nowMs, limits));
       }
+      case EDIT -> {
+        StoredQuery edited =
+            parts.queries.edit(command, token, firstEpoch(command), nowMs, requireNonNull(limits));
+        return about(edited).toBuilder().setQueryVersion(edited.planned().queryVersion()).build();
+      }
       case CANCEL -> {
-        return about(parts.queries.cancel(command.getCancel(), token, lastEpoch(command), nowMs));
+        long number = command.getCancel();
+        List<AlertRule> rules =
+            command.getCaller().getRules() >= 5 ? parts.alerts.standingOn(number) : List.of();
+        return about(parts.queries.cancel(number, token, lastEpoch(command), nowMs, rules));
       }
       case ADD_ALERT_RULE -> {
         long nextEpoch = parts.answers.highestEpoch() + 1;
@@ -408,6 +418,7 @@ final class RequestApplier {
   private static String subject(Command command, Outcome outcome) {
     return switch (command.getKindCase()) {
       case SUBMIT -> outcome.getNumber() == 0 ? "" : QueryIds.of(outcome.getNumber());
+      case EDIT -> QueryIds.of(command.getEdit().getQuery());
       case CANCEL -> QueryIds.of(command.getCancel());
       case ISSUE_TOKEN -> {
         Token issued = command.getIssueToken();

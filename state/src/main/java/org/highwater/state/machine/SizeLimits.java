@@ -8,6 +8,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.StoredList;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.Messages;
@@ -63,15 +64,18 @@ public final class SizeLimits {
     maxMemoryBytes = Math.max(MAX_MEMORY_BYTES, roomBytes);
   }
 
-  void requireRoomFor(StoredQuery added, Token token) {
+  /** Of a new query, or of an edit. */
+  void requireRoomFor(QueryVersion added, Token token) {
     long ownersMemory = added.memoryBytes();
     long memory = added.memoryBytes();
     long plan = added.savedBytes();
     long validFromEpoch = parts.queries.plan().validFromEpoch();
     for (StoredQuery query : parts.queries.all()) {
-      memory += query.memoryBytes();
-      ownersMemory += query.receipt().getOwner().equals(token.getOwner()) ? query.memoryBytes() : 0;
-      plan += query.planned().lastEpoch() >= validFromEpoch ? query.savedBytes() : 0;
+      for (QueryVersion version : query.versions()) {
+        memory += version.memoryBytes();
+        ownersMemory += query.owner().equals(token.getOwner()) ? version.memoryBytes() : 0;
+        plan += version.planned().lastEpoch() >= validFromEpoch ? version.savedBytes() : 0;
+      }
     }
     if (!token.getUnlimited() && ownersMemory > MAX_MEMORY_PER_OWNER_BYTES) {
       throw overQuota(token);
@@ -120,7 +124,7 @@ public final class SizeLimits {
     return new CommandRejectedException(
         Code.OVER_QUOTA,
         token.getOwner()
-            + " has too many queries on record: cancelled ones count until their answers expire");
+            + " has too many queries on record: cancelled ones and former versions count until their answers expire");
   }
 
   private void requireRoomInBackup(long addedBytes) {
@@ -133,7 +137,8 @@ public final class SizeLimits {
             + parts.queries.lists().all().stream().mapToLong(SizeLimits::bytesOf).sum()
             + parts.queries.all().stream()
                 .filter(StoredQuery::isStanding)
-                .mapToLong(StoredQuery::savedBytes)
+                .flatMap(query -> query.withoutHistory().versions().stream())
+                .mapToLong(QueryVersion::savedBytes)
                 .sum();
     requireAtMost(
         bytes,

@@ -14,6 +14,7 @@ import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
 import org.highwater.state.message.UnconfirmedStart;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Tables;
 
 /** The whole of the replicated state. Loading a snapshot replaces this object. */
@@ -251,8 +252,9 @@ final class StateParts {
                         .toList())
                 .clearQueries()
                 .addAllQueries(
-                    saved.getQueriesList().stream()
-                        .filter(query -> query.getCancelledAtMs() == 0)
+                    queries.all().stream()
+                        .filter(StoredQuery::isStanding)
+                        .map(query -> query.withoutHistory().save())
                         .toList()))
         .addAllTokens(tokens.all())
         .build();

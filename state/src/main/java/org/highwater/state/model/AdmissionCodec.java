@@ -11,9 +11,14 @@ import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Edit;
 import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.RaiseEnvelopes;
 import org.highwater.state.message.Receipt;
@@ -73,6 +78,46 @@ public final class AdmissionCodec {
                         .setExceededBudget(lacking.label()))
                 .setAssessedPlanVersion(planVersion)
                 .setRefused(true));
+  }
+
+  /** Turns what {@link #submit} or {@link #refuse} made into an edit of this version. */
+  public static Command.Builder edit(PlannedQuery base, Command.Builder assessed) {
+    return Command.newBuilder().setEdit(editOf(base).setSubmit(assessed.getSubmit()));
+  }
+
+  /** An edit that takes over this version's measurement, envelope and cost. */
+  public static Command.Builder editKeepingReservation(
+      PlannedQuery base, Query query, long planVersion) {
+    return Command.newBuilder()
+        .setEdit(
+            editOf(base)
+                .setKeepsReservation(true)
+                .setSubmit(
+                    Submit.newBuilder()
+                        .setQueryJson(json(query))
+                        .setAssessedPlanVersion(planVersion)));
+  }
+
+  private static Edit.Builder editOf(PlannedQuery base) {
+    return Edit.newBuilder().setQuery(base.number()).setBaseVersion(base.queryVersion());
+  }
+
+  /** The measurement of a submitted query: one of the plan's, or a new one with this id. */
+  public static Measurement measurement(Submit submit, Query query, long id, Plan plan) {
+    return Planner.measurementFor(
+        query, submit.getLossyFilter(), id, submit.getOwnMeasurement() ? Plan.NONE : plan);
+  }
+
+  /** The envelope of a submitted query, beside a plan in which its claim holds. */
+  public static Envelope envelope(Submit submit, Plan plan) {
+    return of(submit)
+        .envelopeIn(
+            plan, new Envelope(submit.getEnvelopeTotal(), submit.getEnvelopeBusiestSwitch()))
+        .withSpread(submit.getEnvelopeSpread())
+        .withCoarseSampling(submit.getSamplesCoarsely())
+        .withEpsilonPart(submit.getEpsilonPart())
+        .withReservation(
+            submit.getReservedCounters(), submit.getReservedUplinkBytes(), submit.getFromReserve());
   }
 
   /** A command that a coordinator gives by itself. */

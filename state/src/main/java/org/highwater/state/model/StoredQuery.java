@@ -1,200 +1,237 @@
 package org.highwater.state.model;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import org.highwater.core.budget.Cost;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.query.Filter;
-import org.highwater.core.query.Query;
-import org.highwater.state.message.Receipt;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedQuery;
-import org.highwater.wire.codec.PlanCodec;
+import org.highwater.state.message.SavedVersion;
+import org.highwater.state.message.Token;
 
 /**
- * A saved query.
+ * A saved query with its versions. Each confirmed version ends with the epoch before the next one
+ * begins, so every epoch of the query's life has exactly one. A version that was replaced before it
+ * began has no epoch. journal/query-edits.md explains the design.
  *
+ * @param versions oldest first, so pending edits come last. The first is always kept, for a retry
+ *     of its submission; later ones are kept until their answers expire
  * @param cancelledAtMs 0 while it stands
- * @param savedBytes the most that it takes in a backup, which is more than it takes in the plan
- * @param memoryBytes about what it takes of the heap
+ * @param endedRules the alert rules that its cancel ended
  */
 public record StoredQuery(
-    PlannedQuery planned, Receipt receipt, long cancelledAtMs, long savedBytes, long memoryBytes) {
+    List<QueryVersion> versions, long cancelledAtMs, List<AlertRule> endedRules) {
+  public StoredQuery {
+    versions = List.copyOf(versions);
+    endedRules = List.copyOf(endedRules);
+  }
 
-  /** Tags, lengths, and the numbers that a cancel, a restore or a larger envelope adds. */
-  private static final int GROWTH_BYTES = 96;
+  public StoredQuery(QueryVersion first) {
+    this(List.of(first), 0, List.of());
+  }
 
-  public StoredQuery(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
-    this(
-        planned,
-        receipt,
-        cancelledAtMs,
-        save(planned, receipt, cancelledAtMs).getSerializedSize() + (long) GROWTH_BYTES,
-        memoryBytes(planned.query(), receipt));
+  public QueryVersion first() {
+    return versions.get(0);
+  }
+
+  public QueryVersion newest() {
+    return versions.get(versions.size() - 1);
+  }
+
+  public Optional<QueryVersion> version(int number) {
+    return versions.stream().filter(each -> each.planned().queryVersion() == number).findAny();
+  }
+
+  /** The newest version, stretched over all the epochs of the query's life. */
+  public PlannedQuery planned() {
+    PlannedQuery newest = newest().planned();
+    return versions.size() == 1
+        ? newest
+        : newest
+            .withEpochs(first().planned().firstEpoch(), newest.lastEpoch())
+            .withPendingEdit(false);
+  }
+
+  /** The version that an epoch's answers answer; the newest, if the epoch has no answer kept. */
+  public PlannedQuery at(long epoch) {
+    return versions.stream()
+        .map(QueryVersion::planned)
+        .filter(version -> version.isActiveIn(epoch))
+        .findAny()
+        .orElse(newest().planned());
   }
 
   public long number() {
-    return planned.number();
+    return first().planned().number();
+  }
+
+  public String owner() {
+    return first().receipt().getOwner();
+  }
+
+  public String name() {
+    return newest().query().name();
   }
 
   public boolean isStanding() {
-    return planned.lastEpoch() == PlannedQuery.STANDING;
+    return newest().planned().lastEpoch() == PlannedQuery.STANDING;
+  }
+
+  public boolean hasPendingEdit() {
+    return newest().planned().isPendingEdit();
+  }
+
+  public boolean mayBeChangedBy(Token token) {
+    return token.getRole() == Role.ADMINISTRATOR || owner().equals(token.getOwner());
+  }
+
+  /** Without the edits whose first epoch may still move. */
+  public StoredQuery withoutPendingEdits() {
+    return hasPendingEdit()
+        ? with(versions.stream().filter(each -> !each.planned().isPendingEdit()).toList())
+        : this;
+  }
+
+  /** With only its first and newest versions. */
+  public StoredQuery withoutHistory() {
+    return versions.size() <= 2 ? this : with(List.of(first(), newest()));
+  }
+
+  /** Without the edits that ended before that epoch, and were replaced before that time. */
+  public StoredQuery forgetting(long oldestEpoch, long replacedBeforeMs) {
+    int next = 1;
+    while (next + 1 < versions.size()
+        && versions.get(next).planned().lastEpoch() < oldestEpoch
+        && versions.get(next + 1).receipt().getSubmittedAtMs() < replacedBeforeMs) {
+      next++;
+    }
+    List<QueryVersion> kept = new ArrayList<>(versions);
+    kept.subList(1, next).clear();
+    return with(kept);
+  }
+
+  public StoredQuery withPendingEdit(QueryVersion edit) {
+    List<QueryVersion> all = new ArrayList<>(versions);
+    all.add(edit);
+    return with(all);
   }
 
   /**
-   * Whether a request with its idempotency key asks for it again. The same body does, even if the
-   * switches' names in it now stand for other ids.
-   *
-   * @param bodyDigest 0 for none
+   * Fixes the first epochs of the pending edits, in order and as far as they are delivered. Each
+   * begins no sooner than the given epoch, and ends the version before it.
    */
-  public boolean isRepeatedBy(Query query, long bodyDigest) {
-    return wasSentAs(bodyDigest) || planned.query().equals(query);
+  public StoredQuery confirmingEdits(
+      Predicate<PlannedQuery> isDelivered, long earliestEpoch, long planVersion) {
+    List<QueryVersion> all = new ArrayList<>(versions);
+    for (int i = withoutPendingEdits().versions.size();
+        i < all.size() && isDelivered.test(all.get(i).planned());
+        i++) {
+      QueryVersion before = all.get(i - 1);
+      QueryVersion edit =
+          all.get(i).postponedTo(Math.max(earliestEpoch, before.planned().firstEpoch()));
+      all.set(i - 1, before.endingWith(edit.planned().firstEpoch() - 1, planVersion));
+      all.set(i, edit.with(edit.planned().withPendingEdit(false)));
+    }
+    return with(all);
   }
 
-  public boolean wasSentAs(long bodyDigest) {
-    return bodyDigest != 0 && bodyDigest == receipt.getBodyDigest();
+  public StoredQuery raised(Envelope to, long fromEpoch, long planVersion) {
+    return with(versions.size() - 1, newest().raised(to, fromEpoch, planVersion));
   }
 
-  /** What it added to the plan's cost when it was admitted. */
-  public Cost cost() {
-    return AdmissionCodec.cost(receipt.getCostList());
+  /** Ends it with this epoch, or just before its newest version would begin if that is later. */
+  public StoredQuery cancelled(
+      long lastEpoch, long planVersion, long nowMs, List<AlertRule> rules) {
+    // Nobody has been promised an answer to a pending edit.
+    StoredQuery settled = confirmingEdits(edit -> true, lastEpoch + 1, planVersion);
+    QueryVersion newest = settled.newest();
+    QueryVersion ended =
+        newest.endingWith(Math.max(lastEpoch, newest.planned().firstEpoch() - 1), planVersion);
+    return new StoredQuery(settled.with(versions.size() - 1, ended).versions, nowMs, rules);
   }
 
-  /** The envelope that it was admitted with. */
-  public Envelope firstEnvelope() {
-    return receipt.getEnvelopeFromEpoch() == 0
-        ? planned.envelope()
-        : new Envelope(receipt.getFirstEnvelopeTotal(), receipt.getFirstEnvelopeBusiestSwitch());
-  }
-
-  /** The first epoch for which its present envelope holds. */
-  public long envelopeFromEpoch() {
-    return Math.max(planned.firstEpoch(), receipt.getEnvelopeFromEpoch());
-  }
-
-  public StoredQuery raised(Envelope to, long fromEpoch, long version) {
-    return new StoredQuery(
-        planned.withEnvelope(planned.envelope().raisedTo(to), version),
-        receipt.toBuilder()
-            .setEnvelopeFromEpoch(fromEpoch)
-            .setFirstEnvelopeTotal(firstEnvelope().total())
-            .setFirstEnvelopeBusiestSwitch(firstEnvelope().busiestSwitch())
-            .build(),
-        cancelledAtMs);
-  }
-
-  public StoredQuery cancelled(long lastEpoch, long version, long nowMs) {
-    return new StoredQuery(
-        copy(
-            planned,
-            planned.query(),
-            planned.firstEpoch(),
-            lastEpoch,
-            planned.addedVersion(),
-            version),
-        receipt,
-        nowMs);
-  }
-
-  /** Switches need not be told: it does no harm that they measure it too soon. */
+  /** For a pending query, all of whose edits are pending too. */
   public StoredQuery postponed(long firstEpoch) {
-    return new StoredQuery(
-        copy(
-            planned,
-            planned.query(),
-            firstEpoch,
-            planned.lastEpoch(),
-            planned.addedVersion(),
-            planned.changedVersion()),
-        receipt,
-        cancelledAtMs);
-  }
-
-  /** The first epoch in its 201, which a retry must repeat. */
-  public long toldFirstEpoch() {
-    return Math.max(planned.firstEpoch(), receipt.getToldFirstEpoch());
+    return with(0, first().postponedTo(firstEpoch));
   }
 
   /**
-   * @param wasTold whether a client may have been told its first epoch
+   * Has each version begin no later than the epoch given for it. The plan must then be rebased.
+   *
+   * @param wasTold whether a client may have been told the query's first epoch
    */
-  public StoredQuery broughtForward(long firstEpoch, boolean wasTold) {
-    return new StoredQuery(
-        postponed(Math.min(firstEpoch, planned.firstEpoch())).planned(),
-        receipt.toBuilder().setToldFirstEpoch(wasTold ? toldFirstEpoch() : 0).build(),
-        cancelledAtMs);
+  public StoredQuery broughtForward(ToLongFunction<PlannedQuery> firstEpochOf, boolean wasTold) {
+    List<QueryVersion> all = new ArrayList<>(versions);
+    for (int i = 0; i < all.size(); i++) {
+      PlannedQuery planned = all.get(i).planned();
+      long epoch =
+          Math.max(
+              firstEpochOf.applyAsLong(planned),
+              i == 0 ? 0 : all.get(i - 1).planned().firstEpoch());
+      if (epoch < planned.firstEpoch()) {
+        all.set(i, all.get(i).broughtForwardTo(epoch, wasTold && !planned.isPendingEdit()));
+        if (i > 0 && !planned.isPendingEdit()) {
+          QueryVersion before = all.get(i - 1);
+          all.set(i - 1, before.endingWith(epoch - 1, before.planned().changedVersion()));
+        }
+      }
+    }
+    return with(all);
   }
 
-  public StoredQuery rebased(long firstEpoch, long version) {
-    return new StoredQuery(
-        copy(planned, planned.query(), firstEpoch, planned.lastEpoch(), version, version),
-        receipt,
-        cancelledAtMs);
+  public StoredQuery rebased(long planVersion) {
+    return with(
+        versions.stream()
+            .map(each -> each.with(each.planned().withPlanVersions(planVersion, planVersion)))
+            .toList());
   }
 
-  /** What the first release took for its memory, which left out much of a filter. */
-  public long firstReleaseBytes() {
-    return fixedAndPlainValueBytes(planned.query().filter());
-  }
-
-  private static long fixedAndPlainValueBytes(Filter filter) {
-    int values = filter.srcIp().size() + filter.dstIp().size();
-    values += filter.srcPort().size() + filter.dstPort().size() + filter.proto().size();
-    return 600 + 40L * values;
-  }
-
-  private static long memoryBytes(Query query, Receipt receipt) {
-    Filter filter = query.filter();
-    return fixedAndPlainValueBytes(filter)
-        + 40L * (filter.device().size() + filter.inIf().size())
-        + filter.lists().stream()
-            .flatMap(condition -> condition.labels().stream())
-            .mapToLong(label -> 48L + label.getBytes(UTF_8).length)
-            .sum()
-        + query.name().length()
-        + receipt.getIdempotencyKey().length();
+  /** From a backup: its newest version starts with this epoch, and the others have no epoch. */
+  public StoredQuery restarted(long firstEpoch) {
+    List<QueryVersion> all = new ArrayList<>();
+    for (QueryVersion each : versions) {
+      long lastEpoch = all.size() + 1 == versions.size() ? PlannedQuery.STANDING : firstEpoch - 1;
+      all.add(each.with(each.planned().withEpochs(firstEpoch, lastEpoch).withPendingEdit(false)));
+    }
+    return with(all);
   }
 
   public SavedQuery save() {
-    return save(planned, receipt, cancelledAtMs);
-  }
-
-  private static SavedQuery save(PlannedQuery planned, Receipt receipt, long cancelledAtMs) {
+    SavedVersion first = first().save();
     return SavedQuery.newBuilder()
-        .setPlanned(PlanCodec.encode(planned))
-        .setName(planned.query().name())
-        .setReceipt(receipt)
+        .setPlanned(first.getPlanned())
+        .setName(first.getName())
+        .setReceipt(first.getReceipt())
         .setCancelledAtMs(cancelledAtMs)
+        .addAllEdits(versions.stream().skip(1).map(QueryVersion::save).toList())
+        .addAllEndedRules(endedRules)
         .build();
   }
 
   public static StoredQuery load(SavedQuery saved) {
-    PlannedQuery planned = PlanCodec.decode(saved.getPlanned());
-    Query nameless = planned.query();
-    Query query =
-        new Query(
-            saved.getName(),
-            nameless.key(),
-            nameless.measure(),
-            nameless.filter(),
-            nameless.threshold(),
-            nameless.epsilon(),
-            nameless.delta());
-    return new StoredQuery(
-        copy(
-            planned,
-            query,
-            planned.firstEpoch(),
-            planned.lastEpoch(),
-            planned.addedVersion(),
-            planned.changedVersion()),
-        saved.getReceipt(),
-        saved.getCancelledAtMs());
+    List<QueryVersion> all = new ArrayList<>();
+    all.add(
+        QueryVersion.load(
+            SavedVersion.newBuilder()
+                .setPlanned(saved.getPlanned())
+                .setName(saved.getName())
+                .setReceipt(saved.getReceipt())
+                .build()));
+    saved.getEditsList().forEach(edit -> all.add(QueryVersion.load(edit)));
+    return new StoredQuery(all, saved.getCancelledAtMs(), saved.getEndedRulesList());
   }
 
-  private static PlannedQuery copy(
-      PlannedQuery of, Query query, long firstEpoch, long lastEpoch, long added, long changed) {
-    return new PlannedQuery(
-        of.number(), query, of.measurement(), of.envelope(), firstEpoch, lastEpoch, added, changed);
+  private StoredQuery with(int index, QueryVersion changed) {
+    List<QueryVersion> all = new ArrayList<>(versions);
+    all.set(index, changed);
+    return with(all);
+  }
+
+  private StoredQuery with(List<QueryVersion> others) {
+    return new StoredQuery(others, cancelledAtMs, endedRules);
   }
 }

@@ -280,8 +280,8 @@ class ClusterStateTest {
     StoredQuery raised = state.queries().find(query.number()).orElseThrow();
     assertThat(raised.planned().envelope().total()).isEqualTo(3e6);
     assertThat(raised.planned().envelope().busiestSwitch()).isEqualTo(1e5);
-    assertThat(raised.firstEnvelope()).isEqualTo(query.envelope());
-    assertThat(raised.envelopeFromEpoch()).isGreaterThan(Epochs.at(replica.nowMs));
+    assertThat(raised.newest().firstEnvelope()).isEqualTo(query.envelope());
+    assertThat(raised.newest().envelopeFromEpoch()).isGreaterThan(Epochs.at(replica.nowMs));
     assertThat(state.catalog().plan().queries()).containsExactly(raised.planned());
   }
 

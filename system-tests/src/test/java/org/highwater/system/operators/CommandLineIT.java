@@ -78,7 +78,8 @@ class CommandLineIT {
     run("alert destination set nowhere --webhook http://127.0.0.1:1/").ok();
     run("alert add one --to nowhere --on degraded", ci).ok();
 
-    Files.writeString(file, RotatingPortTraffic.QUERY.replace("20%", "30%") + " NAMED 'one'");
+    Files.writeString(
+        file, RotatingPortTraffic.QUERY.replace("SELECT", "SELECT proto,") + " NAMED 'one'");
     assertThat(run("query apply --prune --json", ci, "-f", file).json().findValuesAsText("action"))
         .containsExactly("replace", "cancel");
     JsonNode successor = run("query show one --json").json();
@@ -99,7 +100,10 @@ class CommandLineIT {
     run("alert add victims --to routes --on degraded", desk).ok();
     String planted = run("alert add victims --to routes --json", intern).json().path("id").asText();
 
-    Files.writeString(file, RotatingPortTraffic.QUERY.replace("20%", "30%") + " NAMED 'victims'");
+    Files.writeString(
+        file, RotatingPortTraffic.QUERY.replace("SELECT", "SELECT proto,") + " NAMED 'victims'");
+    assertThat(run("query apply --dry-run", desk, "-f", file).exits(ExitCodes.ATTENTION).out())
+        .contains("refused", planted);
     assertThat(run("query apply", desk, "-f", file).exits(1).out()).contains("intern", planted);
     assertThat(run("query show victims --json").json().path("id").asText()).isEqualTo(old);
 
@@ -107,6 +111,68 @@ class CommandLineIT {
     run("query apply", desk, "-f", file).ok();
     assertThat(run("query show --json", old).json().path("last_epoch").asLong())
         .isGreaterThan(run("query show victims --json").json().path("first_epoch").asLong());
+  }
+
+  @Test
+  void anOperatorEditsInPlaceAndKeepsHerNameAndEverybodysRules() throws IOException {
+    String cy = tokenOf("cy", "--role operator");
+    String di = tokenOf("di", "--role operator");
+    String id =
+        run("query add --json -n floods", RotatingPortTraffic.QUERY, cy).json().get("id").asText();
+    String namesake =
+        run("query add --json -n floods", RotatingPortTraffic.QUERY, di).json().get("id").asText();
+    run("alert destination set pager --webhook", cluster.apis().get(0) + "/hook").ok();
+    String rule =
+        run("alert add --to pager --on degraded --json", id, di).json().get("id").asText();
+
+    assertThat(
+            run(
+                    "query edit floods --within 30% --threshold",
+                    "2 kbps", "--where", "proto = udp", cy)
+                .ok()
+                .out())
+        .contains("WHERE proto = udp HAVING SUM(bytes) > 2 kbps WITHIN 30%", "version 2 of " + id);
+    assertThat(run("query edit floods --where", "", cy).ok().out())
+        .contains("30%")
+        .doesNotContain("WHERE");
+    assertThat(run("query edit floods", RotatingPortTraffic.QUERY, cy).ok().out())
+        .contains("20% NAMED 'floods'");
+    run("query edit floods", cy).exits(ExitCodes.MALFORMED);
+    run("query edit floods --threshold", "2 kpps", cy).exits(ExitCodes.MALFORMED);
+    run("query edit floods", RotatingPortTraffic.QUERY.replace("dst", "src"), cy)
+        .exits(ExitCodes.MALFORMED);
+    run("query edit --within 40%", id, di).exits(ExitCodes.DENIED);
+
+    Path file =
+        Files.writeString(
+            directory.resolve("cy.sql"),
+            RotatingPortTraffic.QUERY.replace("20%", "25%") + " NAMED 'floods'");
+    assertThat(run("query apply --dry-run -f", file, cy).exits(ExitCodes.ATTENTION).out())
+        .isEqualTo(run("query apply -f", file, cy).ok().out())
+        .contains(id, "edited in place");
+    assertThat(run("query show floods --json").json().get("version").asInt()).isEqualTo(5);
+    assertThat(run("query cancel floods", di).ok().out()).contains(namesake).doesNotContain("rule");
+    assertThat(run("query cancel floods", cy).ok().out())
+        .contains("di's alert rule " + rule + " to pager");
+  }
+
+  @Test
+  void aDryRunForetellsWhatTheQuotaAndAdmissionRefuse() throws IOException {
+    String eve = tokenOf("eve", "--max-queries 1");
+    String query = RotatingPortTraffic.QUERY;
+    Path file =
+        Files.writeString(
+            directory.resolve("eve.sql"),
+            "SELECT src_ip HAVING SUM(bytes) > 0.00001% WITHIN 0.001% NAMED 'tight';"
+                + query
+                + " NAMED 'first';"
+                + query
+                + " NAMED 'second'");
+
+    for (String dryRun : List.of(" --dry-run", "")) {
+      assertThat(run("query apply --csv" + dryRun, eve, "-f", file).out())
+          .contains("tight,refused", "first,add", "second,refused");
+    }
   }
 
   @Test

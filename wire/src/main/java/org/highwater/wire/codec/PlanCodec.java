@@ -59,19 +59,19 @@ public final class PlanCodec {
   private static List<Long> numberRuns(Plan plan) {
     List<Long> runs = new ArrayList<>();
     long end = 0;
-    for (PlannedQuery query : plan.queries()) {
-      if (runs.isEmpty() || query.number() != end) {
-        runs.add(query.number() - end);
+    for (long id : plan.queries().stream().mapToLong(PlannedQuery::entryId).sorted().toArray()) {
+      if (runs.isEmpty() || id != end) {
+        runs.add(id - end);
         runs.add(1L);
       } else {
         runs.set(runs.size() - 1, runs.get(runs.size() - 1) + 1);
       }
-      end = query.number() + 1;
+      end = id + 1;
     }
     return runs;
   }
 
-  /** Drops the queries that are no longer in the plan from those that a switch holds, by number. */
+  /** Drops the entries that are no longer in the plan from those that a switch holds, by id. */
   public static void dropRetired(NavigableMap<Long, PlannedQuery> held, PlanUpdate update) {
     long end = 0;
     for (int run = 0; run + 1 < update.getNumberRunsCount(); run += 2) {
@@ -135,7 +135,9 @@ public final class PlanCodec {
     Query query = planned.query();
     Filter filter = query.filter();
     return PlanEntry.newBuilder()
-        .setNumber(planned.number())
+        .setId(planned.entryId())
+        .setQuery(planned.number() == planned.entryId() ? 0 : planned.number())
+        .setEdits(planned.queryVersion() - 1)
         .setMeasurement(planned.measurement().id())
         .setExactPairs(planned.measurement().exactPairs())
         .setLossyFilter(planned.measurement().lossyFilter())
@@ -211,7 +213,7 @@ public final class PlanCodec {
     Query query =
         new Query("", key, measure, filter, threshold, entry.getEpsilon(), entry.getDelta());
     return new PlannedQuery(
-        entry.getNumber(),
+        entry.getQuery() == 0 ? entry.getId() : entry.getQuery(),
         query,
         new Measurement(
             entry.getMeasurement(),
@@ -231,7 +233,10 @@ public final class PlanCodec {
         entry.getFirstEpoch(),
         entry.getLastEpoch(),
         entry.getAddedVersion(),
-        entry.getChangedVersion());
+        entry.getChangedVersion(),
+        entry.getId(),
+        entry.getEdits() + 1,
+        false);
   }
 
   private static PlanEntry.Part encodePart(KeyPart part) {

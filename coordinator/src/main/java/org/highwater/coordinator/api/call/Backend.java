@@ -40,7 +40,11 @@ public record Backend(
 
   /** The replies to these name an epoch, which a retry must name too. */
   private static final Set<Command.KindCase> NAMING_EPOCHS =
-      EnumSet.of(Command.KindCase.SUBMIT, Command.KindCase.CANCEL, Command.KindCase.PUT_LIST);
+      EnumSet.of(
+          Command.KindCase.SUBMIT,
+          Command.KindCase.EDIT,
+          Command.KindCase.CANCEL,
+          Command.KindCase.PUT_LIST);
 
   /** Each lost race means that another change got in, at another coordinator or at a first try. */
   private static final int RACES = 200;

@@ -12,6 +12,7 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.coordinator.api.query.Queries;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertDestination;

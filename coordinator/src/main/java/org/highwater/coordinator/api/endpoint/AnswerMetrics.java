@@ -19,6 +19,7 @@ import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
+import org.highwater.state.model.PublicNames;
 
 /**
  * The {@link CurrentAnswers} as Prometheus text, so that Prometheus can keep their history.
@@ -84,13 +85,14 @@ final class AnswerMetrics {
       throw backend.notReady();
     }
     List<String> named = call.parameters().getAll("query");
+    PublicNames names = backend.state().queries().publicNames();
     List<Current> wanted =
         current.all().stream()
             .filter(
                 one ->
                     named.isEmpty()
                         || named.contains(QueryIds.of(one.query().number()))
-                        || named.contains(one.query().query().name()))
+                        || named.contains(nameOf(one, names)))
             .toList();
     Exposition text = new Exposition();
     int queriesLeft = wanted.size();
@@ -101,17 +103,27 @@ final class AnswerMetrics {
       long fullSize = text.size + (MAX_BYTES - text.size) / queriesLeft--;
       byte[] json = backend.state().answers().read(head.query(), head.epoch(), head.revision());
       if (json != null) {
-        room -= add(text, one.query().query(), AnswerJson.parse(json), most, fullSize);
+        room -=
+            add(
+                text,
+                one.query().query().withName(nameOf(one, names)),
+                AnswerJson.parse(json),
+                most,
+                fullSize);
       }
     }
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
   }
 
+  private String nameOf(Current one, PublicNames names) {
+    long number = one.query().number();
+    return backend.state().queries().find(number).map(names::of).orElse(QueryIds.of(number));
+  }
+
   /** Returns how many keys it added, which it stops doing when the text has its full size. */
   private int add(Exposition text, Query query, Answer answer, long mostKeys, long fullSize) {
     String id = QueryIds.of(answer.query());
-    String labels =
-        label("query", id) + "," + label("name", query.name().isEmpty() ? id : query.name());
+    String labels = label("query", id) + "," + label("name", query.name());
     for (Answer.Status status : Answer.Status.values()) {
       text.add(
           "answer_status",

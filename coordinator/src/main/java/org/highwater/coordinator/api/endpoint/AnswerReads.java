@@ -11,6 +11,7 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.stream.AnswerExcerpt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;

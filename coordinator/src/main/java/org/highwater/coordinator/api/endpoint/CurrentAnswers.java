@@ -12,6 +12,7 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
+import org.highwater.state.model.StoredQuery;
 
 /**
  * Picks the answer that best describes each standing query now, for the status, for Prometheus and
@@ -49,8 +50,9 @@ final class CurrentAnswers {
     long nowMs = backend.fleet().clusterTimeMs();
     if (nowMs / 1000 != cachedSecond) {
       cached =
-          backend.state().catalog().plan().activeIn(PlannedQuery.STANDING).stream()
-              .flatMap(query -> of(query).stream())
+          backend.state().queries().all().stream()
+              .filter(StoredQuery::isStanding)
+              .flatMap(query -> of(query.planned()).stream())
               .toList();
       cachedSecond = nowMs / 1000;
     }

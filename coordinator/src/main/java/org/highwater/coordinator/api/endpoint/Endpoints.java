@@ -12,6 +12,9 @@ import static org.highwater.state.message.Role.VIEWER;
 import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.query.Edits;
+import org.highwater.coordinator.api.query.Queries;
+import org.highwater.coordinator.api.query.Submissions;
 import org.highwater.coordinator.api.stream.Streams;
 
 /** The whole API, and who may call what. A test holds openapi.yaml to this table. */
@@ -25,6 +28,7 @@ public final class Endpoints {
 
   public static List<Endpoint> of(Backend backend, Streams streams) {
     Submissions submissions = new Submissions(backend);
+    Edits edits = new Edits(backend);
     Queries queries = new Queries(backend);
     CurrentAnswers current = new CurrentAnswers(backend);
     AnswerReads answers = new AnswerReads(backend, current);
@@ -42,6 +46,8 @@ public final class Endpoints {
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
         new Endpoint(GET, "/v1/queries", VIEWER, queries::list),
         new Endpoint(GET, "/v1/queries/{id}", VIEWER, queries::show),
+        new Endpoint(PATCH, "/v1/queries/{id}", OPERATOR, edits::edit),
+        new Endpoint(POST, "/v1/queries/{id}/explain", VIEWER, edits::explain),
         new Endpoint(DELETE, "/v1/queries/{id}", OPERATOR, queries::cancel),
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
         new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),

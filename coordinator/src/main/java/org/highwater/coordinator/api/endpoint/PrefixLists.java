@@ -26,7 +26,6 @@ import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
-import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
@@ -163,8 +162,8 @@ public final class PrefixLists {
 
   /** The ids of the standing queries that use it. */
   private static List<String> usersOf(String name, Catalog catalog) {
-    return catalog.plan().queries().stream()
-        .filter(query -> query.lastEpoch() == PlannedQuery.STANDING && query.uses(name))
+    return catalog.plan().standing().stream()
+        .filter(query -> query.uses(name))
         .map(query -> QueryIds.of(query.number()))
         .toList();
   }

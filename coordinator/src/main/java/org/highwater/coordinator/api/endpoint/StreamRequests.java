@@ -9,6 +9,7 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.stream.AnswerExcerpt;
 import org.highwater.coordinator.api.stream.Streams;
 import org.highwater.state.machine.AnswerState;

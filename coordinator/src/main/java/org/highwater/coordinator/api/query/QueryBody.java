@@ -1,4 +1,4 @@
-package org.highwater.coordinator.api.endpoint;
+package org.highwater.coordinator.api.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
@@ -32,6 +32,15 @@ final class QueryBody {
                   .put("length", e.length())
                   .put("mistake", e.mistake())
                   .put("suggestion", e.suggestion()));
+    } catch (InvalidQueryException e) {
+      throw Problem.malformed(e.field(), e.problem());
+    }
+  }
+
+  /** The query as the body of an edit would leave it. */
+  static Query patch(Call call, Query present, DeviceNames names) {
+    try {
+      return QueryJson.patched(present, QueryJson.readTree(call.body()), names);
     } catch (InvalidQueryException e) {
       throw Problem.malformed(e.field(), e.problem());
     }

@@ -1,27 +1,27 @@
-package org.highwater.coordinator.api.endpoint;
+package org.highwater.coordinator.api.query;
 
 import java.util.List;
 import java.util.function.Function;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
-import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.QueryState;
 import org.highwater.state.message.Command;
+import org.highwater.state.model.PublicNames;
 import org.highwater.state.model.StoredQuery;
 
 /** Listing, showing and cancelling queries. */
-final class Queries {
+public final class Queries {
   private final Backend backend;
 
-  Queries(Backend backend) {
+  public Queries(Backend backend) {
     this.backend = backend;
   }
 
-  Reply list(Call call) {
+  public Reply list(Call call) {
     String state = call.parameters().get("state");
     String owner = call.parameters().get("owner");
     if (state != null && !state.matches("standing|cancelled")) {
@@ -32,14 +32,15 @@ final class Queries {
       throw Problem.malformed("envelope", "must be outside");
     }
     backend.catchUp();
+    PublicNames names = backend.state().queries().publicNames();
     return ArrayReply.of(
         "queries",
         confirmed().stream()
             .filter(query -> state == null || state.equals(QueryViews.state(query)))
-            .filter(query -> owner == null || owner.equals(query.receipt().getOwner()))
+            .filter(query -> owner == null || owner.equals(query.owner()))
             .filter(
                 query -> envelope == null || backend.admission().isOutsideEnvelope(query.planned()))
-            .map(query -> QueryViews.current(query, backend.admission()))
+            .map(query -> QueryViews.current(query, names, backend.admission()))
             .iterator());
   }
 
@@ -51,12 +52,16 @@ final class Queries {
         .toList();
   }
 
-  Reply show(Call call) {
+  public Reply show(Call call) {
     backend.catchUp();
     return onceConfirmed(
         backend,
         find(backend, call.pathParameter("id")).number(),
-        query -> Reply.json(QueryViews.current(query, backend.admission())));
+        query ->
+            Reply.json(
+                QueryViews.current(
+                        query, backend.state().queries().publicNames(), backend.admission())
+                    .set("versions", QueryViews.versions(query))));
   }
 
   /** The reply about a saved query, once the switches have it and its first epoch is fixed. */
@@ -71,17 +76,14 @@ final class Queries {
         needsLists, () -> backend.state().queries().findConfirmed(number).map(reply));
   }
 
-  Reply cancel(Call call) {
+  public Reply cancel(Call call) {
     Command.Builder cancel = Command.newBuilder().setCancel(number(call.pathParameter("id")));
     StoredQuery cancelled = StoredQuery.load(backend.change(call, cancel).getQuery());
-    return Reply.json(
-        Json.object()
-            .put("id", QueryIds.of(cancelled.number()))
-            .put("last_epoch", cancelled.planned().lastEpoch()));
+    return Reply.json(QueryViews.cancelled(cancelled));
   }
 
   /** Throws a 404 or 410 only where that is certain. */
-  static StoredQuery find(Backend backend, String id) {
+  public static StoredQuery find(Backend backend, String id) {
     long number = number(id);
     return backend
         .lookUp(() -> backend.state().queries().find(number))

@@ -1,0 +1,137 @@
+package org.highwater.cli.query;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Figures;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.SavedEdit;
+import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code edit} command. Change a standing query. */
+@Command(
+    name = "edit",
+    description = {
+      "Change a standing query. It keeps its id, history, alert rules and firing alerts.",
+      "Give the whole new query, or only the parts that change. Its key and measure cannot change."
+    },
+    footerHeading = "%nExample:%n",
+    footer = "  highwater query edit floods --threshold '12 Gbps'")
+final class EditCommand extends RemoteCommand {
+  @Parameters(index = "0", paramLabel = "ID", description = "The query's id or name.")
+  String idOrName;
+
+  @Mixin QueryArgument whole;
+
+  @Option(
+      names = "--threshold",
+      paramLabel = "TEXT",
+      description = "As after > in a query, such as '12 Gbps' or 1%%.")
+  String threshold;
+
+  @Option(names = "--within", paramLabel = "TEXT", description = "As after WITHIN, such as 10%%.")
+  String within;
+
+  @Option(names = "--delta", paramLabel = "CHANCE", description = "As after DELTA, such as 1e-9.")
+  Double delta;
+
+  @Option(
+      names = "--where",
+      paramLabel = "TEXT",
+      description = "As after WHERE. It replaces the whole filter, and '' removes it.")
+  String where;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "Running the command again with the same key saves no second version.")
+  String key;
+
+  @Override
+  protected int run(HighwaterClient client, Output output) throws IOException {
+    String id = QueryNames.idOf(client, idOrName);
+    Query present = QueryJson.parse(client.query(id).json().path("query"));
+    ObjectNode patch = patch(present, DeviceNames.of(client::deviceNames));
+    SavedEdit saved = Saving.once(key, output, used -> client.edit(id, patch, used));
+    output.say(saved.json().path("text").asText());
+    output.done(
+        "Saved as version %d of %s. Its first answer is for epoch %d, which closes at %s."
+            .formatted(
+                saved.version(),
+                id,
+                saved.fromEpoch(),
+                Figures.time(Epochs.closeMs(saved.fromEpoch()))),
+        saved.json(),
+        Column.text("ID", "id"),
+        Column.number("VERSION", "version"),
+        Column.number("FROM", "from_epoch"));
+    Verdicts.sayPrice(saved.json(), output);
+    return 0;
+  }
+
+  private ObjectNode patch(Query present, DeviceNames names) throws IOException {
+    ObjectNode patch =
+        whole.source == null && whole.file == null ? object() : patchTo(whole.read(names), present);
+    if (whole.name != null) {
+      patch.put("name", whole.name);
+    }
+    if (delta != null) {
+      patch.put("delta", delta);
+    }
+    ObjectNode clauses = QueryJson.patchTo(clauses(present, names));
+    if (threshold != null) {
+      patch.set("threshold", clauses.get("threshold"));
+    }
+    if (within != null) {
+      patch.set("epsilon", clauses.get("epsilon"));
+    }
+    if (where != null) {
+      patch.set("filter", clauses.get("filter"));
+    }
+    if (patch.isEmpty()) {
+      throw QuerySources.malformed(
+          "give the new query, or any of --threshold, --within, --delta, --where and --name");
+    }
+    return patch;
+  }
+
+  /** A query that is given without a name keeps the one that it has. */
+  private static ObjectNode patchTo(Query wanted, Query present) {
+    if (!present.canBeEditedTo(wanted)) {
+      throw QuerySources.malformed(
+          "a query's key and measure cannot be edited; use 'query add' for a new one");
+    }
+    ObjectNode patch = QueryJson.patchTo(wanted);
+    return wanted.name().isEmpty() ? patch.without("name") : patch;
+  }
+
+  /** The options, read as clauses of a query with the same measure and stand-ins for the rest. */
+  private Query clauses(Query present, DeviceNames names) {
+    String measure =
+        switch (present.measure().kind()) {
+          case BYTES -> "SUM(bytes)";
+          case PACKETS -> "SUM(packets)";
+          case DISTINCT -> "COUNT(DISTINCT " + present.measure().items().get(0) + ")";
+        };
+    String text =
+        "SELECT %s\n%s\nHAVING %s > %s\nWITHIN %s"
+            .formatted(
+                present.key().get(0),
+                where == null || where.isBlank() ? "" : "WHERE " + where,
+                measure,
+                requireNonNullElse(threshold, "1"),
+                requireNonNullElse(within, "10%"));
+    return QuerySources.parse(text, "", names).get(0);
+  }
+}

@@ -1,0 +1,172 @@
+package org.highwater.coordinator.api.query;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.highwater.admission.decision.Proposal;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Offers;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.state.model.Allowance;
+
+/** Admission's verdict on a new query or an edit, and the replies that follow from it. */
+final class Assessment {
+  /** Each lost race means that another query got in, so only the last few to fit lose several. */
+  static final int ROUNDS = 12;
+
+  private final Backend backend;
+  private final Proposal proposal;
+  private final Allowance allowance;
+  private final Catalog catalog;
+  private final Verdict verdict;
+
+  /**
+   * Blocks until admission knows the traffic.
+   *
+   * @param replaces the number of the query that is edited
+   */
+  Assessment(
+      Backend backend, Query query, OptionalLong replaces, Allowance allowance, Catalog catalog) {
+    requireLists(query, catalog);
+    this.backend = backend;
+    this.allowance = allowance;
+    this.catalog = catalog;
+    proposal = new Proposal(query, replaces, allowance.maxShare());
+    verdict = backend.admissionWithFreshStats().assess(proposal, catalog);
+  }
+
+  /** The budget that is short; empty if the query fits them all. */
+  Optional<Budget> shortBudget() {
+    return verdict instanceof Verdict.Refused refused
+        ? Optional.of(refused.budget())
+        : Optional.empty();
+  }
+
+  boolean fitsBudgetsAndQuota() {
+    return shortBudget().isEmpty() && allowance.violation(share()).isEmpty();
+  }
+
+  /**
+   * The submission that saves the query, or that makes its refusal final.
+   *
+   * @param round how many assessments of this request came before
+   * @param firstPlanVersion the plan that the first of them saw
+   */
+  Command.Builder command(String idempotencyKey, int round, long firstPlanVersion) {
+    if (!(verdict instanceof Verdict.Admitted admitted)) {
+      return AdmissionCodec.refuse(
+          proposal.query(), idempotencyKey, shortBudget().orElseThrow(), catalog.plan().version());
+    }
+    // Every other time, since such a claim needs room for one more measurement.
+    boolean despiteCancels =
+        round % 2 == 1 && backend.state().queries().hasFreedCapacitySince(firstPlanVersion);
+    Verdict.Admitted claimed =
+        despiteCancels
+            ? new Verdict.Admitted(
+                admitted.envelope(), admitted.claim().despiteCancels(), admitted.ownMeasurement())
+            : admitted;
+    return AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share());
+  }
+
+  /** As {@link Problem#unlessDone}, with the offers in a refusal. */
+  Outcome unlessRefused(Outcome outcome) {
+    if (outcome.getCode() == Outcome.Code.OVER_QUOTA && verdict instanceof Verdict.Admitted) {
+      throw new Problem(Problem.Kind.OVER_QUOTA, outcome.getDetail())
+          .with(overQuota().orElseGet(Json::object));
+    }
+    if (outcome.getCode() == Outcome.Code.REFUSED && verdict instanceof Verdict.Refused refused) {
+      Counter.builder("highwater.submissions.refused")
+          .description("Queries that did not fit, by the budget that was short")
+          .tag("budget", refused.budget().label())
+          .register(backend.metrics())
+          .increment();
+      throw new Problem(Problem.Kind.DOES_NOT_FIT, refused.detail())
+          .with(QueryViews.verdict(proposal.query(), refused));
+    }
+    return unlessDone(outcome);
+  }
+
+  /** For an outcome that no verdict explains, such as an earlier attempt's. */
+  static Outcome unlessDone(Outcome outcome) {
+    if (outcome.getCode() == Outcome.Code.REFUSED) {
+      throw new Problem(Problem.Kind.DOES_NOT_FIT, outcome.getDetail())
+          .with(Json.object().put("budget", outcome.getExceededBudget()));
+    }
+    return Problem.unlessDone(outcome);
+  }
+
+  /** What saving it would lead to, leaving its name aside. */
+  ObjectNode explanation() {
+    ObjectNode json = priced();
+    return verdict instanceof Verdict.Refused
+        ? json.put("verdict", "does_not_fit")
+        : overQuota()
+            .map(refusal -> refusal.put("verdict", "over_quota"))
+            .orElseGet(() -> json.put("verdict", "fits"));
+  }
+
+  private ObjectNode priced() {
+    return QueryViews.verdict(proposal.query(), verdict).put("quota_share", share());
+  }
+
+  /** The reason and the offers; empty if the query is within the quota. */
+  private Optional<ObjectNode> overQuota() {
+    return allowance
+        .violation(share())
+        .map(
+            reason -> {
+              Offers offers = backend.admission().offers(proposal, catalog);
+              return priced()
+                  .put(
+                      "detail",
+                      allowance.hasTooManyQueries() ? reason : reason + ". " + offers.sentence())
+                  .set("offer", QueryViews.offers(proposal.query(), offers));
+            });
+  }
+
+  /** An edit by an unlimited token does not take a query out of its owner's quota. */
+  private double share() {
+    return allowance.token().getUnlimited() && allowance.replacedShare() == 0
+        ? 0
+        : backend.admission().shareOf(verdict.cost(), catalog);
+  }
+
+  /** Counts an assessment that was out of date by the time that the log reached it. */
+  static Counter reassessments(Backend backend) {
+    return Counter.builder("highwater.submissions.reassessed")
+        .description("Submissions assessed again because the plan changed meanwhile")
+        .register(backend.metrics());
+  }
+
+  static Optional<String> lackedList(Query query, Catalog catalog) {
+    return query.effectiveFilter().listNames().stream()
+        .filter(name -> catalog.plan().newestList(name).filter(ListVersion::isStanding).isEmpty())
+        .findFirst();
+  }
+
+  static void requireLists(Query query, Catalog catalog) {
+    lackedList(query, catalog)
+        .ifPresent(
+            name -> {
+              String field =
+                  query.filter().listNames().contains(name)
+                      ? "filter"
+                      : query.key().stream().anyMatch(part -> part.list().equals(name))
+                          ? "key"
+                          : "measure.distinct";
+              throw Problem.malformed(
+                  field,
+                  "there is no prefix list named " + name + "; save it with PUT /v1/lists/" + name);
+            });
+  }
+}

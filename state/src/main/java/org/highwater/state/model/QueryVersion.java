@@ -1,0 +1,153 @@
+package org.highwater.state.model;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.highwater.core.budget.Cost;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Filter;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.Receipt;
+import org.highwater.state.message.SavedVersion;
+import org.highwater.wire.codec.PlanCodec;
+
+/**
+ * One version of a saved query: its entry in the plan, and what was decided at its admission.
+ *
+ * @param savedBytes the most that it takes in a backup, which is more than it takes in the plan
+ * @param memoryBytes about what it takes of the heap
+ */
+public record QueryVersion(
+    PlannedQuery planned, Receipt receipt, long savedBytes, long memoryBytes) {
+  /** Tags, lengths, and the numbers that a cancel, a restore or a larger envelope adds. */
+  private static final int GROWTH_BYTES = 96;
+
+  public QueryVersion(PlannedQuery planned, Receipt receipt) {
+    this(
+        planned,
+        receipt,
+        save(planned, receipt).getSerializedSize() + (long) GROWTH_BYTES,
+        memoryBytes(planned.query(), receipt));
+  }
+
+  public Query query() {
+    return planned.query();
+  }
+
+  /**
+   * Whether a request with its idempotency key asks for it again. The same body does, even if the
+   * switches' names in it now stand for other ids.
+   *
+   * @param bodyDigest 0 for none
+   */
+  public boolean isRepeatedBy(Query query, long bodyDigest) {
+    return wasSentAs(bodyDigest) || planned.query().equals(query);
+  }
+
+  public boolean wasSentAs(long bodyDigest) {
+    return bodyDigest != 0 && bodyDigest == receipt.getBodyDigest();
+  }
+
+  /** What it added to the cost of the other queries when it was admitted. */
+  public Cost cost() {
+    return AdmissionCodec.cost(receipt.getCostList());
+  }
+
+  /** The envelope that it was admitted with. */
+  public Envelope firstEnvelope() {
+    return receipt.getEnvelopeFromEpoch() == 0
+        ? planned.envelope()
+        : new Envelope(receipt.getFirstEnvelopeTotal(), receipt.getFirstEnvelopeBusiestSwitch())
+            .withEpsilonPart(planned.envelope().epsilonPart());
+  }
+
+  /** The first epoch for which its present envelope holds. */
+  public long envelopeFromEpoch() {
+    return Math.max(planned.firstEpoch(), receipt.getEnvelopeFromEpoch());
+  }
+
+  /** The first epoch in the reply that acknowledged it, which a retry must repeat. */
+  public long toldFirstEpoch() {
+    return Math.max(planned.firstEpoch(), receipt.getToldFirstEpoch());
+  }
+
+  QueryVersion raised(Envelope to, long fromEpoch, long planVersion) {
+    return new QueryVersion(
+        planned.withEnvelope(planned.envelope().raisedTo(to), planVersion),
+        receipt.toBuilder()
+            .setEnvelopeFromEpoch(fromEpoch)
+            .setFirstEnvelopeTotal(firstEnvelope().total())
+            .setFirstEnvelopeBusiestSwitch(firstEnvelope().busiestSwitch())
+            .build());
+  }
+
+  QueryVersion endingWith(long lastEpoch, long planVersion) {
+    return with(
+        planned
+            .withEpochs(planned.firstEpoch(), lastEpoch)
+            .withPlanVersions(planned.addedVersion(), planVersion));
+  }
+
+  /** Switches need not be told: it does no harm that they measure it too soon. */
+  QueryVersion postponedTo(long epoch) {
+    return with(planned.withEpochs(Math.max(epoch, planned.firstEpoch()), planned.lastEpoch()));
+  }
+
+  /**
+   * @param wasTold whether a client may have been told its first epoch
+   */
+  QueryVersion broughtForwardTo(long epoch, boolean wasTold) {
+    return new QueryVersion(
+        planned.withEpochs(Math.min(epoch, planned.firstEpoch()), planned.lastEpoch()),
+        receipt.toBuilder().setToldFirstEpoch(wasTold ? toldFirstEpoch() : 0).build());
+  }
+
+  QueryVersion with(PlannedQuery other) {
+    return new QueryVersion(other, receipt);
+  }
+
+  /** What the first release took for its memory, which left out much of a filter. */
+  public long firstReleaseBytes() {
+    return fixedAndPlainValueBytes(planned.query().filter());
+  }
+
+  private static long fixedAndPlainValueBytes(Filter filter) {
+    int values = filter.srcIp().size() + filter.dstIp().size();
+    values += filter.srcPort().size() + filter.dstPort().size() + filter.proto().size();
+    return 600 + 40L * values;
+  }
+
+  private static long memoryBytes(Query query, Receipt receipt) {
+    Filter filter = query.filter();
+    return fixedAndPlainValueBytes(filter)
+        + 40L * (filter.device().size() + filter.inIf().size())
+        + filter.lists().stream()
+            .flatMap(condition -> condition.labels().stream())
+            .mapToLong(label -> 48L + label.getBytes(UTF_8).length)
+            .sum()
+        + query.name().length()
+        + receipt.getIdempotencyKey().length();
+  }
+
+  SavedVersion save() {
+    return save(planned, receipt);
+  }
+
+  private static SavedVersion save(PlannedQuery planned, Receipt receipt) {
+    return SavedVersion.newBuilder()
+        .setPlanned(PlanCodec.encode(planned))
+        .setName(planned.query().name())
+        .setReceipt(receipt)
+        .setPendingEdit(planned.isPendingEdit())
+        .build();
+  }
+
+  static QueryVersion load(SavedVersion saved) {
+    PlannedQuery planned = PlanCodec.decode(saved.getPlanned());
+    return new QueryVersion(
+        planned
+            .withQuery(planned.query().withName(saved.getName()))
+            .withPendingEdit(saved.getPendingEdit()),
+        saved.getReceipt());
+  }
+}
