@@ -41,7 +41,7 @@ public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
   /** The edition of the rules for requests that every new one names. */
-  public static final int RULES = 4;
+  public static final int RULES = 5;
 
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
@@ -83,7 +83,7 @@ public final class ClusterState implements ReplicatedState {
             .description("Writing a snapshot, during which nothing is applied")
             .register(metrics);
     Gauge.builder("highwater.plan.queries", () -> catalog.plan().queries().size())
-        .description("Queries in the plan, with those cancelled in about the last minute")
+        .description("Queries in the plan, with those cancelled or edited in about the last minute")
         .register(metrics);
   }
 

@@ -6,9 +6,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import org.highwater.core.flow.HeldTraffic;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
@@ -93,11 +93,10 @@ public final class Collector {
     try {
       StreamId id = settings.protocol().identify(from, datagram, length);
       sender = id;
-      Exporter exporter = exporters.find(id, arrivalMs);
+      Exporter exporter = exporters.find(id, datagram, arrivalMs);
       if (exporter == null) {
         router.lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS, id, arrivalMs);
       } else {
-        exporter.from = from;
         read(exporter, datagram, length, arrivalMs);
       }
     } catch (MalformedInputException damage) {
@@ -153,8 +152,12 @@ public final class Collector {
     Counter gap = epochs.losses().gap(epoch);
     if (gap == null) {
       Doubt doubt = doubt();
+      if (doubt == null && expectsStatement()) {
+        return false;
+      }
+      doubt = doubt == null ? router.unmonitoredIngress() : doubt;
       if (doubt == null) {
-        return exporters.awaited().noneMatch(each -> each.intake.expectsStatement(drainedMs));
+        return true;
       }
       if (drainedMs < Epochs.closeMs(epoch) + doubt.patienceMs()) {
         return false;
@@ -182,7 +185,13 @@ public final class Collector {
     if (!known.areKept() && known.get().size() > settings.streams()) {
       return new Doubt(Counter.STREAMS_NOT_SAVED, known, patienceMs);
     }
-    return firstDoubt(intake -> intake.doubt(drainedMs));
+    Doubt losing = router.declaredLosses.doubt(drainedMs);
+    return losing != null ? losing : firstDoubt(intake -> intake.doubt(drainedMs));
+  }
+
+  private boolean expectsStatement() {
+    return router.declaredLosses.expectsStatement(drainedMs)
+        || exporters.awaited().anyMatch(each -> each.intake.expectsStatement(drainedMs));
   }
 
   private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {
@@ -205,24 +214,6 @@ public final class Collector {
     if (timeMs < drainedMs - MAX_UNREAD_MS) {
       clockStepped(drainedMs, timeMs);
     }
-  }
-
-  /** Where the streams that carry traffic send from. */
-  public synchronized Set<InetSocketAddress> senders() {
-    return exporters.senders();
-  }
-
-  /**
-   * Says that the exporter which sends from here is waiting for packets, with none left to send.
-   */
-  public synchronized void seenWaiting(InetSocketAddress from, long timeMs) {
-    exporters.sendingFrom(from).forEach(each -> each.intake.seenWaiting(timeMs));
-  }
-
-  /** Says that an exporter has just lost packets, which any flow that it still holds may lack. */
-  public synchronized void lostBeforeExport(Counter why, long timeMs) {
-    router.note(why, "an exporter on this host", timeMs);
-    epochs.markIncompleteUntil(timeMs + router.delay.ms(), why);
   }
 
   /** Gives records in the order of their epochs, and roughly in time order within one. */
@@ -251,6 +242,10 @@ public final class Collector {
 
   public synchronized InputSampling sampling(long epoch) {
     return epochs.losses().sampling(epoch, settings.largestPacketBytes());
+  }
+
+  public synchronized InputLoss countedLoss(long epoch) {
+    return epochs.countedLoss(epoch);
   }
 
   public synchronized int unknownFields(long epoch) {
