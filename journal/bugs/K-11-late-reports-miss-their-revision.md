@@ -39,7 +39,7 @@ What is left has five parts.
 - **Memory runs short.** An epoch that is dropped from memory is dropped from the disk too. Next, read it back for its revision.
 - **The disk cannot take it, or it is not read back.** A disk that is too slow for an epoch between two closes, or that is at the files' limit, protects no whole epoch.
   A revoked certificate's frames are never read back, since a start cannot tell a contributor's from those of a thief whose replacement contributed.
-- **A start is forced, or a backup restored.** The new history closes every earlier epoch to revisions, so reports and exports that were still due never come in. That broke `EXPORTS` in [one epoch of 22](../runs/review-of-saved-reports.md).
+- **A start is forced, or a backup restored.** This now makes [another cluster](../new-clusters.md), which owes no revision of the old one's answers. It closes every earlier epoch to revisions, so reports and exports that were still due never come in. That broke `EXPORTS` in [one epoch of 22](../runs/review-of-saved-reports.md).
   No fix is possible for an epoch that the lost history may have revised: the new one cannot tell whether a client has read a revision of that number, and a second would differ from it.
 
 A restart forgets that the window was held, so it should begin where the log says. The run with 4,000 switches has not been repeated.
@@ -52,7 +52,7 @@ A restart forgets that the window was held, so it should begin where the log say
 `SavedReportsTest` and `OutagesTest.alsoIfTheHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.
 Without any excuse, 2 of the simulation's first 300 seeds failed, 46 and 241, and none does now.
 
-`norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer`, `StartConfirmationTest.aLateReportIsRevisedAcrossAForcedStart`, `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` and `lateReportsAreRevisedInTimeOnFullLinks` are marked as expected to fail.
+`norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer`,  `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` and `lateReportsAreRevisedInTimeOnFullLinks` are marked as expected to fail.
 In seed 165 of `FULL_LINKS` an outage splits most of the fleet's reports of one epoch. They were never joined before, and now take over 12 s to cross the links.
 
 On real processes, `lab chaos --seed 7303 --live --workload wide,switches=9,load=0.1 --queries 150 --kinds kill-all --faults 2` had lost three epochs of the busiest switch, and one of all exporters.

@@ -1,6 +1,6 @@
 # L-18. A forced start on a fast clock closed epochs that were still to come
 
-**Open.** If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
+**Fixed.** See [the end](#outcome). At `d24b93b8` this remained. If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
 
 ## How it showed
 
@@ -69,3 +69,7 @@ After every forced start, and every restore with fewer than three voters, no que
 
 Until another clock is heard, nothing expires, even in a cluster with no query.
 Three saved messages have new fields. An old log is replayed as it was first applied.
+
+## Outcome
+
+A restore makes [a new cluster](../new-clusters.md), which names no epoch before `Begin`. That is stamped with the cluster's time, which one fast clock cannot move while switches are heard. `HistoriesIT.aBackupThatASoleFastClockRestoresBeginsByTheSwitchesTime` tests it.

@@ -1,6 +1,6 @@
 # L-35. Restoring a snapshot made a revoked token valid again
 
-**Open.** After a snapshot's restore or a forced start, a token that was revoked only in the lost history is valid until a coordinator whose disk has that revocation rejoins, and for good if none does. If it is the last administrator's token without an expiry, it stays valid until another is issued. The runbook says what to do. *Partly fixed.*
+**Fixed.** See [the end](#outcome). At `d24b93b8` this remained. After a snapshot's restore or a forced start, a token that was revoked only in the lost history is valid until a coordinator whose disk has that revocation rejoins, and for good if none does. If it is the last administrator's token without an expiry, it stays valid until another is issued. The runbook says what to do. *Partly fixed.*
 
 ## How it showed
 
@@ -51,3 +51,7 @@ The tester's two cases were run again on real processes, once each, and ended ri
 
 A coordinator reads its log once more before it sets it aside, and applies the part from before the first query. The data directory has a new file, and `CarryRevocations` a new field.
 A revocation that reached a disk but was never acknowledged is carried too.
+
+## Outcome
+
+"No fix is possible" was wrong. It assumed that ending every token locks out whoever restores, but the offline command can print a new one. So [a new cluster](../new-clusters.md) suspends them all. `RunbookIT.aQueryOutlivesAForcedStartAndTwoRestoresAndNoRevokedTokenReturns` and `SuccessionTest` test it.

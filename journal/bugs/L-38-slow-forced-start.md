@@ -1,6 +1,6 @@
 # L-38. A slow forced start was taken for a wrong clock, and lost the epochs after it
 
-**Open.** If a coordinator's machine boots again after a forced start or a restore, before another clock has confirmed its time, the epochs until the coordinator is back get no answer, though all clocks are right. Outside Linux, a restart of the process is enough. The same holds until a leader first sees a start that another coordinator stamped, if that takes over 2.5 s. After a start on a clock that really was slow, the epochs until the confirmation get none either.
+**Fixed.** See [the end](#outcome). At `d24b93b8` this remained. If a coordinator's machine boots again after a forced start or a restore, before another clock has confirmed its time, the epochs until the coordinator is back get no answer, though all clocks are right. Outside Linux, a restart of the process is enough. The same holds until a leader first sees a start that another coordinator stamped, if that takes over 2.5 s. After a start on a clock that really was slow, the epochs until the confirmation get none either.
 
 ## How it showed
 
@@ -38,3 +38,7 @@ A sole coordinator was also killed 15 s after a forced start, with its switch aw
 ## Cost
 
 The data directory has one more small file after a forced start or a restore. `ConfirmStart` has a field that only the attempt set. An old log is replayed as it was first applied.
+
+## Outcome
+
+Nothing is counted back any more. The epochs of [a new cluster](../new-clusters.md) start at its `Begin`, before which it is not ready, and from then on it owes every one. `HistoriesIT.aRebootJustAfterAForcedStartCostsNoEpoch` tests it.

@@ -1,6 +1,6 @@
 # L-5. A forced start or a restored snapshot published epochs again, with other content
 
-**Open.** If the forced coordinator's clock and most of the others, the switches' included, have gone back together by more than the outage lasted, a forced start or a restore publishes epochs again, with other content. *No fix is possible.*
+**Contained under another cluster id.** See [the end](#outcome). At `d24b93b8` this remained. If the forced coordinator's clock and most of the others, the switches' included, have gone back together by more than the outage lasted, a forced start or a restore publishes epochs again, with other content. *No fix is possible.*
 
 ## How it showed
 
@@ -41,3 +41,7 @@ The original case was run again after the first fix, on a lab of three coordinat
 The epochs of the outage, and up to two more, never get an answer. After a forced start nothing is published until a switch or another coordinator has been heard for 2 s, which is normally before the first answer is due.
 If half of the clocks or more are ahead, answers wait until the cluster's time reaches them or more coordinators return, and are then published late.
 A coordinator that restarts before the confirmation closes the epochs until then too. The log has a new command, and snapshots have new fields.
+
+## Outcome
+
+A forced start makes [a new cluster](../new-clusters.md). If every clock has gone back, it still publishes those epochs, but under its own id, and no client or token follows it unawares. `HistoriesIT.anEpochThatIsPublishedAgainAfterEveryClockWentBackIsAnotherClusters` shows that, and `theSwitchesKeepASlowClockFromPublishingAnEpochAgain` the case with right switches.

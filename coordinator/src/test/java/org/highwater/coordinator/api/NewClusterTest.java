@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.admission.decision.Proposal;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.QueryJson;
@@ -129,7 +130,7 @@ class NewClusterTest extends TwoNodes {
   void aQueryThatWasPendingIsAnsweredFromItsFirstEpoch(long deliveredAfterMs) {
     Query query = QueryJson.parse(Node.QUERY.getBytes(StandardCharsets.UTF_8));
     Verdict verdict =
-        a.backend.admissionWithFreshStats().assess(query, a.backend.state().catalog());
+        a.backend.admissionWithFreshStats().assess(Proposal.of(query), a.backend.state().catalog());
     a.backend
         .submitter()
         .request(

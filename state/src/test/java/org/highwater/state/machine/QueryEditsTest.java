@@ -267,7 +267,8 @@ class QueryEditsTest {
                     .addAllBatches(
                         AnswerBatchCodec.pack(
                             List.of(Samples.answer(1, epoch, revision, "0-" + (1 + revision))),
-                            madeBy))));
+                            madeBy,
+                            "cluster"))));
     return replica.state.answers().lastPosition() > before;
   }
 

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * those releases, with the script beside them. Every process runs at the time of its archive.
  */
 @Timeout(240)
-class UpgradeIT {
+class EarlierReleasesIT {
   /** These tell of the moment of the request, and not of what was saved. */
   private static final Set<String> PASSING = Set.of("traffic", "next_epoch", "trouble");
 
@@ -60,8 +60,18 @@ class UpgradeIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"71beb445", "71beb445-forced", "d24b93b8", "d24b93b8-forced"})
-  void dataDirectoriesOpenWhole(String release) throws Exception {
+  @ValueSource(strings = {"71beb445", "d24b93b8"})
+  void logsOpenWhole(String release) throws Exception {
+    assertDataDirectoriesOpen(release);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"71beb445-forced", "d24b93b8-forced"})
+  void soDoSnapshotsWithTheLogOfAForcedStart(String release) throws Exception {
+    assertDataDirectoriesOpen(release);
+  }
+
+  private void assertDataDirectoriesOpen(String release) throws Exception {
     JsonNode recorded = unpack(release);
     for (String name : List.of(A, B, C)) {
       Files.move(
@@ -140,7 +150,8 @@ class UpgradeIT {
   /** Leaves every coordinator stopped, with an empty disk. */
   private JsonNode unpack(String release) throws IOException {
     try (var archive =
-        new ZipInputStream(UpgradeIT.class.getResourceAsStream("/upgrade/" + release + ".zip"))) {
+        new ZipInputStream(
+            EarlierReleasesIT.class.getResourceAsStream("/upgrade/" + release + ".zip"))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path path = directory.resolve(entry.getName());
         Files.createDirectories(entry.isDirectory() ? path : path.getParent());
