@@ -18,6 +18,7 @@ import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.mitigate.MitigateCommand;
 import org.highwater.cli.names.ListsCommand;
 import org.highwater.cli.node.CoordinatorCommand;
+import org.highwater.cli.node.SourceCommand;
 import org.highwater.cli.node.SwitchCommand;
 import org.highwater.cli.query.QueryCommand;
 import picocli.CommandLine;
@@ -48,6 +49,7 @@ import picocli.CommandLine.ScopeType;
       BackupCommand.class,
       CoordinatorCommand.class,
       SwitchCommand.class,
+      SourceCommand.class,
       CertCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,

@@ -14,7 +14,7 @@ import org.highwater.traffic.SourceOptions;
  * <p>It follows a few hundred flows in a direct-mapped table of 6 kB. A flow keeps its slot until
  * its next record is overdue, so that a busy exporter cannot displace every flow before then.
  */
-final class ActiveTimeoutDetector {
+public final class ActiveTimeoutDetector {
   /** Any one flow is enough, and on a real link most long records are followed by another. */
   private static final int SLOTS = 256;
 
@@ -40,7 +40,7 @@ final class ActiveTimeoutDetector {
   private final long[] lengthsMs = new long[SLOTS];
 
   /** Takes the batch's first record, and says whether it completes the evidence. */
-  boolean observe(RecordBatch one, long startMs, long endMs, int endReason) {
+  public boolean observe(RecordBatch one, long startMs, long endMs, int endReason) {
     long lengthMs = endMs - startMs;
     if (lengthMs < MIN_LENGTH_MS || mayHaveEnded(one.header[0], endReason)) {
       return false;
@@ -73,7 +73,7 @@ final class ActiveTimeoutDetector {
   }
 
   /** TCP flags are left out, since they differ between the records of one flow. */
-  static long fingerprint(RecordBatch one) {
+  public static long fingerprint(RecordBatch one) {
     long header = one.header[0];
     long hash =
         Header.of(

@@ -36,6 +36,10 @@ public final class Collector {
   /** How far an exporter's clock may be ahead. Some exporters give times in whole seconds. */
   public static final int MAX_SKEW_MS = 1_000;
 
+  /** How long before its arrival a header of flows may be stamped. */
+  public static final int MAX_HEADER_AGE_MS =
+      StreamIntake.HEADER_ERROR_MS + FlowIntake.LONGEST_TRANSIT_MS;
+
   /**
    * A datagram that may have lain in the socket for longer has no usable time of arrival. This is
    * the error that clocks are allowed.

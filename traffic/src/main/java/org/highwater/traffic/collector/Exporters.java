@@ -88,13 +88,7 @@ final class Exporters {
   private Exporter newExporter(StreamId id) {
     Protocol protocol = router.settings.protocol();
     ExportStream stream = protocol.newStream(id, router.settings.edges(), router.counters, scratch);
-    byId.values().stream()
-        .filter(each -> each.id.differsOnlyInDomain(id))
-        .findAny()
-        .ifPresent(sibling -> stream.join(sibling.stream));
-    byId.values().stream()
-        .filter(each -> each.id.sender().equals(id.sender()))
-        .forEach(sibling -> stream.joinSender(sibling.stream));
+    byId.values().forEach(each -> id.join(stream, each.id, each.stream));
     StreamIntake intake =
         protocol == Protocol.SFLOW
             ? new SampleIntake(router, id)

@@ -38,7 +38,7 @@ final class FlowIntake extends StreamIntake {
    * Flows carry their own times, and a stream has passed only what its headers say, so datagrams
    * may be this late: two seconds on the way, and the error that clocks are allowed.
    */
-  private static final int LONGEST_TRANSIT_MS = 2_250;
+  static final int LONGEST_TRANSIT_MS = 2_250;
 
   /** How much longer one line card may hold a packet sample than another. */
   private static final int SAMPLE_HOLD_MS = 1_000;

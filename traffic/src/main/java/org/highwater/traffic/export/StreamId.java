@@ -20,6 +20,16 @@ public record StreamId(InetAddress sender, int port, long session, long domain) 
         && equals(new StreamId(other.sender, other.port, other.session, domain));
   }
 
+  /** Has a new stream of this name share with an earlier one whatever holds for both. */
+  public void join(ExportStream stream, StreamId otherId, ExportStream other) {
+    if (differsOnlyInDomain(otherId)) {
+      stream.join(other);
+    }
+    if (sender.equals(otherId.sender)) {
+      stream.joinSender(other);
+    }
+  }
+
   @Override
   public String toString() {
     return sender.getHostAddress() + " (domain " + domain + ")";

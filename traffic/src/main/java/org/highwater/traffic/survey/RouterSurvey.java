@@ -1,0 +1,201 @@
+package org.highwater.traffic.survey;
+
+import java.net.InetSocketAddress;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.collector.ActiveTimeoutDetector;
+import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.export.ExportSink;
+import org.highwater.traffic.export.ExportStream;
+import org.highwater.traffic.export.ExportedFlow;
+import org.highwater.traffic.export.Place;
+import org.highwater.traffic.export.Protocol;
+import org.highwater.traffic.export.StreamId;
+import org.jspecify.annotations.Nullable;
+
+/** What one router's exports have shown. It reads them with the decoders that a switch uses. */
+final class RouterSurvey {
+  /** As many as a switch accepts. */
+  private static final int MAX_STREAMS = 64;
+
+  /** The most interfaces, rates or long flows that are remembered. */
+  private static final int MAX_VALUES = 4_096;
+
+  private static final int LONG_FLOW_MS = 1_000;
+
+  final SortedSet<Long> interfaces = new TreeSet<>();
+  final SortedSet<Integer> rates = new TreeSet<>();
+
+  /** The longest that a flow's first packet has waited for its export. */
+  long longestHoldMs;
+
+  /** Whether a flow's later record has had the start of an earlier one. */
+  boolean repeatsFlowStart;
+
+  private final Protocol protocol;
+  private final Counters counters = new Counters();
+  private final RecordBatch scratch = new RecordBatch();
+  private final Map<StreamId, StreamSurvey> streams = new LinkedHashMap<>();
+  private final Map<Counter, Long> lastProblemMs = new EnumMap<>(Counter.class);
+  private final Map<Long, Long> durationsByFlow = new HashMap<>();
+  private final long firstMs;
+  private long nowMs;
+
+  RouterSurvey(Protocol protocol, long firstMs) {
+    this.protocol = protocol;
+    this.firstMs = firstMs;
+  }
+
+  void accept(InetSocketAddress sender, byte[] datagram, int length, long arrivalMs) {
+    nowMs = arrivalMs;
+    try {
+      StreamSurvey stream = streamOf(protocol.identify(sender, datagram, length), datagram);
+      if (stream == null) {
+        note(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
+      } else {
+        stream.carriesTraffic |= stream.decoder.read(datagram, length, stream);
+      }
+    } catch (MalformedInputException damage) {
+      note(Counter.DATAGRAMS_DAMAGED);
+    }
+  }
+
+  private @Nullable StreamSurvey streamOf(StreamId id, byte[] datagram) {
+    if (streams.containsKey(id)) {
+      return streams.get(id);
+    }
+    for (StreamSurvey each : streams.values()) {
+      if (each.id.differsOnlyInPort(id) && each.decoder.isContinuedBy(datagram)) {
+        return each;
+      }
+    }
+    if (streams.size() < MAX_STREAMS) {
+      ExportStream decoder = protocol.newStream(id, EdgeInterfaces.ALL, counters, scratch);
+      streams.values().forEach(each -> id.join(decoder, each.id, each.decoder));
+      streams.put(id, new StreamSurvey(id, decoder));
+    }
+    return streams.get(id);
+  }
+
+  List<StreamSurvey> streamsWithTraffic() {
+    return streams.values().stream().filter(each -> each.carriesTraffic).toList();
+  }
+
+  /** Those of the second half of the watch. In the first, templates and options may be to come. */
+  List<Counter> problems() {
+    return lastProblemMs.entrySet().stream()
+        .filter(each -> each.getValue() >= (firstMs + nowMs) / 2)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private void note(Counter problem) {
+    lastProblemMs.put(problem, nowMs);
+  }
+
+  final class StreamSurvey implements ExportSink {
+    final StreamId id;
+    final ExportStream decoder;
+    boolean carriesFlows;
+
+    /** The longest timeout in its options, if they state an active one; otherwise 0. */
+    long statedTimeoutMs;
+
+    /** The active timeout that successive records of one flow have proven, or 0. */
+    long shownTimeoutMs;
+
+    private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
+    private boolean carriesTraffic;
+
+    private StreamSurvey(StreamId id, ExportStream decoder) {
+      this.id = id;
+      this.decoder = decoder;
+    }
+
+    @Override
+    public void flow(RecordBatch one, ExportedFlow flow, Place place) {
+      carriesFlows = true;
+      if (place != Place.EDGE) {
+        return;
+      }
+      packet(one, flow.samplingRate());
+      long endMs = one.timeMs[0] < 0 ? nowMs : one.timeMs[0];
+      long durationMs = Math.max(0, flow.durationMs());
+      if (one.timeMs[0] < 0) {
+        note(Counter.FRAMES_WITHOUT_TIME);
+      }
+      if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
+        note(Counter.RECORDS_WITHOUT_START);
+      }
+      if (flow.inWholeSeconds()) {
+        note(Counter.RECORDS_COARSE_TIME);
+      }
+      longestHoldMs = Math.max(longestHoldMs, nowMs - endMs + durationMs);
+      if (detector.observe(one, endMs - durationMs, endMs, flow.endReason())) {
+        shownTimeoutMs = Math.max(shownTimeoutMs, durationMs);
+      }
+      long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+      repeatsFlowStart |=
+          durationsByFlow.getOrDefault(key, durationMs) + LONG_FLOW_MS <= durationMs;
+      if (durationMs >= LONG_FLOW_MS && durationsByFlow.size() < MAX_VALUES) {
+        durationsByFlow.put(key, durationMs);
+      }
+    }
+
+    @Override
+    public void packet(RecordBatch one, int samplingRate) {
+      if (one.inIf[0] != 0 && interfaces.size() < MAX_VALUES) {
+        interfaces.add(Integer.toUnsignedLong(one.inIf[0]));
+      }
+      if (samplingRate < 1) {
+        note(Counter.RECORDS_UNKNOWN_RATE);
+      } else if (rates.size() < MAX_VALUES) {
+        rates.add(samplingRate);
+      }
+    }
+
+    @Override
+    public void exported(long exportMs) {
+      if (exportMs - Collector.MAX_SKEW_MS > nowMs
+          || exportMs + Collector.MAX_HEADER_AGE_MS < nowMs) {
+        note(Counter.EXPORTER_CLOCK_WRONG);
+      }
+    }
+
+    @Override
+    public void timeout(long timeoutMs, boolean includesActive) {
+      statedTimeoutMs = includesActive ? timeoutMs : 0;
+    }
+
+    @Override
+    public void lose(Counter why) {
+      note(why);
+    }
+
+    @Override
+    public void loseSamples(Counter why, long samples) {
+      note(why);
+    }
+
+    @Override
+    public long earliestArrivalMs() {
+      return nowMs;
+    }
+
+    @Override
+    public long latestArrivalMs() {
+      return nowMs;
+    }
+  }
+}

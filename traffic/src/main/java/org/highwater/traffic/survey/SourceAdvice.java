@@ -1,0 +1,112 @@
+package org.highwater.traffic.survey;
+
+import static java.util.stream.Collectors.joining;
+
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SortedSet;
+import java.util.stream.Stream;
+import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.live.LossLog;
+import org.highwater.traffic.survey.RouterSurvey.StreamSurvey;
+
+/**
+ * The {@code source} section of a switch's configuration for one surveyed router, in YAML, with
+ * comments on what to confirm and what to change. A fact that the exports did not show is left for
+ * the operator to fill in, and is never guessed.
+ */
+public final class SourceAdvice {
+  private final List<String> lines = new ArrayList<>();
+  private final List<String> changes = new ArrayList<>();
+
+  SourceAdvice(String from, InetAddress sender, RouterSurvey router) {
+    List<StreamSurvey> streams = router.streamsWithTraffic();
+    lines.add("source:");
+    lines.add("  from: \"" + from + "\"");
+    lines.add("  exporters: [\"" + sender.getHostAddress() + "\"]");
+    describeStreams(streams);
+    describeInterfaces(router.interfaces);
+    describeRates(router.rates);
+    List<StreamSurvey> ofFlows = streams.stream().filter(each -> each.carriesFlows).toList();
+    if (!ofFlows.isEmpty()) {
+      describeTimeouts(ofFlows, router);
+    } else if (!streams.isEmpty()) {
+      lines.add("  export_delay_ms: 0");
+    }
+    List<Counter> problems = new ArrayList<>(router.problems());
+    if (problems.remove(Counter.FRAMES_WITHOUT_TIME)) {
+      lines.add("  # Its flows have no usable end time, so idle ones will count late.");
+      lines.add("  stamp_by_arrival: true");
+    }
+    if (streams.stream().anyMatch(each -> each.decoder.cannotShowIpv6())) {
+      problems.add(Counter.EXPORTER_WITHOUT_IPV6);
+    }
+    problems.stream().map(new LossLog()::line).forEach(changes::add);
+  }
+
+  /** Whether the router or this configuration needs a change before the switch can count it all. */
+  public boolean needsChanges() {
+    return !changes.isEmpty();
+  }
+
+  public String yaml() {
+    return Stream.concat(lines.stream(), changes.stream().map(each -> "# TO FIX: " + each))
+        .collect(joining("\n", "", "\n"));
+  }
+
+  private void describeStreams(List<StreamSurvey> streams) {
+    if (streams.isEmpty()) {
+      changes.add("no record of traffic could be read; watch for longer");
+      return;
+    }
+    List<Long> domains = streams.stream().map(each -> each.id.domain()).sorted().toList();
+    lines.add("  # CONFIRM: traffic came from the domains or sub-agents " + domains + ".");
+    lines.add("  # A dead line card cannot be heard, so add any that is not among them.");
+    lines.add("  streams: " + streams.size());
+  }
+
+  private void describeInterfaces(SortedSet<Long> interfaces) {
+    lines.add(
+        interfaces.isEmpty()
+            ? "  # CONFIRM: its records name no interface, so it must monitor only the network's edge."
+            : "  # CONFIRM: traffic entered by "
+                + interfaces
+                + ". If any is a core link, list the edge's here.");
+    lines.add("  edge_interfaces: all");
+  }
+
+  private void describeRates(SortedSet<Integer> rates) {
+    if (!rates.isEmpty() && rates.last() > 1) {
+      lines.add(
+          "  # It samples, so the switch's certificate needs --max-sampling-rate "
+              + rates.last()
+              + ".");
+    }
+  }
+
+  private void describeTimeouts(List<StreamSurvey> streams, RouterSurvey router) {
+    LongSummaryStatistics timeoutsMs =
+        streams.stream()
+            .mapToLong(each -> Math.max(each.statedTimeoutMs, each.shownTimeoutMs))
+            .summaryStatistics();
+    long holdMs = Math.max(timeoutsMs.getMax(), router.repeatsFlowStart ? 0 : router.longestHoldMs);
+    if (holdMs + Collector.MAX_SKEW_MS > SourceOptions.MAX_EXPORT_DELAY_MS) {
+      changes.add(
+          "it holds flows for up to "
+              + holdMs / 1_000
+              + " s; set its active and inactive timeouts to 15 s or less");
+    } else if (timeoutsMs.getMin() == 0) {
+      changes.add(
+          "it has neither stated nor shown its active timeout; give that as active_timeout_ms");
+    } else {
+      lines.add("  active_timeout_ms: " + timeoutsMs.getMax());
+    }
+    if (router.repeatsFlowStart) {
+      lines.add("  repeats_flow_start: true");
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Watches exporters, and works out the configuration of a switch for each. */
+package org.highwater.traffic.survey;

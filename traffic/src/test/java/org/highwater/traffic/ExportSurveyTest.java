@@ -1,0 +1,99 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.InetSocketAddress;
+import java.util.List;
+import org.highwater.traffic.survey.ExportSurvey;
+import org.highwater.traffic.survey.SourceAdvice;
+import org.junit.jupiter.api.Test;
+
+class ExportSurveyTest extends ScriptedRouter {
+  private ExportSurvey survey = new ExportSurvey("ipfix://0.0.0.0:4739");
+
+  @Override
+  void send(long arrivalMs, byte[] datagram) {
+    survey.accept(router, datagram, datagram.length, arrivalMs);
+  }
+
+  private SourceAdvice advice() {
+    assertThat(survey.advice()).hasSize(1);
+    return survey.advice().getFirst();
+  }
+
+  /** Two line cards, whose sampler is first described after 5 s, in a third domain. */
+  private void exportLongFlows(int timeoutMs, boolean keepsStart) {
+    run(
+        130,
+        ms -> {
+          if (ms % 10_000 == 5_050) {
+            export(6, OPTIONS, about(48, 1).with(34, 1_000));
+          }
+          for (int card = 1; card <= 2; card++) {
+            export(card, FLOWS, flow(OTHER, 1).with(48, 1).with(10, 500L + card));
+            if (ms > timeoutMs && ms % timeoutMs == 50) {
+              export(
+                  card,
+                  FLOWS,
+                  packets(VICTIM, 9)
+                      .from(keepsStart ? 50 : ms - timeoutMs, ms)
+                      .with(48, 1)
+                      .with(10, 500L + card));
+            }
+          }
+        });
+  }
+
+  @Test
+  void aHealthyRouterNeedsNoChange() {
+    exportLongFlows(10_000, false);
+    assertThat(advice().yaml())
+        .contains(
+            "exporters: [\"192.0.2.1\"]",
+            "streams: 2",
+            "[501, 502]",
+            "--max-sampling-rate 1000",
+            "active_timeout_ms: 10000");
+    assertThat(advice().needsChanges()).as(advice().yaml()).isFalse();
+  }
+
+  @Test
+  void aTimeoutThatIsTooLongIsNamed() {
+    exportLongFlows(60_000, false);
+    assertThat(advice().yaml())
+        .contains("TO FIX: it holds flows for up to 60 s")
+        .doesNotContain("active_timeout_ms:");
+  }
+
+  @Test
+  void aRepeatedStartIsNotTakenForALongTimeout() {
+    exportLongFlows(10_000, true);
+    assertThat(advice().yaml()).contains("repeats_flow_start: true").doesNotContain("holds flows");
+  }
+
+  @Test
+  void uptimesWithoutABootAreStampedByArrival() {
+    run(10, ms -> export(1, FLOWS, packets(VICTIM, 1).with(22, ms).with(21, ms)));
+    assertThat(advice().yaml()).contains("\n  stamp_by_arrival: true");
+  }
+
+  @Test
+  void eachSflowAgentGetsItsOwnSource() {
+    survey = new ExportSurvey("sflow://0.0.0.0:6343");
+    for (String agent : List.of("192.0.2.1", "192.0.2.2")) {
+      router = new InetSocketAddress(agent, 999);
+      send(1_000, Sflow.datagram(0, Sflow.sample(7, 7, 4_096, 0, Sflow.RAW_TCP_V4)));
+    }
+    assertThat(survey.advice())
+        .hasSize(2)
+        .allSatisfy(
+            each ->
+                assertThat(each.yaml()).contains("streams: 1", "[7]", "--max-sampling-rate 4096"));
+  }
+
+  @Test
+  void anotherProtocolIsNamedAsDamage() {
+    send(1_000, Sflow.datagram(0));
+    assertThat(advice().yaml()).contains("datagrams_damaged").doesNotContain("streams:");
+  }
+}
