@@ -18,7 +18,6 @@ import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.client.StreamStart;
-import org.highwater.consensus.LogSettings;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.founding.StoppedCoordinator;
 import org.highwater.core.time.Clock;
@@ -172,10 +171,7 @@ class HistoriesIT {
     operator.start(C);
     long first = Epochs.at(System.currentTimeMillis() + 2_500) + 1;
 
-    cluster.kill(C);
-    Files.deleteIfExists(
-        LogSettings.markFile(
-            LogSettings.defaultMarkDir(), C, Path.of(cluster.process(C).dataDir())));
+    operator.cutPower(C);
     await("an epoch to pass", () -> System.currentTimeMillis() > Epochs.closeMs(first));
     cluster.resume(switches);
     operator.start(C);

@@ -15,8 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -89,6 +90,15 @@ final class Operator implements AutoCloseable {
     return new LogDisk(data, Clock.SYSTEM).snapshots().latest().orElseThrow().directory();
   }
 
+  /** Kills them, and takes the marks that their machines kept in memory. */
+  void cutPower(String... names) throws IOException {
+    cluster.kill(names);
+    for (String name : names) {
+      Path data = Path.of(cluster.process(name).dataDir());
+      Files.deleteIfExists(LogSettings.markFile(LogSettings.defaultMarkDir(), name, data));
+    }
+  }
+
   /** Starts them, and waits until each is ready. */
   void start(String... names) throws Exception {
     cluster.restart(names);
@@ -140,17 +150,21 @@ final class Operator implements AutoCloseable {
   }
 
   void awaitWords(String name, String words) throws Exception {
-    await(name + " to say " + words, () -> get(name, "/readyz").body().contains(words));
+    awaitWords(name, "/readyz", words);
+  }
+
+  void awaitWords(String name, String path, String words) throws Exception {
+    until(name, path, cluster.token(), reply -> reply.body().contains(words));
   }
 
   /** Waits for a 200. */
   JsonNode read(String name, String path) throws Exception {
-    return until(name, path, cluster.token(), status -> status == 200).json();
+    return until(name, path, cluster.token(), reply -> reply.status() == 200).json();
   }
 
   /** The status of the first definite reply. */
   int status(String name, String path, String token) throws Exception {
-    return until(name, path, token, status -> status != 0 && status != 503).status();
+    return until(name, path, token, reply -> reply.status() != 0 && reply.status() != 503).status();
   }
 
   int status(String name, String path) throws Exception {
@@ -176,11 +190,11 @@ final class Operator implements AutoCloseable {
     }
   }
 
-  private Reply until(String name, String path, String token, IntPredicate wanted)
+  private Reply until(String name, String path, String token, Predicate<Reply> wanted)
       throws Exception {
     long deadline = System.nanoTime() + Duration.ofSeconds(90).toNanos();
     Reply reply = send(name, "GET", path, token);
-    for (; !wanted.test(reply.status()); reply = send(name, "GET", path, token)) {
+    for (; !wanted.test(reply); reply = send(name, "GET", path, token)) {
       assertThat(System.nanoTime() - deadline)
           .withFailMessage("%s on %s is still %s", path, name, reply)
           .isNegative();

@@ -6,7 +6,6 @@ import static org.highwater.system.operators.Operator.B;
 import static org.highwater.system.operators.Operator.C;
 import static org.highwater.system.operators.Operator.answerPath;
 import static org.highwater.system.operators.Operator.path;
-import static org.highwater.system.support.Shell.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -50,7 +49,7 @@ class RunbookIT {
     cluster.kill(C);
     // With the third down, this can be saved only if the first has everything.
     JsonNode kept = Run.on(cluster, "token issue kept --json").json();
-    cluster.kill(A);
+    operator.cutPower(A, B, C);
     cluster.wipe(B);
     cluster.wipe(C);
     cluster.restart(A, B, C);
@@ -122,10 +121,7 @@ class RunbookIT {
     assertThat(operator.read(C, answerPath(query, first))).isEqualTo(early);
     for (long epoch = first; epoch <= last + 1; epoch++) {
       String latest = answerPath(query, epoch) + "?revision=latest";
-      int port = RotatingPortTraffic.portOf(epoch);
-      await(
-          latest + " to be whole",
-          () -> operator.read(C, latest).at("/keys/0/key/0").asInt() == port);
+      operator.awaitWords(C, latest, "\"key\":[" + RotatingPortTraffic.portOf(epoch) + "]");
     }
   }
 
