@@ -60,7 +60,7 @@ public final class Recovery {
   /**
    * What was last written to the disk. Null while the files there are not this node's to change.
    */
-  private @Nullable SeatTable onDisk;
+  private volatile @Nullable SeatTable onDisk;
 
   // These two are kept in the mark, whose Holder describes them.
   private Run caughtUpRun = Run.NONE;
@@ -368,6 +368,12 @@ public final class Recovery {
   public boolean isAdmitted() {
     Stage now = stage;
     return now == Stage.ADMITTED || now == Stage.CAUGHT_UP;
+  }
+
+  /** An empty disk has none until it enters one, whatever its mark remembers. */
+  public ClusterIdentity cluster() {
+    SeatTable table = onDisk;
+    return table == null ? ClusterIdentity.NONE : table.cluster();
   }
 
   public Stage stage() {

@@ -96,17 +96,16 @@ final class RollCall {
           "%s, which may hold saved data that no disk here has (the newest log here is on %s). If a machine is gone for good, start another in its place"
               .formatted(String.join(" and ", absent), newest.name()));
     }
-    List<String> blank =
-        voters.stream()
-            .filter(
-                one -> condition(one) == DiskCondition.BLANK && !(isMember(one) && one.remembers()))
-            .map(NodeStatus::name)
-            .sorted()
-            .toList();
-    if (!isNew() && !cluster.meetsEveryMajority(voters.size() - blank.size())) {
+    List<NodeStatus> blank =
+        voters.stream().filter(one -> condition(one) == DiskCondition.BLANK).toList();
+    // Any of them may have led, and so be alone in knowing of a commit.
+    boolean allRemember = blank.stream().allMatch(one -> isMember(one) && one.remembers());
+    if (!isNew() && !allRemember && !cluster.meetsEveryMajority(voters.size() - blank.size())) {
       return Optional.of(
           "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data"
-              .formatted(String.join(" and ", blank), newest.name()));
+              .formatted(
+                  String.join(" and ", blank.stream().map(NodeStatus::name).sorted().toList()),
+                  newest.name()));
     }
     return answers.stream()
         .filter(one -> isMember(one) && !newest.log().last().reaches(one.saved()))

@@ -7,8 +7,6 @@ import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,8 +14,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
-import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -34,7 +30,6 @@ import org.highwater.consensus.recovery.Recovery;
 import org.highwater.consensus.recovery.StartDecision;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Run;
-import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.transport.MessageKind;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +60,7 @@ final class RaftSupervisor {
   private final NodeContext context;
   private final MachineGeneration machine;
   private final String name;
-  private final RaftMembers configured;
+  private final PeerAddresses peers;
 
   /** The id of the cluster that an operator has told this node to join. */
   private final OptionalLong ordered;
@@ -99,7 +94,7 @@ final class RaftSupervisor {
     this.context = context;
     this.machine = machine;
     this.name = settings.name();
-    this.configured = MembershipChanges.membersOf(settings.members());
+    this.peers = new PeerAddresses(context);
     this.ordered = context.bootstrap().clusterToJoin();
     this.recovery =
         new Recovery(
@@ -204,6 +199,7 @@ final class RaftSupervisor {
 
   private void onPoll(Polls.Poll answers) throws IOException {
     lastReplies = answers.replies();
+    peers.onPoll(answers);
     if (isOrderedAway()) {
       obeyOrder();
       return;
@@ -213,7 +209,7 @@ final class RaftSupervisor {
     if (!context.seats().cluster().equals(before)) {
       context.replica().discard();
     }
-    seekHolders(answers);
+
     if (decision.isEmpty()) {
       waitReason =
           inTouch() ? "word from a majority of the voters" : whyNoQuorum(answers) + partedLogs();
@@ -226,7 +222,7 @@ final class RaftSupervisor {
   }
 
   private boolean isOrderedAway() {
-    return clusterId() != context.seats().cluster().id();
+    return ordered.isPresent() && ordered.getAsLong() != context.seats().cluster().id();
   }
 
   /**
@@ -234,7 +230,7 @@ final class RaftSupervisor {
    * thread.
    */
   long clusterId() {
-    return ordered.orElse(context.seats().cluster().id());
+    return ordered.orElse(recovery.cluster().id());
   }
 
   /** Nothing is set aside for a mistyped id. */
@@ -252,64 +248,13 @@ final class RaftSupervisor {
     }
   }
 
-  /**
-   * A seat's earlier machine may still answer at another of the addresses that are known for it.
-   */
-  private void seekHolders(Polls.Poll answers) {
-    Set<String> holders = answers.members(one -> context.seats().holds(one.name(), one.run()));
-    lastLocations()
-        .forEach(
-            (seat, location) -> {
-              if (!holders.contains(seat)
-                  && answers.replies().stream().anyMatch(one -> one.name().equals(seat))) {
-                context.links().hangUpUnlessAt(seat, location.address());
-              }
-            });
-  }
-
-  /** A node that is in no cluster yet goes by what the others know. */
-  private Map<String, SeatTable.Location> lastLocations() {
-    SeatTable own = context.seats().table();
-    if (own.cluster().id() != 0) {
-      return own.locations();
-    }
-    return lastReplies.stream()
-        .flatMap(reply -> reply.table().locations().entrySet().stream())
-        .collect(
-            Collectors.toMap(
-                Map.Entry::getKey,
-                Map.Entry::getValue,
-                BinaryOperator.maxBy(Comparator.comparing(SeatTable.Location::run))));
-  }
-
-  /** An address proves nothing, so a voter is looked for at every one that is known for it. */
   private void connect() {
-    Map<String, Set<String>> addresses = new HashMap<>();
-    BiConsumer<String, String> add =
-        (peer, at) -> addresses.computeIfAbsent(peer, key -> new LinkedHashSet<>()).add(at);
-    lastLocations().forEach((seat, location) -> add.accept(seat, location.address()));
-    configured.everyone().forEach(add);
-    wanted.everyone().forEach(add);
     RaftNode running = node;
-    if (running != null) {
-      running.server().members().everyone().forEach(add);
-    }
-    recovery.atRest().ifPresent(found -> found.members().everyone().forEach(add));
-    if (!recovered()) {
-      lastReplies.forEach(reply -> reply.log().members().voters().forEach(add));
-    }
-    List<String> seats = context.seats().cluster().seats();
-    wanted
-        .everyone()
-        .forEach(
-            (peer, at) -> {
-              // Nothing else tells a non-voter from the machine that it has replaced.
-              if (!seats.contains(peer)) {
-                addresses.put(peer, Set.of(at));
-              }
-            });
-    addresses.remove(name);
-    context.links().connectTo(addresses);
+    RaftMembers inLog =
+        running != null
+            ? running.server().members()
+            : recovery.atRest().orElse(DiskContents.EMPTY).members();
+    peers.connect(wanted, inLog);
   }
 
   /** Whether Raft's messages may pass between this node and that one. Safe for any thread. */

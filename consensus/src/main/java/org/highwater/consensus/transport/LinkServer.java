@@ -27,15 +27,12 @@ import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * The log's port, which answers the calls of other coordinators' {@link Links}. It stays open while
  * the Raft server behind it waits, fails or restarts, so that recovery can always poll this node.
  */
 public final class LinkServer implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LinkServer.class);
 
   /** Several of these fit in the silence after which a caller resets its connection. */
   private static final int KEEPALIVE_MS = 200;

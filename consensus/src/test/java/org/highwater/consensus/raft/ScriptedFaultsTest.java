@@ -74,7 +74,7 @@ class ScriptedFaultsTest {
   @Test
   void mostDisksLostIsForAnOperator() {
     a.rebootWith(EMPTY);
-    b.rebootWith(EMPTY);
+    b.restartWith(EMPTY);
     assertWaits(a, "a majority of disks lost");
   }
 

@@ -144,6 +144,27 @@ class ClustersIT {
   }
 
   @Test
+  void theMarksOfAnEarlierClusterDoNotHinderANewOne() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node node = cluster.nodes.get(0);
+      String earlier = node.cluster();
+      node.append("earlier", 0, Cluster.PATIENCE_MS).join();
+      for (Node each : cluster.nodes) {
+        each.kill();
+        each.wipe();
+      }
+      node.start();
+      awaitWaitingFor(node, "a cluster to join");
+      assertThat(node.cluster()).isEmpty();
+      node.kill();
+
+      cluster.form();
+      assertThat(node.cluster()).isNotEqualTo(earlier);
+      assertThat(node.read()).isEmpty();
+    }
+  }
+
+  @Test
   void aMistypedOrderSetsNothingAsideAndARunningNodeFoundsNothing() throws Exception {
     try (Cluster cluster = new Cluster(directory, 1).form()) {
       Node node = cluster.nodes.get(0);

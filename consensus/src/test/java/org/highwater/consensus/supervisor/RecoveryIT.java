@@ -252,6 +252,21 @@ class RecoveryIT {
   }
 
   @Test
+  void noneIsNeededIfTheirMarksShowThatTheLastDiskHasEverything() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node kept = cluster.nodes.get(0);
+      cluster.write(kept, 10, 0);
+      kept.read();
+      cluster.others(kept).forEach(Node::kill);
+      for (Node node : cluster.others(kept)) {
+        node.wipe();
+      }
+      cluster.startAll();
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
   void aBackupFormsANewClusterThatOldDisksJoinOnlyOnAnOrder() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node first = cluster.leader();
