@@ -2,6 +2,8 @@
 
 **Outcome.** A restarted coordinator does not vote until it has evidence that its disk is current. Removing any of the three rules lost acknowledged commands. The price is that a bare majority can stay down until an operator steps in.
 
+Crash records, histories and the voting window have since given way to [fixed seats](recovery-with-seats.md).
+
 ## The problem
 
 In the design trials, three Raft libraries all lost acknowledged data when a node returned with an

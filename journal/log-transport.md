@@ -76,7 +76,7 @@ so a cure means replacing the appender, which is most of what gRPC would have sp
 ## One TLS layer, and one rate limiter
 
 The log had its own code for TLS sockets, framing and limits. It now uses `TlsConnection` and `TlsPort`, as switches and the report path do, so the wire version, the role and the limits on a port are checked in one place.
-That saved less than we hoped: `transport/` went from 784 lines to 759, with more comments, and `TlsConnection` gained a way to end with a FIN, which [recovery](../docs/recovery.md#observing-a-crash) needs.
+That saved less than we hoped: `transport/` went from 784 lines to 759, with more comments, and `TlsConnection` gained a way to end with a FIN, which [recovery](../docs/recovery.md) needs.
 
 Four limits on a rate had four implementations: for a certificate on a port, for a token's requests, for late frames and for prefix lists. All now use `RateLimiter`, which is Bucket4j's token bucket with the time passed in.
 A switch's uplink keeps its own pacer, because its budget is a cap on every sliding second. The first version always started full, and `PrefixListSenderTest` caught the burst that this allowed.

@@ -1,6 +1,8 @@
 # L-2. A revoked coordinator took over the cluster at the next restart
 
-**Open.** A coordinator that missed a revocation believes the revoked one until it hears from one that knows, and may serve forged data meanwhile. What was saved up to the revocation is not replaced on the disks that applied it,
+**Fixed for every node that has heard of the revocation. The rest is [limit D](../../docs/recovery.md#limits).** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+A coordinator that missed a revocation believes the revoked one until it hears from one that knows, and may serve forged data meanwhile. What was saved up to the revocation is not replaced on the disks that applied it,
 but forged entries can be added after it, and an operator may have to say which log is the true one. Listing the serial number in every coordinator's `tls.revoked` prevents all this.
 With honest nodes only, a voter can stay out until its disk is emptied, if it was down while all the voters at work took a snapshot that stems from a certificate that it knows to be revoked. Nothing saved is lost by that.
 A switch, too, believes a revoked coordinator until an honest one has spoken, unless its own `tls.revoked` lists it: if it missed the revocation, or has restarted without its `.revoked` file, or with only one coordinator's word against several. If its file lists one coordinator, only that one's word or two others' outlasts a restart, and a stolen key at that address can lock it out until its `.revoked` file is deleted.
@@ -20,7 +22,7 @@ Revocations were looked up in the state, which is empty until a node has been ad
 
 ## Fix
 
-[Recovery](../../docs/recovery.md#who-is-believed) has the rules. Revocations are kept in a file beside the log, and are read from the snapshot and the entries too, before anyone is answered or polled.
+[Recovery](../../docs/recovery.md) has the rules. Revocations are kept in a file beside the log, and are read from the snapshot and the entries too, before anyone is answered or polled.
 Statuses carry them, so an empty disk learns them, and a status counts only under its certificate's name. A history that came through a revoked certificate replaces nothing.
 Revocations that a forced start or a restored snapshot lost are saved again by whoever remembers them. Coordinators read `tls.revoked`.
 The leader takes a revoked member out of the log, or every later restart would wait for it.
@@ -138,3 +140,8 @@ If other disks are lost meanwhile, so that a majority is, the cluster waits for 
 A switch writes one more file, of about 33 bytes for each revoked certificate, in the background. If it cannot, it warns and goes on.
 A restart no longer makes it forget a revocation that a restored backup or a new cluster lacks, nor what two stolen keys told it. One stolen key can keep one honest coordinator out until that key is revoked. Deleting the file cures all three.
 A switch whose file lists one coordinator forgets at a restart what only one of the others told it.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), nobody joins a forced start without an order, and no old or empty disk makes a majority with the revoked voter. A revocation is synced as it is applied, and spreads with polls within one cluster id. The defences above against forged entries are deleted: they were partial, and cost honest nodes their logs. After a theft, the operator founds a new cluster.
+A revoked voter's seat is vacant until it has a new certificate, so another voter that reboots meanwhile waits. `RevokedIT` has the tests.

@@ -1,6 +1,8 @@
 # L-24. A machine that is put back with its memory can lose saved entries
 
-**Open.** If a coordinator's virtual machine is put back to a snapshot that includes its memory, and it [cannot read the hypervisor's generation counter](../../docs/recovery.md#a-machine-that-is-put-back), as on most machines and under the shipped systemd unit, it votes as if it had only paused. What it saved since is lost if the other voters that hold it are away at the next election. Restore disks only, and boot from them.
+**Fixed where the machine's monotonic clock or its hypervisor shows it. The rest is [limit B](../../docs/recovery.md#limits).** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+If a coordinator's virtual machine is put back to a snapshot that includes its memory, and it [cannot read the hypervisor's generation counter](../../docs/recovery.md), as on most machines and under the shipped systemd unit, it votes as if it had only paused. What it saved since is lost if the other voters that hold it are away at the next election. Restore disks only, and boot from them.
 
 ## How it showed
 
@@ -25,7 +27,7 @@ B has the same memory and disk in both, and C, which was cut off, has heard the 
 Two other ideas were not built, since that argument holds against both. They could only make the loss rarer:
 
 - The older *VM generation ID* reaches a program on Linux only as an event, some time after the machine has begun to run. Until then the two worlds are the same.
-- A peer that holds a [durability mark](../../docs/recovery.md#observing-a-crash) higher than the one that the same process now shows could make it recover. But C was cut off, and holds none.
+- A peer that holds a [durability mark](../../docs/recovery.md) higher than the one that the same process now shows could make it recover. But C was cut off, and holds none.
 
 What is left is to try it on a real hypervisor, and then to have the systemd unit show the device. **Neither has been tried,** for want of a machine with that device.
 Two lines for the unit, `BindReadOnlyPaths=-/dev/vmclock0` and `DeviceAllow=/dev/vmclock0 r`, pass `systemd-analyze verify`, but were never run. They are not shipped, since a fault in them could keep a coordinator from starting. Its user would need the right to read the device as well.
@@ -41,3 +43,8 @@ The other case there shows that a pause needs no recovery, and that a cluster co
 
 None without the counter. With it, each request between the logs opens and reads the device at both ends, which was not timed.
 A machine that is suspended to a snapshot and resumed counts as restarted, and so may wait for an absent voter.
+
+## How it was closed
+
+It was wrong that only the hypervisor can tell: a machine that is put back has lost monotonic time. With [fixed seats](../recovery-with-seats.md), every message carries that time, and a peer ends a run that has lost 500 ms.
+`RestoredMachineIT.soDoesOneThatOnlyItsMonotonicClockGivesAway` fails without that check. A frozen process whose clock is set back stands for the machine; no real hypervisor was tried.

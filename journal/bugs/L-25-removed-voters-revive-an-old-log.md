@@ -1,6 +1,8 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** Removed voters that run again, unrevoked and with no record of their removal, can still go on from the old log of a voter whose disk was put back, while the present voters are away. That log lacks all that was saved since, and the cluster stays split. It takes configuration files that are as old as that disk, a second disk that is old and not empty, or new voters whose names that disk has as former ones. Those in the roll call then see the same as in a harmless restart. Stop removed coordinators for good, and list them in `tls.revoked`.
+**Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+Removed voters that run again, unrevoked and with no record of their removal, can still go on from the old log of a voter whose disk was put back, while the present voters are away. That log lacks all that was saved since, and the cluster stays split. It takes configuration files that are as old as that disk, a second disk that is old and not empty, or new voters whose names that disk has as former ones. Those in the roll call then see the same as in a harmless restart. Stop removed coordinators for good, and list them in `tls.revoked`.
 
 ## How it showed
 
@@ -61,3 +63,8 @@ The runbook edits the files after a change, so its procedures do not lead there.
 A file that is behind causes the same wait if no surviving disk has recorded the voter as a former one. That is so at the first start after the upgrade, if all are upgraded together and a disk is lost just then.
 
 There is one more file, which is synced when a disk first catches up and when a voter leaves, and one more field in the status. A node of an earlier release ignores the field and does not wait.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), the nearest thing to a removed voter is a replaced machine. With it, an old disk and an empty one, the roll call fails if any of the three machines remembers the replacement or a later commit. If all three have rebooted, every disk that answers is older or empty, and they go on. The disk that knows better keeps its log.
+`FixedSeatsIT.anOldDiskAnEmptyOneAndAReplacedMachineDoNotReviveTheirLog` and `unlessAllThreeHaveRebootedAndThenBothLogsAreKept` show both.

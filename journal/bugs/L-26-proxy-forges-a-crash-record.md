@@ -1,6 +1,8 @@
 # L-26. A proxy between coordinators can forge a crash record
 
-**Open.** If a firewall, or a proxy that keeps its callers' ports, ends the connections between coordinators with a FIN during a cut, and refuses new ones, a voter takes the others for dead. What they save meanwhile is lost if one of them then returns with an old or empty disk while the other is away. On such a network, set `network.observe_crashes: false` on every coordinator.
+**Fixed.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+If a firewall, or a proxy that keeps its callers' ports, ends the connections between coordinators with a FIN during a cut, and refuses new ones, a voter takes the others for dead. What they save meanwhile is lost if one of them then returns with an old or empty disk while the other is away. On such a network, set `network.observe_crashes: false` on every coordinator.
 
 ## How it showed
 
@@ -11,7 +13,7 @@ C's record of A stands in for it in the roll call, with a mark from before that 
 
 ## Cause
 
-[A crash is observed](../../docs/recovery.md#observing-a-crash) by a FIN and a refused connection. TLS vouches for neither, and a process that is killed cannot sign a last word.
+[A crash is observed](../../docs/recovery.md) by a FIN and a refused connection. TLS vouches for neither, and a process that is killed cannot sign a last word.
 
 ## Fix
 
@@ -36,3 +38,7 @@ One idea was not built: a second process on each host could report the end of th
 
 The log's greeting is two bytes longer, so all coordinators must be upgraded together.
 Behind a proxy or a NAT that changes the callers' ports, or with the setting off, no crash is observed. With one of three voters dead, another that restarts then waits for it, or for a forced start.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), crash records are gone, and a FIN means nothing. Each node keeps its own mark in memory. `ProxyIT.norIsThatOfOneWhichKeepsPorts` passes with default settings.

@@ -1,6 +1,8 @@
 # L-27. A disk from when a coordinator was the only voter splits the cluster
 
-**Open.** If a coordinator is put back to a disk and a configuration file from when it was the only voter, and no coordinator that was added since reaches it within 2 s of its start, it goes on alone. It lacks all that was saved since, gives the same ids again and publishes epochs again. It stops when one of them reaches it, and an operator must then give up one of the two logs. Put back only the data directory, and keep every voter in its file.
+**Contained under another cluster id.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+If a coordinator is put back to a disk and a configuration file from when it was the only voter, and no coordinator that was added since reaches it within 2 s of its start, it goes on alone. It lacks all that was saved since, gives the same ids again and publishes epochs again. It stops when one of them reaches it, and an operator must then give up one of the two logs. Put back only the data directory, and keep every voter in its file.
 
 ## How it showed
 
@@ -39,3 +41,7 @@ Their answers then had no contributors for the 35 s that were watched. The switc
 
 A sole voter is ready up to 2 s later after a restart. Appends and heartbeats are about 50 bytes longer, and each command rewrites a file of up to 6 kB, with no sync. After a loss of power that file may be old, and the node then knows less until it has applied its log again.
 A poll has a new form, so all coordinators must be upgraded together. Where logs have parted, a node now stays out until an operator acts.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), growth founds a new cluster. An image from before it still runs and serves, but under the old id, and it exchanges nothing with the grown cluster. `FixedSeatsIT.anImageFromBeforeGrowthRunsAsAnotherClusterAndHarmsNobody` shows it.

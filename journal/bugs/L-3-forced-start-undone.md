@@ -13,7 +13,7 @@ A history had only a number. To tell a forced start from a stray disk, the rule 
 
 ## Fix
 
-A cluster has [an identity](../../docs/recovery.md#histories), which forcing and restoring a snapshot keep. Within it the latest history always wins.
+A cluster has [an identity](../../docs/recovery.md), which forcing and restoring a snapshot keep. Within it the latest history always wins.
 A node leaves its cluster only for one that most of its configured voters hold. Nodes that are at work look for a later history once a second, so two never go on side by side.
 A data directory without an identity takes its first history's number.
 A second reader found that starting disks of no known identity, as an earlier release leaves them after a forced start, were set aside for any one stray that was at work.

@@ -1,6 +1,8 @@
 # L-32. A replaced machine that comes back still votes
 
-**Open.** A coordinator that was replaced on another machine, with the same name and certificate, can still make a majority if its old machine runs again, and saved queries can then be lost. That takes a voter that has not heard of the new address, or two machines with the same `log` address in their files, or a new address that is spelt otherwise in `members add` than in the new machine's file. Unless the old machine is surely off, give the new one a new certificate and revoke the old.
+**Fixed.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+A coordinator that was replaced on another machine, with the same name and certificate, can still make a majority if its old machine runs again, and saved queries can then be lost. That takes a voter that has not heard of the new address, or two machines with the same `log` address in their files, or a new address that is spelt otherwise in `members add` than in the new machine's file. Unless the old machine is surely off, give the new one a new certificate and revoke the old.
 
 ## How it showed
 
@@ -51,3 +53,7 @@ The first marked test once passed by chance: the frozen voter had heard of the m
 The greeting is longer, so all coordinators must be upgraded together. To move a coordinator back to an address that it has left takes `members add`, and so a majority without it. Failing that, delete `addresses` on all of them while they are stopped.
 
 The log has one more kind of message. To force a start at a replaced address, first stop the coordinators that refuse it.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), addresses no longer tell machines apart. The new machine takes a higher run, which a member of every majority has synced before it is admitted. The old one's messages are then refused. `MovedVoterIT.evenWithAVoterThatMissedTheMove` passes.

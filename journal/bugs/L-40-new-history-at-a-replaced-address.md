@@ -1,6 +1,8 @@
 # L-40. Nobody joins a history that begins at a replaced address
 
-**Open.** If a snapshot is restored, or a start is forced, on a coordinator at an address that `members add` had replaced, the others do not join it while they are a majority at work, or while a majority is silent. In the first case two histories go on. They cannot tell that start from a mistake on a forgotten machine. Stop them, delete `addresses` in their data directories, and start them again. *Partly fixed.*
+**Joining without an order is withdrawn, and the two logs have different cluster ids.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+If a snapshot is restored, or a start is forced, on a coordinator at an address that `members add` had replaced, the others do not join it while they are a majority at work, or while a majority is silent. In the first case two histories go on. They cannot tell that start from a mistake on a forgotten machine. Stop them, delete `addresses` in their data directories, and start them again. *Partly fixed.*
 
 ## How it showed
 
@@ -36,3 +38,7 @@ The tester's case was run again on real processes, once: all three were ready, w
 
 No message or file changes. The others join no sooner than 3 s after their start.
 A start that was forced by mistake on a replaced machine now replaces the cluster's history if the cluster stops altogether, comes back without the successor, and still has the old address in its files. A mistaken start on any other voter does that already.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), a restore or a forced start founds a new cluster, at any address. The others join it after `coordinator join ID`, and never before. `ClustersIT.aStartThatIsForcedAtAReplacedAddressTakesOverNothingAndIsJoinedOnAnOrder` shows both.

@@ -1,6 +1,8 @@
 # L-43. After the restore of a snapshot of `71beb445`, the restore of a later one split the cluster
 
-**Open.** A cluster has no identity if it was forced to start under `71beb445`, or restored from a snapshot of that code. If a later snapshot that names one is then restored, the others join only if most of them are starting at once, and the cluster splits if they get to work first. And if one member starts on the disk of another cluster's forced sole voter while each of the others is starting, down or out of reach, they can all set their logs aside, where they are kept, and copy the stray's. Start the restoring coordinator first and then all the others, and never give a member another cluster's disk.
+**Joining without an order is withdrawn, and a stray disk is contained under its own cluster id.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+A cluster has no identity if it was forced to start under `71beb445`, or restored from a snapshot of that code. If a later snapshot that names one is then restored, the others join only if most of them are starting at once, and the cluster splits if they get to work first. And if one member starts on the disk of another cluster's forced sole voter while each of the others is starting, down or out of reach, they can all set their logs aside, where they are kept, and copy the stray's. Start the restoring coordinator first and then all the others, and never give a member another cluster's disk.
 
 ## How it showed
 
@@ -34,3 +36,7 @@ That tester ran the first case again on real processes, once with each form of t
 ## Cost
 
 The stray disk of the open case is new with this fix. It was kept because the old bug took only the runbook's own steps.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), every disk has a cluster id, and each restore draws another. No node sets a sound log aside unless it is told to. `ClustersIT.twoRestoresOfOneBackupServeNothingUntilOneIsChosen` and `aStrayDiskTakesOverNeitherStartingNodesNorAnEmptyOne` show it.

@@ -1,6 +1,8 @@
 # L-47. A leader can refuse every write after a failed transfer of the lead
 
-**Open.** With two of three voters running on very busy cores, a leader that had asked the other to lead once saved nothing for 50 s, until the third voter returned. Nothing was lost. It was seen once, and no test shows it.
+**Fixed.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+With two of three voters running on very busy cores, a leader that had asked the other to lead once saved nothing for 50 s, until the third voter returned. Nothing was lost. It was seen once, and no test shows it.
 
 ## How it showed
 
@@ -23,3 +25,8 @@ None. Four trials with a slowed leader did not show it again.
 ## Cost
 
 None.
+
+## How it was closed
+
+The reading was right. `RaftTransport.startLeaderElection` now returns a refusal where it threw, so Ratis always sets the transfer's timeout. No timer of our own was needed.
+`MembershipIT.aLeaderWhoseSuccessorRefusesAtOnceGoesOnSaving` makes the race certain, by giving the leader's Ratis an executor that runs tasks at once. If the transport throws, that leader saves nothing for the test's 60 s.

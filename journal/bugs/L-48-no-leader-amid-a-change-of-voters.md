@@ -1,6 +1,8 @@
 # L-48. An election amid a change of voters can stall for good
 
-**Open.** If the log's leader is lost in the moment in which the voters change between three and four, the other three may elect nobody until it returns. If either of two voters crashes just as one of them is being removed, they may never elect a leader again, though both run. Only a forced start ends that, and the outage's epochs are then never published. Nothing saved is lost.
+**Changing the voters of a running cluster is withdrawn.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+If the log's leader is lost in the moment in which the voters change between three and four, the other three may elect nobody until it returns. If either of two voters crashes just as one of them is being removed, they may never elect a leader again, though both run. Only a forced start ends that, and the outage's epochs are then never published. Nothing saved is lost.
 
 ## How it showed
 
@@ -35,3 +37,7 @@ None has been tried. Every voter of either set should answer requests for votes.
 ## Cost
 
 None.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), only non-voters change, so both sides of a change have the same voters. `FixedSeatsIT.aLeaderThatIsKilledAmidAChangeOfMembersIsReplaced` kills the leader amid an addition and a removal.

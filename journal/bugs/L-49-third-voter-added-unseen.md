@@ -1,6 +1,8 @@
 # L-49. A third voter can be added without an old voter's knowing, and one lost disk then loses data
 
-**Open.** The loss of data is fixed. If a third voter is being added while one of the other two crashes twice, and the other then loses its disk before the first is back, the two old voters go on without the newcomer, which can stay out. If all three then restart, they may elect nobody. Nothing saved is lost. Stop the newcomer, empty its data directory, and start all three again.
+**Changing the voters of a running cluster is withdrawn.** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+
+The loss of data is fixed. If a third voter is being added while one of the other two crashes twice, and the other then loses its disk before the first is back, the two old voters go on without the newcomer, which can stay out. If all three then restart, they may elect nobody. Nothing saved is lost. Stop the newcomer, empty its data directory, and start all three again.
 
 ## How it showed
 
@@ -44,7 +46,7 @@ In an earlier run of the second row, before the rule about readiness was added, 
 
 **What remains** is in the last two rows. C's vote still elects A, so their terms pass B's, and C's log ends in entries of those terms that were never committed. Once A's disk is lost, only C knows of them.
 A leader ignores the later term of a member that it is adding, so C refuses it. And a roll call takes C's log for the newest, though A and B do not vote for a non-member.
-By a reading of the code, A and B can also use one of those terms again, so that C's log [parts from theirs](../../docs/recovery.md#logs-that-have-parted). That was not seen.
+By a reading of the code, A and B can also use one of those terms again, so that C's log [parts from theirs](../../docs/recovery.md). That was not seen.
 
 Keeping the newcomer from standing would not do, since a roll call can bind the others to its log. No other fix for this part was tried.
 
@@ -59,3 +61,7 @@ The first used to require that the leader's members still named the old voters. 
 
 After an election amid the addition of a third voter, nothing is saved until both old voters run, as in Raft's own joint consensus. For a fifth it takes three of the four. That also holds for a leader that cannot tell that the change was saved, because its predecessor stopped just after committing its first entry.
 No format or message changes. A new leader reads the headers of its uncommitted entries once, if a change of members or a leader's first entry is among them.
+
+## How it was closed
+
+With [fixed seats](../recovery-with-seats.md), a newcomer never votes, whatever the files say, and `UnfinishedAddition` is deleted. `FixedSeatsIT.aNewcomerWithoutASeatMakesNoMajorityAndStaysInWhenADiskIsLost` shows it.

@@ -35,7 +35,7 @@ Running an earlier release on this one's data, and upgrading again, was not trie
 and a survivor holds a crash record that names the entry. All five wait for "a disk with entry N". Nothing saved is lost.
 
 That breaks no promise, and has no id. The contract promises that saved queries survive, and that epochs are published while a majority is caught up.
-[Recovery](../../docs/recovery.md#observing-a-crash) said at `71beb445`, as it does now, that some log present must reach every mark, and that otherwise the node waits and names the missing entry. The code did so too, and the runbook has that message and its remedy.
+[Recovery](../../docs/recovery.md) said at `71beb445`, as it does now, that some log present must reach every mark, and that otherwise the node waits and names the missing entry. The code did so too, and the runbook has that message and its remedy.
 
 Nor can the wait be dropped safely. Let a third voter also take the entry before it dies, so that the entry is saved and acknowledged, and let its disk be rolled back by that one entry.
 In both seeds no survivor has a record of that voter, so every disk, status and record is then the same as in the seed. Going on would silently lose a saved entry that a survivor saw, which the docs promise to notice.

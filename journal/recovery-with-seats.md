@@ -1,0 +1,96 @@
+# Recovery with fixed seats
+
+**Outcome.** Recovery no longer guesses who died, which machine is a voter, who the voters are, or which history wins. [docs/recovery.md](../docs/recovery.md) has the rules.
+The main code of `consensus` went from 9,860 lines to 8,730. The price: with three voters, a reboot beside an absent voter waits, and the number of voters changes only in a planned stop.
+
+## The problem, and how we knew
+
+At `d24b93b8`, with default settings and real processes, L-24 lost 24 of 27 acknowledged entries, and L-25, L-26, L-27 and L-32 each lost 3 of 6.
+Patching had not converged: `consensus` had grown from 5,500 lines to 9,860, and the open bugs from 30 to 62. None of the losses came from [the roll call](log-recovery.md). Each came from evidence that was allowed to stand in for an answer.
+
+| guess | its evidence | broke in | replaced by |
+| --- | --- | --- | --- |
+| who died | a FIN, and a refused connection | L-26 | each node's own mark, on tmpfs |
+| which machine is a voter | addresses | L-32, L-40 | runs |
+| who the voters are | the log's members, and configuration files | L-25, L-27, L-48, L-49 | fixed seats |
+| which history wins | a clock's number, and a lineage | L-40, L-43 | cluster ids, and an operator's order |
+| who lies | anchors, and whose word a log rests on | L-2 | nothing: coordinators do not lie |
+| no election is still open | a window of 400 ms | no known bug | runs |
+
+## Options
+
+- **Plain Raft, or another engine.** One old disk loses data, in 9 steps of the model (`SUSPICION`).
+- **A disk id for each voter, as in Kafka's KIP-853.** It catches empty disks, but not old ones. By reasoning only.
+- **Changes of voters through learners.** It would keep L-25, and Ratis's stall in L-48. By reasoning only.
+- **Every start suspect, with no mark.** Safe, but one dead voter and one restarted process would stop the cluster, which crash records had prevented.
+- **Every pause suspect.** It would close limit B, and one stall beside one dead voter would stop the cluster.
+- **Chosen:** fixed seats, suspect starts, a mark in memory, and runs.
+
+## Choices in building it
+
+**The crash vector goes with every message,** at 77 bytes for three seats. The first plan sent the table whenever it changed, ahead of any further message. That needs state and an order of sending on each connection, and this needs neither.
+
+**The table is synced before a poll is answered or counted,** and not before every message that follows a change. Refusing a lower run is safe at once. Waiting for the sync would have held up heartbeats whenever a voter reboots.
+
+**Clocks are checked on every message,** and not only in polls: a machine that is put back could vote before its next poll. A bare timestamp cannot tell lost time from a message that waited in a frozen process's socket.
+So each message echoes the receiver's time, as in NTP. A caller therefore waits for one message from the other end, and the port drops a caller that is silent for 3 s.
+The offsets are kept in the mark, so they outlast a restart of the observer. A machine whose connection survives being put back is only caught if it lost more than that silence and the 500 ms together.
+
+**The mark is written with `write`,** and not through a mapping. A kill cannot land inside one write of less than a page, and a full tmpfs gives an error at the start, not a signal later. Its cost was not measured; it replaces a hop to another thread and a TLS write to each peer.
+
+**The voting window is gone,** and with it the second asking for votes on slow disks. A candidate stops counting votes once any seat has changed hands in that election.
+
+**A new cluster's disks are *new*, not blank.** Otherwise its first roll call would find most disks lost. An empty disk becomes new only while no voter has caught up.
+
+## Where the rules were mended
+
+- **A displaced disk counted in no roll call.** Seeded faults against the real code stalled with two seats (seed 46) and four (seed 59): the caught-up voters were no majority, and the displaced one never got a vote. The model has no liveness, so it could not show this.
+  The first mend let caught-up voters vouch only for the node that asks. Seed 649 of four seats still stalled, since the displaced disk then kept a rebooted voter from voting. An admitted displaced disk now counts for everyone, beside enough caught-up voters. The model has the same rule.
+  Calling it blank on admission would have been simpler. But a machine that wakes by itself could then complete a roll call while its successor's disk held the only copy of an entry.
+- **The mark also keeps the last commit, and the disk ticket.** Without the first, disks that were all put back went on silently, though their machines knew better. Without the second, a copy from before an emptied disk was displaced by a disk that no longer existed.
+- **Two emptied disks needed an operator,** where crash records had let the third go on. They no longer do if both machines kept their marks, and the last disk reaches every commit in them. The first form excused each such disk by itself. That was wrong: the other may have been the leader, and alone in knowing of a commit.
+
+The last two are not in the model, whose faults never erase the last copy of a commit. `ScriptedFaultsTest` has them.
+
+## Wrong guesses, found by reading
+
+- An empty disk gave up its claim whenever a poll failed. But a claim makes the others sync, so on slow disks its first poll would always fail.
+- A node hung up on any machine that did not hold its seat. Machines that had all moved would have hung up on each other. It now does so only if someone hears the holder.
+
+## What was run
+
+The model, with the mended rule. Bounds are as `SeatModelTest` takes them. States are 64-bit hashes, a request and its reply are one step, and snapshots are left out.
+
+| bounds | no loss in |
+| --- | --- |
+| `allow=MEMORY_BACK` | all 355,115 states |
+| `allow=NEW_MACHINE,CLONE` | all 15,448,980 states |
+| `entries=1 stands=1 allow=NEW_MACHINE,CLONE` | all 448,672 states |
+| `faults=1` | all 165,575 states |
+| `faults=2 disks=2` | all 7,449,224 states |
+| `faults=2 entries=1 stands=1 allow=NEW_MACHINE order=C:NEW_MACHINE,A:FIRST_DISK` | all 3,657,118 states |
+| `faults=3 entries=1 stands=1 allow=CLONE claims=0 order=C:CLONE,B:REBOOT,B:FIRST_DISK` | all 4,399,390 states |
+| `seats=2 faults=2 allow=NEW_MACHINE,CLONE,COPIED_DISK` | all 3,832,330 states |
+| `seats=5 entries=1 stands=2` | all 9,993,171 states |
+| `terms=3 entries=3 allow=COPIED_DISK` | all 16,497,827 states |
+| `faults=4 disks=3 allow=COPIED_DISK,NEW_MACHINE,CLONE terms=3 entries=4 claims=4` | 1,000,000 random walks |
+| `seats=4 faults=4 disks=3 allow=COPIED_DISK,NEW_MACHINE,CLONE terms=3 entries=4 claims=3` | 200,000 random walks |
+| `seats=5 faults=4 disks=3 allow=NEW_MACHINE,CLONE terms=3 entries=4 claims=3` | 200,000 random walks |
+
+Each of ten weakenings loses data, in 9 to 18 steps. One poll in place of two takes three faults to show, so deeper flaws may remain.
+
+`SeededFaultsTest` runs the real `Recovery`, `Seats`, `DurabilityMark` and `VotePolicy` under a small Raft, with late and lost requests and replies. Ratis, the sockets and the supervisor are not in it.
+At `5fd9157d`, 40,000 histories of 60 steps each, with two to five seats, lost nothing. In 15,000 of them, machines were put back with their memory. To see what the tests can find, the real code was weakened:
+
+| left out | 150 seeds fail | scripted faults fail | `RollCallTest`, `TwoPollsTest` or `VotePolicyTest` fails |
+| --- | --- | --- | --- |
+| comparing the disk with the mark | no | yes | no |
+| the minimum log | yes | yes | yes |
+| hearing every seat | yes | yes | yes |
+| refusing lower runs | yes | yes | no |
+| the second poll | no | no | yes |
+| dropping an ended run's vote | no | no | yes |
+| displacement | yes | yes | yes |
+| monotonic time | yes | yes | no |
+
+On real processes, the test of L-24 fails without the check of clocks, and that of L-47 without its fix. Failover and append times were not measured again.
