@@ -184,7 +184,7 @@ class Operations(Scenario):
             time.sleep(2)
             secret = write("secret", "0123456789abcdef" * 3)
             children.append(subprocess.Popen(
-                ["./highwater", "mitigate", "--action", "blackhole", "--owner", "desk", "--listen", "127.0.0.1:%d" % listen, "--gobgp", "127.0.0.1:%d" % api,
+                ["./highwater", "mitigate", "--announce", "--action", "blackhole", "--owner", "desk", "--listen", "127.0.0.1:%d" % listen, "--gobgp", "127.0.0.1:%d" % api,
                  "--allow", write("may-drop.txt", "198.18.255.0/24\n198.18.0.0/24\n10.0.0.0/8\n"), "--bearer-token-file", secret, "--max-routes", "200"], stdout=log, stderr=log))
             subprocess.run(["./highwater", "alert", "destination", "set", "bgp", "--alertmanager", "http://127.0.0.1:%d" % listen,
                             "--bearer-token-file", secret, "--cluster", self.lab], check=True)

@@ -107,7 +107,8 @@ public final class AlertCommand {
               Column.text("SINCE", "since"),
               Column.text("RULE", "rule"),
               Column.text("KIND", "kind"),
-              Column.text("ALERT", "summary")));
+              Column.text("ALERT", "summary"),
+              Column.yesOrNo("UNDELIVERED", "undelivered")));
       return 0;
     }
   }

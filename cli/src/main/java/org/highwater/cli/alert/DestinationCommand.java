@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.RemoteCommand;
@@ -43,6 +44,31 @@ final class DestinationCommand {
         paramLabel = "URL",
         description = "Such as http://alertmanager:9093.")
     String alertmanager;
+
+    @Option(
+        names = "--blackhole",
+        required = true,
+        paramLabel = "URL",
+        description = "Of 'highwater mitigate --action blackhole'.")
+    String blackhole;
+
+    @Option(
+        names = "--flowspec",
+        required = true,
+        paramLabel = "URL",
+        description = "Of 'highwater mitigate --action flowspec'.")
+    String flowspec;
+
+    Map.Entry<String, String> kindAndUrl() {
+      if (webhook != null) {
+        return Map.entry("webhook", webhook);
+      } else if (alertmanager != null) {
+        return Map.entry("alertmanager", alertmanager);
+      }
+      return blackhole != null
+          ? Map.entry("blackhole", blackhole)
+          : Map.entry("flowspec", flowspec);
+    }
   }
 
   @Command(name = "set", description = "Add a destination, or change one.")
@@ -59,17 +85,31 @@ final class DestinationCommand {
         description = "A token that the destination wants with each request.")
     Path bearerTokenFile;
 
+    @Option(
+        names = "--destination-ca",
+        paramLabel = "FILE",
+        description = "Certificates in PEM form to check its HTTPS against, instead of the JDK's.")
+    Path caFile;
+
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       ObjectNode body =
           object()
-              .put("kind", target.webhook != null ? "webhook" : "alertmanager")
-              .put("url", target.webhook != null ? target.webhook : target.alertmanager);
+              .put("kind", target.kindAndUrl().getKey())
+              .put("url", target.kindAndUrl().getValue());
       if (bearerTokenFile != null) {
         body.put("bearer_token", Files.readString(bearerTokenFile).strip());
       }
+      if (caFile != null) {
+        body.put("ca_certificates", Files.readString(caFile));
+      }
       JsonNode reply = client.call(Request.put(DESTINATIONS + "/" + Request.escape(name), body));
-      output.done("Alerts can now be sent to " + name + ".", reply, NAME);
+      output.done(
+          "Alerts can now be sent to "
+              + name
+              + (bearerTokenFile == null ? ", without a bearer token." : "."),
+          reply,
+          NAME);
       return 0;
     }
   }
@@ -84,7 +124,11 @@ final class DestinationCommand {
       output.table(
           reply,
           reply.path("destinations"),
-          List.of(NAME, Column.text("KIND", "kind"), Column.text("URL", "url")));
+          List.of(
+              NAME,
+              Column.text("KIND", "kind"),
+              Column.text("URL", "url"),
+              Column.yesOrNo("TOKEN", "has_bearer_token")));
       return 0;
     }
   }

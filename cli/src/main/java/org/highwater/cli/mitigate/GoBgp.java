@@ -1,72 +1,105 @@
 package org.highwater.cli.mitigate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.lang.ProcessBuilder.Redirect;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Drives a running {@code gobgpd} with the {@code gobgp} command. No shell reads a route. */
-record GoBgp(InetSocketAddress api) implements Speaker {
+/** A running {@code gobgpd}'s table, through the {@code gobgp} command. No shell reads a route. */
+record GoBgp(InetSocketAddress api) {
   /** Half of the 10 s in which a destination of alerts must reply. */
-  private static final int TIMEOUT_SECONDS = 5;
+  static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  @Override
-  public void announce(Route route) throws IOException {
-    run(route.family(), "add", route.arguments());
+  /** How much of a failed command's output is quoted. */
+  private static final int QUOTED_BYTES = 300;
+
+  private static final JsonMapper JSON = new JsonMapper();
+
+  private interface OutputReader {
+    void read(InputStream output) throws IOException;
   }
 
-  @Override
-  public void withdraw(Route route) throws IOException {
-    run(route.family(), "del", route.arguments());
+  void add(Route route, List<String> attributes) throws IOException {
+    List<String> words = new ArrayList<>(List.of("add"));
+    words.addAll(route.words());
+    words.addAll(attributes);
+    run(route.family(), words, TIMEOUT, InputStream::readAllBytes);
   }
 
-  /** Withdraws every route of this family that the speaker itself originates. */
-  void withdrawAll(String family) throws IOException {
-    run(family, "del", List.of("all"));
+  void delete(Route route) throws IOException {
+    List<String> words = new ArrayList<>(List.of("del"));
+    words.addAll(route.words());
+    run(route.family(), words, TIMEOUT, InputStream::readAllBytes);
   }
 
   /**
-   * Leaves a process behind that withdraws those routes when this one ends, even by SIGKILL. It
-   * waits on a pipe, which the kernel then closes.
+   * The routes that the speaker itself originates, each with its attributes. The listing is read as
+   * a stream, since peers may have sent the speaker a full table.
+   *
+   * @param prefix none for the whole family, or the one to look up
    */
-  void withdrawAllAtExit(String family) throws IOException {
-    List<String> command =
-        new ArrayList<>(List.of("sh", "-c", "trap '' HUP INT TERM; read -r _; exec \"$@\"", "sh"));
-    command.addAll(command(family, "del", List.of("all")));
-    new ProcessBuilder(command)
-        .redirectOutput(Redirect.INHERIT)
-        .redirectError(Redirect.INHERIT)
-        .start();
+  Map<Route, JsonNode> localRoutes(String family, List<String> prefix, Duration timeout)
+      throws IOException {
+    List<String> words = new ArrayList<>(prefix);
+    words.add("--json");
+    Map<Route, JsonNode> routes = new HashMap<>();
+    run(family, words, timeout, output -> readListing(family, output, routes));
+    return routes;
   }
 
-  private List<String> command(String family, String verb, List<String> arguments) {
+  private static void readListing(String family, InputStream output, Map<Route, JsonNode> into)
+      throws IOException {
+    try (JsonParser listing = JSON.createParser(output)) {
+      listing.nextToken();
+      for (String network; (network = listing.nextFieldName()) != null; ) {
+        listing.nextToken();
+        for (JsonNode path : listing.<JsonNode>readValueAsTree()) {
+          if (!path.has("neighbor-ip")) {
+            into.put(GoBgpSyntax.read(family, network, path.path("nlri")), path.path("attrs"));
+          }
+        }
+      }
+    }
+  }
+
+  private void run(String family, List<String> words, Duration timeout, OutputReader reader)
+      throws IOException {
     List<String> command =
         new ArrayList<>(List.of("gobgp", "-u", api.getHostString(), "-p", "" + api.getPort()));
-    command.addAll(List.of("global", "rib", "-a", family, verb));
-    command.addAll(arguments);
-    return command;
-  }
-
-  private void run(String family, String verb, List<String> arguments) throws IOException {
-    List<String> command = command(family, verb, arguments);
+    command.addAll(List.of("global", "rib", "-a", family));
+    command.addAll(words);
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
-    try {
-      if (!process.waitFor(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
-        throw new IOException(String.join(" ", command) + " did not end");
+    var ended =
+        process
+            .onExit()
+            .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionallyCompose(late -> process.destroyForcibly().onExit());
+    try (InputStream output = new BufferedInputStream(process.getInputStream())) {
+      output.mark(QUOTED_BYTES);
+      String start = new String(output.readNBytes(QUOTED_BYTES), UTF_8).strip();
+      output.reset();
+      String failure =
+          String.join(" ", command) + " failed: " + (start.isEmpty() ? "no reply" : start);
+      try {
+        reader.read(output);
+      } catch (JsonProcessingException e) {
+        throw new IOException(failure, e);
       }
-      if (process.exitValue() != 0) {
-        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        throw new IOException(String.join(" ", command) + " failed: " + output.strip());
+      if (ended.join().exitValue() != 0) {
+        throw new IOException(failure);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    } finally {
-      process.destroyForcibly();
     }
   }
 }

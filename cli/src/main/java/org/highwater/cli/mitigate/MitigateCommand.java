@@ -2,6 +2,8 @@ package org.highwater.cli.mitigate;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.vertx.core.net.KeyCertOptions;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -9,12 +11,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
+import org.highwater.core.route.RouteAction;
 import org.highwater.wire.config.Addresses;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,10 +27,7 @@ import picocli.CommandLine.Option;
 /** The {@code highwater mitigate} command: a destination of alerts that drives GoBGP. */
 @Command(
     name = "mitigate",
-    description = {
-      "Turn alerts into BGP blackhole routes or Flowspec rules, through GoBGP.",
-      "Give it a gobgpd of its own: it withdraws all of that speaker's routes as it starts and ends."
-    })
+    description = "Turn alerts into BGP blackhole routes or Flowspec rules, through GoBGP.")
 public final class MitigateCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -37,7 +37,7 @@ public final class MitigateCommand implements Callable<Integer> {
   private static final int EXPIRE_EVERY_MS = 1_000;
 
   @Option(names = "--action", required = true, description = "blackhole or flowspec.")
-  RoutePolicy.Action action;
+  RouteAction action;
 
   @Option(
       names = "--allow",
@@ -65,6 +65,15 @@ public final class MitigateCommand implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description = "Where coordinators reach it.")
   String listen = "127.0.0.1:8470";
+
+  @Option(
+      names = "--certificate",
+      paramLabel = "FILE",
+      description = "A PEM chain for HTTPS, which any address but loopback needs.")
+  Path certificate;
+
+  @Option(names = "--key", paramLabel = "FILE", description = "The certificate's key, in PEM form.")
+  Path key;
 
   @Option(names = "--gobgp", paramLabel = "HOST:PORT", description = "gobgpd's API.")
   String gobgp = "127.0.0.1:50051";
@@ -94,29 +103,39 @@ public final class MitigateCommand implements Callable<Integer> {
       description = "By default no-export, and for a blackhole route also 65535:666.")
   List<String> communities;
 
-  // On, rules can be tried with no risk of an outage, a gain that was not measured. It is off
-  // because no attack is then stopped. Turn it on for new rules or a new list of prefixes. See
-  // "From an alert to a BGP route" in journal/alerts.md.
+  // On, attacks are dropped. It is off because a wrong rule or list of prefixes then causes an
+  // outage. Turn it on once a dry run has logged the routes that you expect. See
+  // journal/routes-match-the-query.md.
+  @Option(names = "--announce", description = "Announce routes, so that routers drop traffic.")
+  boolean announce;
+
   @Option(names = "--dry-run", description = "Only log what would be announced.")
   boolean dryRun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    InetSocketAddress address = Addresses.resolve(listen);
+    requireSafeOptions(address);
     String token = Files.readString(tokenFile).strip();
     if (token.length() < MIN_TOKEN_CHARS) {
       throw new CommandException(
           ExitCode.USAGE, tokenFile + " needs " + MIN_TOKEN_CHARS + " characters or more");
     }
-    RoutePolicy policy = policy();
-    GoBgp speaker = new GoBgp(Addresses.hostAndPort(gobgp));
+    OwnRoutes routes =
+        new OwnRoutes(
+            new GoBgp(Addresses.hostAndPort(gobgp)),
+            action,
+            OwnRoutes.markOf(owner, address.getPort()),
+            this::attributesOf);
     RouteLeases leases =
-        new RouteLeases(policy, mostRoutes, dryRun ? Speaker.SILENT : speaker, this::log);
+        new RouteLeases(policy(), mostRoutes, announce ? routes : Speaker.SILENT, this::log);
 
     // Bound first, so that a second copy fails before it withdraws the routes of the first.
-    InetSocketAddress address = Addresses.resolve(listen);
-    AlertPort server = new AlertPort(address, token, body -> accept(body, leases));
-    if (!dryRun) {
-      withdrawAll(speaker, policy);
+    AlertPort server = new AlertPort(address, tls(), token, body -> accept(body, leases));
+    if (announce) {
+      // GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends.
+      routes.withdrawAll();
+      ExitWatcher.start(routes);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, leases)));
     }
     server.start();
@@ -125,6 +144,32 @@ public final class MitigateCommand implements Callable<Integer> {
       Thread.sleep(EXPIRE_EVERY_MS);
       expire(leases, Instant.now());
     }
+  }
+
+  /** Names every option to change at once, so that one more start is enough. */
+  private void requireSafeOptions(InetSocketAddress address) {
+    List<String> changes = new ArrayList<>();
+    if (announce == dryRun) {
+      changes.add(
+          announce
+              ? "give --announce or --dry-run, not both"
+              : "add --announce to drop traffic, or --dry-run to only log what would be dropped");
+    }
+    if ((certificate == null) != (key == null)) {
+      changes.add("give --certificate and --key together");
+    } else if (certificate == null && !address.getAddress().isLoopbackAddress()) {
+      changes.add(
+          "add --certificate FILE --key FILE, or the secret would cross the network in the clear");
+    }
+    if (!changes.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, String.join("; ", changes));
+    }
+  }
+
+  private @Nullable KeyCertOptions tls() {
+    return certificate == null
+        ? null
+        : new PemKeyCertOptions().setCertPath(certificate.toString()).setKeyPath(key.toString());
   }
 
   private RoutePolicy policy() throws IOException {
@@ -141,27 +186,17 @@ public final class MitigateCommand implements Callable<Integer> {
                                     ExitCode.USAGE,
                                     allowedFile + ": '" + line + "' is not a prefix")))
             .toList();
-    List<String> usual =
-        action == RoutePolicy.Action.BLACKHOLE
-            ? List.of("65535:666", "no-export")
-            : List.of("no-export");
-    return new RoutePolicy(
-        action,
-        owner,
-        allowed,
-        shortestV4,
-        shortestV6,
-        nextHopV4,
-        nextHopV6,
-        Objects.requireNonNullElse(communities, usual));
+    return new RoutePolicy(action, owner, allowed, shortestV4, shortestV6);
   }
 
-  /** GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends. */
-  private static void withdrawAll(GoBgp speaker, RoutePolicy policy) throws IOException {
-    for (String family : policy.families()) {
-      speaker.withdrawAll(family);
-      speaker.withdrawAllAtExit(family);
-    }
+  private List<String> attributesOf(Route route) {
+    boolean isBlackhole = action == RouteAction.BLACKHOLE;
+    String usual = isBlackhole ? "65535:666,no-export" : "no-export";
+    String community = communities == null ? usual : String.join(",", communities);
+    String nextHop = route.family().equals("ipv6") ? nextHopV6 : nextHopV4;
+    return isBlackhole
+        ? List.of("nexthop", nextHop, "community", community)
+        : List.of("community", community);
   }
 
   private void stop(AlertPort server, RouteLeases leases) {

@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.core.route.RouteRefusedException;
 
 /**
  * Keeps a route announced for as long as an alert that asks for it is firing.
@@ -25,7 +27,7 @@ final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
   private static final Duration MAX_LEASE = Duration.ofMinutes(5);
 
-  private record Lease(Route route, Instant end) {}
+  private record Lease(List<Route> routes, Instant end) {}
 
   private final RoutePolicy policy;
   private final int mostRoutes;
@@ -58,22 +60,24 @@ final class RouteLeases {
           alert
               .path("labels")
               .propertyStream()
+              // An edit may rename a query while its alerts fire.
+              .filter(label -> !label.getKey().equals("query_name"))
               .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText()));
       Instant end = Instant.parse(alert.path("endsAt").asText());
+      // What an alert asks for changes with its query's filter, so it gives up what it had.
+      leases.remove(labels);
       if (!end.isAfter(now)) {
-        leases.remove(labels);
         continue;
       }
       try {
-        Route route = policy.routeFor(labels);
-        Set<Route> wanted = wanted();
-        if (!wanted.contains(route) && wanted.size() >= mostRoutes) {
-          throw new RoutePolicy.Refused("the limit of " + mostRoutes + " routes is reached");
+        List<Route> routes = policy.routesFor(alert);
+        if (Stream.concat(wanted().stream(), routes.stream()).distinct().count() > mostRoutes) {
+          throw new RouteRefusedException("the limit of " + mostRoutes + " routes is reached");
         }
         Instant latest = now.plus(MAX_LEASE);
-        leases.put(labels, new Lease(route, end.isAfter(latest) ? latest : end));
-        renewed.add(route);
-      } catch (RoutePolicy.Refused refusal) {
+        leases.put(labels, new Lease(routes, end.isAfter(latest) ? latest : end));
+        renewed.addAll(routes);
+      } catch (RouteRefusedException refusal) {
         log.accept(
             "ignored, since "
                 + refusal.getMessage()
@@ -87,7 +91,10 @@ final class RouteLeases {
       if (announced.add(route)) {
         log.accept("announcing " + route);
       }
-      speaker.announce(route);
+      if (!speaker.announce(route)) {
+        announced.remove(route);
+        log.accept("left alone, since somebody else announces it at this speaker: " + route);
+      }
     }
   }
 
@@ -105,6 +112,8 @@ final class RouteLeases {
   }
 
   private Set<Route> wanted() {
-    return leases.values().stream().map(Lease::route).collect(Collectors.toSet());
+    return leases.values().stream()
+        .flatMap(lease -> lease.routes().stream())
+        .collect(Collectors.toSet());
   }
 }

@@ -2,19 +2,22 @@ package org.highwater.cli.mitigate;
 
 import java.io.IOException;
 
-/** A BGP speaker's own routes. Each call may be repeated. */
+/** This process's routes at a BGP speaker, which may have others. Each call may be repeated. */
 interface Speaker {
   /** For a dry run. */
   Speaker SILENT =
       new Speaker() {
         @Override
-        public void announce(Route route) {}
+        public boolean announce(Route route) {
+          return true;
+        }
 
         @Override
         public void withdraw(Route route) {}
       };
 
-  void announce(Route route) throws IOException;
+  /** Returns false, and changes nothing, if it would replace somebody else's route. */
+  boolean announce(Route route) throws IOException;
 
   void withdraw(Route route) throws IOException;
 }

@@ -28,6 +28,7 @@ class AlertPortTest {
     try (AlertPort port =
         new AlertPort(
             new InetSocketAddress(local, 0),
+            null,
             "secret",
             body -> {
               bodies.add(new String(body, UTF_8));

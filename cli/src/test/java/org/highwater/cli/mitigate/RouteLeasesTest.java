@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.json.Prefixes;
+import org.highwater.core.query.Field;
+import org.highwater.core.route.RouteAction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,7 +30,7 @@ class RouteLeasesTest {
   private final List<String> log = new ArrayList<>();
   private boolean speakerIsDown;
 
-  private RouteLeases leases(RoutePolicy.Action action) {
+  private RouteLeases leases(RouteAction action) {
     RoutePolicy policy =
         new RoutePolicy(
             action,
@@ -37,15 +39,13 @@ class RouteLeasesTest {
                 .map(text -> Prefixes.parse(text).orElseThrow())
                 .toList(),
             24,
-            128,
-            "192.0.2.1",
-            "100::1",
-            List.of("1:2"));
+            128);
     Speaker speaker =
         new Speaker() {
           @Override
-          public void announce(Route route) {
+          public boolean announce(Route route) {
             routes.add(route.toString());
+            return true;
           }
 
           @Override
@@ -59,15 +59,22 @@ class RouteLeasesTest {
     return new RouteLeases(policy, 2, speaker, log::add);
   }
 
-  /** {@code labels} is like {@code a=1;b=2}. */
+  /** {@code labels} is like {@code a=1;b=2}, and the query has no filter. */
   private static ArrayNode alert(String labels, int endsInSeconds) {
     ArrayNode alerts = JsonNodeFactory.instance.arrayNode();
     ObjectNode alert = alerts.addObject().put("endsAt", NOW.plusSeconds(endsInSeconds).toString());
     ObjectNode fields =
         alert.putObject("labels").put("alertname", "HighwaterKeyListed").put("owner", "desk");
+    ObjectNode traffic = alerts.objectNode();
     for (String label : labels.split(";")) {
-      fields.put(label.split("=")[0], label.split("=")[1]);
+      String name = label.split("=")[0];
+      String value = label.split("=")[1];
+      fields.put(name, value);
+      if (Field.labels().contains(name)) {
+        traffic.putArray(name).addPOJO(value.matches("\\d+") ? Integer.valueOf(value) : value);
+      }
     }
+    alert.putObject("annotations").put("traffic", traffic.toString());
     return alerts;
   }
 
@@ -80,52 +87,75 @@ class RouteLeasesTest {
           dst_ip=203.0.113.0/24                        | outside the allowed prefixes
           dst_ip=::ffff:203.0.113.5                    | outside the allowed prefixes
           dst_ip=2001:db8::/48                         | wider than may be dropped
-          dst_ip=acme                                  | no address or prefix as dst_ip
+          dst_ip=acme                                  | is not an address or prefix
           src_ip=203.0.113.5                           | no address or prefix as dst_ip
-          dst_ip=203.0.113.5;src_ip=acme               | no address or prefix as src_ip
+          dst_ip=203.0.113.5;src_ip=acme               | is not an address or prefix
           dst_ip=2001:db8::1;src_ip=::ffff:192.0.2.1   | IPv4-mapped
           dst_ip=2001:db8::1;src_ip=::ffff:0.0.0.0/96  | IPv4-mapped
-          dst_ip=203.0.113.5;src_port=53 then accept   | not a number
-          dst_ip=203.0.113.5;proto=132;dst_port=2905   | ports of SCTP
-          dst_ip=203.0.113.5;proto=132;src_port=0      | ports of SCTP
+          dst_ip=203.0.113.5;src_port=53 then accept   | filter.src_port
+          dst_ip=203.0.113.5;proto=132;dst_port=2905   | only of TCP and UDP
           dst_ip=203.0.113.5;proto=1;dst_port=2048     | only of TCP and UDP
           dst_ip=203.0.113.5;owner=intern              | does not belong to desk
           dst_ip=203.0.113.5;alertname=HighwaterOther  | not about a key
           """)
   void refusesWhatTheAdministratorDidNotAllow(String labels, String why) throws IOException {
-    leases(RoutePolicy.Action.FLOWSPEC).accept(alert(labels, FIRING), NOW);
+    leases(RouteAction.FLOWSPEC).accept(alert(labels, FIRING), NOW);
     assertThat(routes).isEmpty();
     assertThat(log).singleElement().asString().contains(why);
   }
 
   @Test
   void aFlowspecRuleMatchesTheWholeKeyButNoPortOfIcmp() throws IOException {
-    RouteLeases leases = leases(RoutePolicy.Action.FLOWSPEC);
+    RouteLeases leases = leases(RouteAction.FLOWSPEC);
     leases.accept(alert("dst_ip=2001:db8::1;proto=17;src_port=53", FIRING), NOW);
     leases.accept(alert(VICTIM + ";proto=1;src_port=0", FIRING), NOW);
     assertThat(routes)
         .containsExactlyInAnyOrder(
-            "match destination 2001:db8::1/128 protocol ==17 source-port ==53 then discard community 1:2",
-            "match destination 203.0.113.5/32 protocol ==1 then discard community 1:2");
+            "match destination 2001:db8::1/128 protocol ==17 source-port ==53 then discard",
+            "match destination 203.0.113.5/32 protocol ==1 then discard");
   }
 
   @Test
   void aKeyOfSctpWithoutPortsGetsItsRule() throws IOException {
-    leases(RoutePolicy.Action.FLOWSPEC).accept(alert(VICTIM + ";proto=132", FIRING), NOW);
+    leases(RouteAction.FLOWSPEC).accept(alert(VICTIM + ";proto=132", FIRING), NOW);
     assertThat(routes).singleElement().asString().contains("protocol ==132 then discard");
   }
 
   @Test
+  void portZeroOfSctpDropsOnlyItsLaterFragments() throws IOException {
+    leases(RouteAction.FLOWSPEC).accept(alert(VICTIM + ";proto=132;src_port=0", FIRING), NOW);
+    assertThat(routes).singleElement().asString().contains("protocol ==132 fragment =is-fragment");
+  }
+
+  @Test
+  void anAlertThatDoesNotDescribeItsTrafficGetsNoRoute() throws IOException {
+    ArrayNode alerts = alert(VICTIM, FIRING);
+    ((ObjectNode) alerts.get(0)).remove("annotations");
+    leases(RouteAction.BLACKHOLE).accept(alerts, NOW);
+    assertThat(routes).isEmpty();
+    assertThat(log).singleElement().asString().contains("does not say which traffic");
+  }
+
+  @Test
+  void anAlertIsTheSameAfterItsQueryIsRenamed() throws IOException {
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    leases.accept(alert(VICTIM + ";query_name=old", FIRING), NOW);
+    assertThat(routes).hasSize(1);
+    leases.accept(alert(VICTIM + ";query_name=new", RESOLVED), NOW);
+    assertThat(routes).isEmpty();
+  }
+
+  @Test
   void aRouteStaysUntilItsLastAlertIsResolved() throws IOException {
-    RouteLeases leases = leases(RoutePolicy.Action.BLACKHOLE);
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
     leases.accept(
-        alert(VICTIM + ";proto=6", FIRING).addAll(alert(VICTIM + ";proto=17", FIRING)), NOW);
-    leases.accept(alert(VICTIM + ";proto=6", RESOLVED), NOW);
-    assertThat(routes).containsExactly("203.0.113.5/32 nexthop 192.0.2.1 community 1:2");
+        alert(VICTIM + ";rule=a-1", FIRING).addAll(alert(VICTIM + ";rule=a-2", FIRING)), NOW);
+    leases.accept(alert(VICTIM + ";rule=a-1", RESOLVED), NOW);
+    assertThat(routes).containsExactly("203.0.113.5/32");
 
     speakerIsDown = true;
     assertThatIOException()
-        .isThrownBy(() -> leases.accept(alert(VICTIM + ";proto=17", RESOLVED), NOW));
+        .isThrownBy(() -> leases.accept(alert(VICTIM + ";rule=a-2", RESOLVED), NOW));
     speakerIsDown = false;
     leases.expire(NOW);
     assertThat(routes).isEmpty();
@@ -133,7 +163,7 @@ class RouteLeasesTest {
 
   @Test
   void aRouteIsRestoredByARenewalAndEndsWithoutOne() throws IOException {
-    RouteLeases leases = leases(RoutePolicy.Action.BLACKHOLE);
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
     leases.accept(alert(VICTIM, FIRING), NOW);
     routes.clear();
     leases.accept(alert(VICTIM, 86_400), NOW);
@@ -145,7 +175,7 @@ class RouteLeasesTest {
 
   @Test
   void announcesNothingBeyondTheLimitOrForAnAttackThatIsOver() throws IOException {
-    RouteLeases leases = leases(RoutePolicy.Action.BLACKHOLE);
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
     leases.accept(alert(VICTIM, FIRING).addAll(alert(VICTIM, RESOLVED)), NOW);
     assertThat(log).isEmpty();
     for (int host = 1; host <= 3; host++) {

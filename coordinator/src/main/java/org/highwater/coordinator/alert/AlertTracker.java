@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
@@ -46,6 +47,7 @@ final class AlertTracker {
 
   private final AlertRule rule;
   private final Query query;
+  private final boolean hasTwoLabels;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
   private DeviceSet suspects;
@@ -56,6 +58,7 @@ final class AlertTracker {
   AlertTracker(AlertRule rule, Query query, AlertProgress from) {
     this.rule = rule;
     this.query = query;
+    hasTwoLabels = query.key().stream().filter(KeyPart::isLabel).count() > 1;
     ended = new ArrayList<>(from.getEndedList());
     nextEpoch = from.getNextEpoch();
     finalThreshold = from.getThreshold();
@@ -407,18 +410,18 @@ final class AlertTracker {
     long room = MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
     int leftOut = 0;
     for (ListedKey listed : answer.keys()) {
-      List<String> parts = partsOf(listed);
       Condition condition = new Condition(Kind.KEY, keyOf(listed));
-      boolean firing = isSurelyFiring(tracks.get(condition));
-      if (!firing && mayBeFarBelowThreshold(listed, answer)) {
+      AlertTrack track = tracks.get(condition);
+      if (!isSurelyFiring(track) && mayBeFarBelowThreshold(listed, answer)) {
         continue;
       }
-      if (tracks.containsKey(condition) || room-- > 0) {
+      if (track != null || room-- > 0) {
         holding.put(
             condition,
             AlertTrack.newBuilder()
                 .setKey(condition.key())
-                .addAllKeyParts(parts)
+                .addAllKeyParts(listed.key().stream().map(String::valueOf).toList())
+                .setListedEpoch(answer.epoch())
                 .setEstimate(listed.estimate())
                 .setLower(listed.lower())
                 .setUpper(listed.upper())
@@ -439,14 +442,15 @@ final class AlertTracker {
 
   /** The parts with spaces between them. Only two labels could then be read in two ways. */
   String keyOf(ListedKey listed) {
-    boolean escapes = query.key().stream().filter(KeyPart::isLabel).count() > 1;
-    return partsOf(listed).stream()
-        .map(part -> escapes ? part.replace("\\", "\\\\").replace(" ", "\\ ") : part)
-        .collect(Collectors.joining(" "));
-  }
-
-  private static List<String> partsOf(ListedKey listed) {
-    return listed.key().stream().map(String::valueOf).toList();
+    if (listed.key().size() == 1) {
+      return String.valueOf(listed.key().get(0));
+    }
+    StringJoiner key = new StringJoiner(" ");
+    for (Object value : listed.key()) {
+      String part = String.valueOf(value);
+      key.add(hasTwoLabels ? part.replace("\\", "\\\\").replace(" ", "\\ ") : part);
+    }
+    return key.toString();
   }
 
   /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
@@ -116,15 +117,24 @@ public final class Alerter implements AutoCloseable {
     List<AlertRule> rules = state.alerts().rules();
     Map<String, List<AlertRule>> byDestination =
         rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
-    deliveries.keySet().retainAll(byDestination.keySet());
-    for (AlertDestination destination : state.alerts().destinations()) {
-      if (byDestination.containsKey(destination.getName())) {
-        deliveries
-            .computeIfAbsent(
-                destination.getName(),
-                fresh -> new DeliveryQueue(state, webhooks, meters, this::append))
-            .step(destination, byDestination.get(destination.getName()), nowMs);
-      }
+    List<AlertDestination> destinations = state.alerts().destinations();
+    deliveries
+        .keySet()
+        .retainAll(
+            destinations.stream().map(AlertDestination::getName).collect(Collectors.toSet()));
+    AnswerReader reader =
+        new AnswerReader(
+            state.answers(), rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet()));
+    for (AlertDestination destination : destinations) {
+      deliveries
+          .computeIfAbsent(
+              destination.getName(),
+              fresh -> new DeliveryQueue(state, webhooks, meters, this::append))
+          .step(
+              destination,
+              byDestination.getOrDefault(destination.getName(), List.of()),
+              reader,
+              nowMs);
     }
     long sinceCloseMs = Math.floorMod(nowMs, Epochs.LENGTH_MS);
     if (saving.isDone() && sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS) {
@@ -169,11 +179,12 @@ public final class Alerter implements AutoCloseable {
     return now.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
         || !now.getDeliveryError().equals(saved.getDeliveryError())
-        || !firing(now).equals(firing(saved));
+        || !firing(now.getTracksList()).equals(firing(saved.getTracksList()))
+        || !firing(AlertState.firingIn(now)).equals(firing(AlertState.firingIn(saved)));
   }
 
-  private static List<List<Object>> firing(AlertProgress progress) {
-    return progress.getTracksList().stream()
+  private static List<List<Object>> firing(List<AlertTrack> tracks) {
+    return tracks.stream()
         .filter(AlertTrack::getFiring)
         .map(track -> List.<Object>of(track.getKind(), track.getKey(), track.getSinceEpoch()))
         .toList();

@@ -6,13 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.FiringTracks;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +49,13 @@ final class DeliveryQueue {
   private final Saver saver;
   private final Map<Long, RuleOutbox> outboxes = new HashMap<>();
 
+  /** While delivery fails, each rule is also followed ahead of it, to show what is firing. */
+  private final Map<Long, RuleOutbox> lookAheads = new HashMap<>();
+
+  private final Map<Long, List<AlertTrack>> firingNow = new HashMap<>();
+  private final ResolvedAlerts resolved = new ResolvedAlerts();
+
+  private List<Alert> repeats = List.of();
   private final List<RuleOutbox> batch = new ArrayList<>();
   private long lastRuleOfBatch;
   private long lastRuleServed;
@@ -66,35 +77,68 @@ final class DeliveryQueue {
 
   /** Never behind what the replicated state has saved. */
   AlertProgress progressOf(AlertRule rule) {
-    return outboxOf(rule).delivered(rule).toBuilder().setDeliveryError(trouble).build();
+    AlertProgress.Builder progress =
+        outboxOf(rule).delivered(rule).toBuilder().setDeliveryError(trouble).clearPresent();
+    List<AlertTrack> present = firingNow.get(rule.getNumber());
+    if (present != null) {
+      progress.setPresent(FiringTracks.newBuilder().addAllTracks(present));
+    }
+    return progress.build();
   }
 
   /** Does whatever can be done without waiting. */
-  void step(AlertDestination destination, List<AlertRule> rules, long nowMs) {
-    if (attempt != null) {
-      if (!attempt.isDone()) {
-        return;
-      }
-      attempt.join().ifPresentOrElse(why -> failed(destination, why, nowMs), this::succeeded);
+  void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
+    if (attempt != null && attempt.isDone()) {
+      attempt
+          .join()
+          .ifPresentOrElse(why -> failed(destination, why, nowMs), () -> succeeded(nowMs));
       attempt = null;
     }
-    gather(rules, destination.getKind() == AlertDestination.Kind.ALERTMANAGER, nowMs);
-    if (batch.isEmpty()) {
-      succeeded();
-    } else if (nowMs >= retryAtMs) {
-      attempt = send(destination, nowMs);
+    if (attempt == null) {
+      gather(rules, reader, AlertState.holdsLeases(destination), nowMs);
+      repeats =
+          destination.getKind() == AlertDestination.Kind.ALERTMANAGER
+              ? dueRepeats(nowMs)
+              : List.of();
+      if (batch.isEmpty() && repeats.isEmpty()) {
+        succeeded(nowMs);
+      } else if (nowMs >= retryAtMs) {
+        attempt = send(destination, nowMs);
+      }
+    }
+    lookAhead(rules, reader);
+  }
+
+  private List<Alert> dueRepeats(long nowMs) {
+    List<Alert> news = batch.stream().flatMap(outbox -> outbox.alerts().stream()).toList();
+    resolved.note(news, nowMs);
+    return resolved.due(nowMs, BATCH_ALERTS - news.size());
+  }
+
+  private void lookAhead(List<AlertRule> rules, AnswerReader reader) {
+    firingNow.clear();
+    if (!isFailing()) {
+      lookAheads.clear();
+      return;
+    }
+    for (AlertRule rule : rules) {
+      RuleOutbox ahead =
+          lookAheads.computeIfAbsent(
+              rule.getNumber(), number -> new RuleOutbox(state, skipped -> {}));
+      firingNow.put(rule.getNumber(), ahead.skim(rule, reader));
     }
   }
 
   private RuleOutbox outboxOf(AlertRule rule) {
-    return outboxes.computeIfAbsent(rule.getNumber(), number -> new RuleOutbox(state, meters));
+    return outboxes.computeIfAbsent(
+        rule.getNumber(), number -> new RuleOutbox(state, meters.skippedEpochs::increment));
   }
 
   /** Fills the batch, beginning after the last rule that was served. */
-  private void gather(List<AlertRule> rules, boolean leases, long nowMs) {
-    outboxes
-        .keySet()
-        .retainAll(rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet()));
+  private void gather(List<AlertRule> rules, AnswerReader reader, boolean leases, long nowMs) {
+    Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
+    outboxes.keySet().retainAll(numbers);
+    lookAheads.keySet().retainAll(numbers);
     List<AlertRule> inTurn = new ArrayList<>(rules);
     inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastRuleServed));
     batch.clear();
@@ -102,9 +146,9 @@ final class DeliveryQueue {
     for (AlertRule rule : inTurn) {
       RuleOutbox outbox = outboxOf(rule);
       if (leases) {
-        outbox.readLeases(rule, nowMs);
+        outbox.readLeases(rule, reader, nowMs);
       } else if (room > 0) {
-        outbox.readEvents(rule, room);
+        outbox.readEvents(rule, reader, room);
       }
       if (outbox.alerts().isEmpty()) {
         outbox.accepted();
@@ -117,7 +161,7 @@ final class DeliveryQueue {
   }
 
   private CompletableFuture<Optional<String>> send(AlertDestination destination, long nowMs) {
-    List<Alert> alerts = new ArrayList<>();
+    List<Alert> alerts = new ArrayList<>(repeats);
     AlertsDelivered.Builder unsaved = AlertsDelivered.newBuilder();
     for (RuleOutbox outbox : batch) {
       alerts.addAll(outbox.alerts());
@@ -134,7 +178,8 @@ final class DeliveryQueue {
         .exceptionally(failure -> Optional.of("the log could not save them first"));
   }
 
-  private void succeeded() {
+  private void succeeded(long nowMs) {
+    resolved.repeated(repeats, nowMs);
     for (RuleOutbox outbox : batch) {
       meters.sent.increment(outbox.alerts().size());
       outbox.accepted();

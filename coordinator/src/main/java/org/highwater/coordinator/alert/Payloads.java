@@ -7,6 +7,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
@@ -47,11 +49,36 @@ public final class Payloads {
     return body;
   }
 
-  /** A rule's alerts that are firing, each as a webhook was told of it. */
+  /**
+   * A rule's alerts that are firing, each as a webhook is told of it. Those that the destination
+   * has not accepted are marked.
+   */
   public static List<ObjectNode> firing(
       AlertRule rule, Query query, AlertProgress progress, Map<Integer, String> deviceNames) {
-    return new AlertTracker(rule, query, progress)
-        .firing().stream().map(alert -> json(alert, deviceNames)).toList();
+    Function<AlertTrack, Alert> alertOf =
+        track ->
+            new Alert(
+                rule,
+                query,
+                track,
+                true,
+                Math.max(
+                    progress.getNextEpoch() - 1,
+                    Math.max(track.getSinceEpoch(), track.getListedEpoch())));
+    Set<String> delivered =
+        progress.getTracksList().stream()
+            .filter(AlertTrack::getFiring)
+            .map(alertOf)
+            .map(Alert::incident)
+            .collect(Collectors.toSet());
+    return AlertState.firingIn(progress).stream()
+        .map(alertOf)
+        .map(
+            alert ->
+                delivered.contains(alert.incident())
+                    ? json(alert, deviceNames)
+                    : json(alert, deviceNames).put("undelivered", true))
+        .toList();
   }
 
   private static ObjectNode json(Alert alert, Map<Integer, String> deviceNames) {
@@ -101,9 +128,13 @@ public final class Payloads {
       if (alert.isAboutKey()) {
         addKey(labels.put("key", alert.track().getKey()), alert);
       }
-      json.putObject("annotations")
-          .put("summary", alert.summary(deviceNames))
-          .put("incident", alert.incident());
+      ObjectNode annotations =
+          json.putObject("annotations")
+              .put("summary", alert.summary(deviceNames))
+              .put("incident", alert.incident());
+      if (!alert.track().getTraffic().isEmpty()) {
+        annotations.put("traffic", alert.track().getTraffic());
+      }
       long endsAtMs = alert.firing() ? nowMs + LEASE_MS : Epochs.closeMs(alert.epoch());
       json.put("startsAt", time(Epochs.startMs(alert.track().getSinceEpoch())));
       json.put("endsAt", time(endsAtMs));

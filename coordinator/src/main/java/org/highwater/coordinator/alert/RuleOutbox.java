@@ -9,9 +9,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -24,7 +24,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.model.StoredQuery;
-import org.highwater.state.model.StreamEvent;
+import org.highwater.state.model.StreamEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +36,17 @@ import org.jspecify.annotations.Nullable;
  * that one is firing only while recent answers say so.
  */
 final class RuleOutbox {
-  /** Chosen, not measured: it bounds the memory of one read of the answers. */
-  private static final int PAGE_BYTES = 1 << 20;
+  /**
+   * A rule that is behind gives way to the others once it has read both this many bytes of answers
+   * and this many epochs. A request may take two epochs, so even the slowest destination catches
+   * up.
+   */
+  private static final int TURN_BYTES = 1 << 20;
+
+  private static final int TURN_EPOCHS = 12;
 
   /** Several renewals in a row can fail before an alert lapses. */
-  private static final long RENEW_MS = Payloads.LEASE_MS / 5;
+  static final long RENEW_MS = Payloads.LEASE_MS / 5;
 
   /** A rule waits for its progress to be saved at this many: ten epochs of all new keys. */
   private static final int MAX_UNSAVED_ALERTS = 10 * AlertTracker.MAX_KEYS;
@@ -49,7 +55,7 @@ final class RuleOutbox {
   private static final int MAX_ENDED_LEASES = 2 * AlertTracker.MAX_KEYS;
 
   private final ClusterState state;
-  private final AlertMeters meters;
+  private final LongConsumer skippedEpochs;
   private final List<Alert> alerts = new ArrayList<>();
   private final List<SentAlert> raised = new ArrayList<>();
   private @Nullable AlertProgress delivered;
@@ -57,9 +63,9 @@ final class RuleOutbox {
   private long renewedAtMs;
   private boolean owesRenewal;
 
-  RuleOutbox(ClusterState state, AlertMeters meters) {
+  RuleOutbox(ClusterState state, LongConsumer skippedEpochs) {
     this.state = state;
-    this.meters = meters;
+    this.skippedEpochs = skippedEpochs;
   }
 
   /** Never behind what the replicated state has saved. */
@@ -86,23 +92,29 @@ final class RuleOutbox {
   }
 
   /** For a webhook: reads on if nothing waits, until it has about this many alerts. */
-  void readEvents(AlertRule rule, int room) {
+  void readEvents(AlertRule rule, AnswerReader reader, int room) {
     long position = delivered(rule).getPosition();
     long unsaved =
         state.alerts().sentOf(rule).stream().filter(sent -> sent.getPosition() <= position).count();
     if (alerts.isEmpty() && unsaved < MAX_UNSAVED_ALERTS) {
-      read(rule, room);
+      read(rule, reader, room);
     }
   }
 
+  /** Reads on and sends nothing, and returns what is firing by then. */
+  List<AlertTrack> skim(AlertRule rule, AnswerReader reader) {
+    read(rule, reader, Integer.MAX_VALUE);
+    accepted();
+    return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
+  }
+
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
-  void readLeases(AlertRule rule, long nowMs) {
-    long lastPosition = state.answers().lastPosition();
-    RevisionFollower follower = read(rule, Integer.MAX_VALUE);
+  void readLeases(AlertRule rule, AnswerReader reader, long nowMs) {
+    RevisionFollower follower = read(rule, reader, Integer.MAX_VALUE);
     raised.clear();
     if (follower != null && afterAlerts != null) {
       long present = Epochs.at(nowMs);
-      boolean hasReadAll = afterAlerts.getPosition() >= lastPosition;
+      boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
       boolean isCurrent = hasReadAll && follower.isCurrentAt(present);
       if (nowMs - renewedAtMs >= RENEW_MS || (owesRenewal && isCurrent)) {
         renewedAtMs = nowMs;
@@ -123,6 +135,13 @@ final class RuleOutbox {
       }
     }
     keepLastStates(rule);
+    state.queries().find(rule.getQuery()).ifPresent(this::noteTraffic);
+  }
+
+  private void noteTraffic(StoredQuery query) {
+    TrafficNotes notes = new TrafficNotes(epoch -> query.planned().query());
+    alerts.replaceAll(notes::addTo);
+    afterAlerts = afterAlerts == null ? null : notes.addTo(afterAlerts);
   }
 
   private void keepLastStates(AlertRule rule) {
@@ -143,7 +162,7 @@ final class RuleOutbox {
   }
 
   /** Null if there is nothing more to follow. */
-  private @Nullable RevisionFollower read(AlertRule rule, int room) {
+  private @Nullable RevisionFollower read(AlertRule rule, AnswerReader reader, int room) {
     AlertProgress from = afterAlerts == null ? delivered(rule) : afterAlerts;
     if (from.getFinished()) {
       return null;
@@ -152,7 +171,7 @@ final class RuleOutbox {
         state.queries().find(rule.getQuery()).map(StoredQuery::planned);
     if (planned.isEmpty()) {
       // It was cancelled so long ago that its answers are gone.
-      meters.skippedEpochs.increment();
+      skippedEpochs.accept(1);
       if (rule.getQueryOutline().isEmpty()) {
         afterAlerts = from.toBuilder().setFinished(true).build();
         return null;
@@ -170,25 +189,27 @@ final class RuleOutbox {
         Math.min(rule.getLastEpoch(), planned.map(PlannedQuery::lastEpoch).orElse(-1L));
     RevisionFollower follower =
         new RevisionFollower(
-            rule, query, from, lastEpoch, (epoch, revision) -> stored(rule, epoch, revision));
+            rule,
+            query,
+            from,
+            lastEpoch,
+            (epoch, revision) -> stored(reader, rule, epoch, revision));
     long firstEpoch = planned.map(PlannedQuery::firstEpoch).orElse(0L);
     if (follower.nextEpoch() < firstEpoch) {
       // The query was pending when the rule was added, and has been postponed since.
       follower.skipTo(firstEpoch);
     }
-    // This is read first, so that no revision of a final epoch lies beyond the last position.
-    boolean mayBeRevised = lastEpoch >= state.answers().finalizedBelowEpoch();
-    long lastPosition = state.answers().lastPosition();
+    long lastPosition = reader.lastPosition();
     long position =
         planned.isEmpty()
             ? lastPosition
-            : advance(follower, rule, from.getPosition(), lastEpoch, room);
+            : advance(follower, reader, rule, from.getPosition(), lastEpoch, room);
     resolveOrphans(follower, rule, query, from.getPosition(), position);
     // A rule that was removed ends at once. One whose query has ended first reads its revisions.
     boolean awaitsRevisions =
         AlertState.isStanding(rule)
             && lastEpoch != PlannedQuery.STANDING
-            && mayBeRevised
+            && reader.mayBeRevised(lastEpoch)
             && follower.lacksSwitchesAtTheEnd();
     if (position >= lastPosition && !awaitsRevisions) {
       alerts.addAll(follower.finishIfEnded());
@@ -207,49 +228,69 @@ final class RuleOutbox {
 
   /** Reads on through the stream of answers, and returns the position that it reached. */
   private long advance(
-      RevisionFollower follower, AlertRule rule, long position, long lastEpoch, int room) {
+      RevisionFollower follower,
+      AnswerReader reader,
+      AlertRule rule,
+      long position,
+      long lastEpoch,
+      int room) {
     AnswerState answers = state.answers();
     long oldestEpoch = answers.oldestEpoch();
     if (follower.nextEpoch() < oldestEpoch) {
-      meters.skippedEpochs.increment(oldestEpoch - follower.nextEpoch());
+      skippedEpochs.accept(oldestEpoch - follower.nextEpoch());
       follower.skipTo(oldestEpoch);
     }
     if (position == 0 || position < answers.goneThroughPosition()) {
       position = Math.max(position, answers.positionBefore(follower.nextEpoch()));
     }
     long firstEpoch = Math.max(rule.getFirstEpoch(), oldestEpoch);
-    AnswerState.Page page =
-        answers.after(
-            position,
-            (query, epoch) -> query == rule.getQuery() && epoch >= firstEpoch && epoch <= lastEpoch,
-            PAGE_BYTES);
-    for (StreamEvent event : page.events()) {
-      skipLostEpochs(follower, rule, event.position());
-      for (Alert alert : follower.accept(AnswerJson.parse(event.json()))) {
-        alerts.add(alert);
-        if (alert.firing()) {
-          raised.add(
-              SentAlert.newBuilder()
-                  .setRule(rule.getNumber())
-                  .setPosition(event.position())
-                  .setEpoch(alert.epoch())
-                  .setTrack(alert.track())
-                  .build());
+    long bytes = 0;
+    int epochs = 0;
+    for (int block = 0;
+        block < AnswerReader.BLOCKS_PER_READ && position < reader.lastPosition();
+        block++) {
+      AnswerReader.Entries next = reader.after(position, rule.getQuery());
+      for (StreamEntry entry : next.entries()) {
+        if (entry.epoch() < firstEpoch || entry.epoch() > lastEpoch) {
+          continue;
+        }
+        AnswerReader.Parsed parsed = reader.read(entry.query(), entry.epoch(), entry.revision());
+        if (parsed == null) {
+          // Its retention has just ended, so the next read skips its epoch.
+          return entry.position() - 1;
+        }
+        skipLostEpochs(follower, rule, entry.position());
+        follower.accept(parsed.answer()).forEach(alert -> add(alert, entry.position()));
+        bytes += parsed.jsonBytes();
+        epochs += entry.revision() == 0 ? 1 : 0;
+        if (alerts.size() >= room || (bytes >= TURN_BYTES && epochs >= TURN_EPOCHS)) {
+          return entry.position();
         }
       }
-      if (alerts.size() >= room) {
-        return event.position();
-      }
+      position = next.throughPosition();
     }
-    skipLostEpochs(follower, rule, page.throughPosition());
-    return page.throughPosition();
+    skipLostEpochs(follower, rule, position);
+    return position;
+  }
+
+  private void add(Alert alert, long position) {
+    alerts.add(alert);
+    if (alert.firing()) {
+      raised.add(
+          SentAlert.newBuilder()
+              .setRule(alert.rule().getNumber())
+              .setPosition(position)
+              .setEpoch(alert.epoch())
+              .setTrack(alert.track())
+              .build());
+    }
   }
 
   /** Epochs that a new history closed will never have the answers that the rule waits for. */
   private void skipLostEpochs(RevisionFollower follower, AlertRule rule, long position) {
     long epoch = state.answers().firstEpochAfter(rule.getQuery(), position);
     if (follower.nextEpoch() < epoch) {
-      meters.skippedEpochs.increment(epoch - follower.nextEpoch());
+      skippedEpochs.accept(epoch - follower.nextEpoch());
       follower.skipTo(epoch);
     }
   }
@@ -285,8 +326,9 @@ final class RuleOutbox {
   }
 
   /** Null if it is past retention. */
-  private @Nullable Answer stored(AlertRule rule, long epoch, int revision) {
-    byte[] json = state.answers().read(rule.getQuery(), epoch, revision);
-    return json == null ? null : AnswerJson.parse(json);
+  private static @Nullable Answer stored(
+      AnswerReader reader, AlertRule rule, long epoch, int revision) {
+    AnswerReader.Parsed parsed = reader.read(rule.getQuery(), epoch, revision);
+    return parsed == null ? null : parsed.answer();
   }
 }

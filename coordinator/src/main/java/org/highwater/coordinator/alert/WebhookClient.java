@@ -1,5 +1,11 @@
 package org.highwater.coordinator.alert;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.ByteArrayInputStream;
 import java.net.ConnectException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -7,21 +13,49 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import org.highwater.state.message.AlertDestination;
-import org.jspecify.annotations.Nullable;
 
 /** Makes one attempt to hand alerts to a destination. It follows no redirects. */
-final class WebhookClient {
+public final class WebhookClient {
   /** The time that Prometheus allows Alertmanager by default. */
   private static final long TIMEOUT_SECONDS = 10;
 
-  private @Nullable HttpClient http;
+  /** By the certificates that they trust. */
+  private final Map<String, HttpClient> clients = new HashMap<>();
+
+  WebhookClient() {}
+
+  /**
+   * Trusts these certificates alone.
+   *
+   * @throws IllegalArgumentException unless they are one or more in PEM form
+   */
+  public static SSLContext trusting(String certificates) {
+    try {
+      return ((JdkSslContext)
+              SslContextBuilder.forClient()
+                  .sslProvider(SslProvider.JDK)
+                  .trustManager(new ByteArrayInputStream(certificates.getBytes(UTF_8)))
+                  .build())
+          .context();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  private static HttpClient client(String certificates) {
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    return (certificates.isEmpty() ? client : client.sslContext(trusting(certificates))).build();
+  }
 
   /** Completes with what went wrong, if anything did. Viewers see that, so it omits the URL. */
   synchronized CompletableFuture<Optional<String>> send(
@@ -40,9 +74,7 @@ final class WebhookClient {
     if (!to.getBearerToken().isEmpty()) {
       request.header("Authorization", "Bearer " + to.getBearerToken());
     }
-    if (http == null) {
-      http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
-    }
+    HttpClient http = clients.computeIfAbsent(to.getCaCertificates(), WebhookClient::client);
     CompletableFuture<HttpResponse<Void>> sent =
         http.sendAsync(request.build(), BodyHandlers.discarding());
     return sent.thenApply(HttpResponse::statusCode)
@@ -62,6 +94,9 @@ final class WebhookClient {
       return "no reply in " + TIMEOUT_SECONDS + " s";
     }
     Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    if (cause instanceof SSLException) {
+      return "TLS failed: is its certificate trusted, in date and for this host?";
+    }
     return cause instanceof ConnectException ? "cannot connect" : cause.getClass().getSimpleName();
   }
 }

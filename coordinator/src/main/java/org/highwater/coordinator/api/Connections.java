@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -11,8 +10,6 @@ import io.netty.util.ReferenceCountUtil;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
-import io.vertx.core.impl.transports.NioTransport;
-import io.vertx.core.net.TcpConfig;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.transport.Transport;
 import java.util.ArrayList;
@@ -79,37 +76,9 @@ final class Connections {
     this.dropped = dropped;
   }
 
-  /** Vert.x tells of a connection only after its TLS handshake, so the guard goes in below it. */
   Transport guardedTransport() {
-    NioTransport guarded =
-        new NioTransport() {
-          @Override
-          public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
-            super.configure(config, domainSocket, server);
-            server.handler(new PortGuard(MAX_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped));
-          }
-        };
-    return new Transport() {
-      @Override
-      public String name() {
-        return Transport.NIO.name();
-      }
-
-      @Override
-      public boolean available() {
-        return true;
-      }
-
-      @Override
-      public @Nullable Throwable unavailabilityCause() {
-        return null;
-      }
-
-      @Override
-      public NioTransport implementation() {
-        return guarded;
-      }
-    };
+    return new GuardedTransport(
+        () -> new PortGuard(MAX_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped));
   }
 
   void opened(HttpConnection connection) {

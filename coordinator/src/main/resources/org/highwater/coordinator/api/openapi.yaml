@@ -308,9 +308,11 @@ paths:
               type: object
               required: [kind, url]
               properties:
-                kind: {enum: [webhook, alertmanager]}
-                url: {type: string, description: "A webhook's URL, or Alertmanager's base URL."}
+                kind: {enum: [webhook, alertmanager, blackhole, flowspec], description: "The last two are `highwater mitigate`. A rule that could get no routes from one is a 409."}
+                url: {type: string, description: "A webhook's URL, or the base URL of another kind."}
                 bearer_token: {type: string, description: Sent with each request; never shown.}
+                keep_bearer_token: {type: boolean, default: false, description: "Without `bearer_token`, keeps the one that it has."}
+                ca_certificates: {type: string, description: "In PEM form. Its HTTPS is checked against these, instead of the JDK's trust store."}
       responses:
         "200":
           description: Saved.
@@ -750,12 +752,15 @@ components:
         threshold: {type: number}
         rate: {type: number, description: "The estimate a second, unless it is a distinct count."}
         rate_unit: {enum: [bps, pps]}
+        undelivered: {type: boolean, description: "In the list, if its destination has not accepted it."}
     AlertDestination:
       type: object
       required: [name, kind]
       properties:
         name: {type: string}
-        kind: {enum: [webhook, alertmanager]}
+        kind: {enum: [webhook, alertmanager, blackhole, flowspec]}
+        has_bearer_token: {type: boolean}
+        ca_certificates: {type: string, description: Shown only to an administrator.}
         url: {type: string, description: Shown only to an administrator.}
     AlertRule:
       type: object

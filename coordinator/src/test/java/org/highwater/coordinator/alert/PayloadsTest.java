@@ -9,6 +9,7 @@ import java.util.Map;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Query;
+import org.highwater.core.route.KeyTraffic;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -31,6 +32,7 @@ class PayloadsTest {
     AlertTrack.Builder track =
         AlertTrack.newBuilder().setKey(String.join(" ", parts)).addAllKeyParts(parts);
     track.setEstimate(1.23e18).setLower(1.23e18).setUpper(1.23e18).setThreshold(1.23e18);
+    track.setTraffic("\"".repeat(KeyTraffic.MAX_BYTES));
     AlertRule rule =
         AlertRule.newBuilder().setNumber(1L << 45).setQuery(1L << 45).setOwner(list).build();
     // The batch's last rule may have firing alerts, leased ones, and twice as many that ended.
@@ -38,6 +40,6 @@ class PayloadsTest {
     List<Alert> alerts = Collections.nCopies(most, new Alert(rule, query, track.build(), true, 1));
 
     String body = Payloads.alertmanager(alerts, Map.of(1_000_000, list), 1).toString();
-    assertThat(body.getBytes(UTF_8).length).isLessThan(4 << 20);
+    assertThat(body.getBytes(UTF_8).length).isLessThan(6 << 20);
   }
 }

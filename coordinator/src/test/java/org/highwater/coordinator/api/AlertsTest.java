@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.highwater.coordinator.alert.Alerter;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.maintenance.StartConfirmation;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
@@ -36,6 +38,7 @@ class AlertsTest extends TwoNodes {
       "{\"query\": \"q-1\", \"destination\": \"noc\", \"hold_down_epochs\": 1}";
 
   private final BlockingQueue<JsonNode> accepted = new LinkedBlockingQueue<>();
+  private final AtomicInteger requests = new AtomicInteger();
   private volatile int webhookStatus = 200;
   private HttpServer webhook;
   private long firstEpoch;
@@ -50,6 +53,7 @@ class AlertsTest extends TwoNodes {
               "Bearer s3".equals(exchange.getRequestHeaders().getFirst("Authorization"));
           int status = known ? webhookStatus : 401;
           if (status == 200) {
+            requests.incrementAndGet();
             Node.JSON.readTree(exchange.getRequestBody()).path("alerts").forEach(accepted::add);
           }
           exchange.sendResponseHeaders(status, -1);
@@ -328,6 +332,83 @@ class AlertsTest extends TwoNodes {
         .containsExactly("resolved");
     assertThat(accepted.peek().path("key")).isEqualTo(fired.path("key"));
     assertThat(accepted.peek().path("incident")).isEqualTo(fired.path("incident"));
+  }
+
+  @Test
+  void theListShowsWhatIsFiringNowThoughTheDestinationAcceptsNothing() throws InterruptedException {
+    String ana = a.issue("\"owner\": \"ana\", \"role\": \"operator\"").text("token");
+    webhookStatus = 500;
+    a.send(ana, "POST", RULES, RULE);
+    try (Alerter leader = lead(a, true)) {
+      publish(0, 1);
+      awaitRules(rules -> rules.at("/0/firing").asInt() == 1);
+      publish(1, 2);
+      awaitRules(rules -> rules.at("/0/firing").asInt() == 2);
+      assertThat(b.send(ana, "GET", "/v1/alerts", null).json().path("alerts"))
+          .hasSize(2)
+          .allMatch(alert -> alert.path("undelivered").asBoolean())
+          .allMatch(alert -> alert.path("since_epoch").asLong() == firstEpoch + 1);
+
+      webhookStatus = 200;
+      awaitRules(rules -> rules.at("/0/next_epoch").asLong() == firstEpoch + 2);
+      assertThat(a.get("/v1/alerts").json().path("alerts"))
+          .hasSize(2)
+          .noneMatch(alert -> alert.has("undelivered"));
+    }
+  }
+
+  @Test
+  void aDestinationCannotBecomeOneThatWouldIgnoreItsRules() {
+    a.send(Node.ADMIN, "POST", "/v1/queries", Node.QUERY.replace("dst_ip/24", "src_ip"));
+    a.send(Node.ADMIN, "POST", RULES, RULE.replace("q-1", "q-2"));
+    String body =
+        "{\"kind\": \"flowspec\", \"url\": \"https://0.0.0.0:"
+            + webhook.getAddress().getPort()
+            + "\"}";
+
+    assertThat(a.send(Node.ADMIN, "PUT", NOC, body).text("detail"))
+        .contains("the rule a-1 on q-2 could get no routes from noc");
+    assertThat(a.send(Node.ADMIN, "PUT", NOC, body.replace("https", "http")).text("field"))
+        .isEqualTo("url");
+  }
+
+  @Test
+  void aBearerTokenIsKeptOnlyForTheSameServer() {
+    String url = "http://127.0.0.1:" + webhook.getAddress().getPort() + "/moved";
+    String body = "{\"kind\": \"webhook\", \"keep_bearer_token\": true, \"url\": \"" + url + "\"}";
+
+    assertThat(a.send(Node.ADMIN, "PUT", NOC, body).text("has_bearer_token")).isEqualTo("true");
+    assertThat(a.send(Node.ADMIN, "PUT", NOC, body.replace("127.0.0.1", "localhost")).text("field"))
+        .isEqualTo("bearer_token");
+  }
+
+  /** A request may take two epochs, so each must carry more than that. */
+  @Test
+  void oneRequestCatchesUpOnManyEpochsAmongManyOtherAnswers() throws InterruptedException {
+    int queries = 60;
+    for (int query = 2; query <= queries; query++) {
+      a.submit();
+    }
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    int epochs = 12;
+    for (int epoch = 0; epoch < epochs; epoch++) {
+      publish(epoch, 1);
+      List<Answer> others = new ArrayList<>();
+      for (int revision = 0; revision < 16; revision++) {
+        for (int query = 2; query <= queries; query++) {
+          others.add(Samples.answer(query, firstEpoch + epoch, revision, "0-" + revision, 0));
+        }
+      }
+      a.publish(others);
+    }
+    assertThat(a.backend.state().answers().lastPosition()).isGreaterThan(10_000);
+
+    try (Alerter leader = lead(a, true)) {
+      for (int alerts = 0; alerts < 2 * epochs - 1; alerts++) {
+        accepted.take();
+      }
+    }
+    assertThat(requests).hasValue(1);
   }
 
   private void awaitEnd() throws InterruptedException {

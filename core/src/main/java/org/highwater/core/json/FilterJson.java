@@ -29,7 +29,7 @@ import org.highwater.core.query.Range;
  * A query's filter in JSON. Values are sorted and merged as they are read, so that two spellings of
  * one filter are equal objects and their queries can share a measurement.
  */
-final class FilterJson {
+public final class FilterJson {
   /** Every switch holds every filter, so a filter's size is bounded. Chosen by judgement. */
   private static final int MAX_VALUES = 4096;
 
@@ -45,7 +45,7 @@ final class FilterJson {
 
   private FilterJson() {}
 
-  static Filter parse(JsonNode filter, DeviceNames names) {
+  public static Filter parse(JsonNode filter, DeviceNames names) {
     if (Checks.isAbsent(filter)) {
       return Filter.ALL;
     }
@@ -204,7 +204,7 @@ final class FilterJson {
     return node.textValue();
   }
 
-  static ObjectNode write(Filter filter) {
+  public static ObjectNode write(Filter filter) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     filter.srcIp().forEach(prefix -> json.withArrayProperty("src_ip").add(prefix.toString()));
     filter.dstIp().forEach(prefix -> json.withArrayProperty("dst_ip").add(prefix.toString()));

@@ -44,6 +44,11 @@ public record Prefix(boolean v6, long high, long low, int length) {
         && (addressLow & lowMask(v6, length)) == low;
   }
 
+  /** Whether the other lies wholly inside this one. */
+  public boolean covers(Prefix other) {
+    return length <= other.length && contains(other.v6, other.high, other.low);
+  }
+
   /** The address alone, as RFC 5952 writes it. */
   public String addressText() {
     if (v6 && high == 0 && low >>> 32 == 0xffff) {

@@ -61,6 +61,22 @@ public final class AlertState {
     return one.getNextEpoch() < other.getNextEpoch() || one.getPosition() < other.getPosition();
   }
 
+  /** Whether it takes Alertmanager's format, in which an alert lapses unless it is renewed. */
+  public static boolean holdsLeases(AlertDestination destination) {
+    return destination.getKind() != AlertDestination.Kind.WEBHOOK;
+  }
+
+  /** The alerts that are firing, whether or not their destination has accepted them. */
+  public static List<AlertTrack> firingIn(AlertProgress progress) {
+    return progress.hasPresent()
+        ? progress.getPresent().getTracksList()
+        : progress.getTracksList().stream().filter(AlertTrack::getFiring).toList();
+  }
+
+  public Optional<AlertDestination> destination(String name) {
+    return Optional.ofNullable(destinations.get(name));
+  }
+
   /** By name. */
   public List<AlertDestination> destinations() {
     return List.copyOf(destinations.values());
@@ -90,10 +106,7 @@ public final class AlertState {
   }
 
   public long firingCount() {
-    return progress.values().stream()
-        .flatMap(one -> one.getTracksList().stream())
-        .filter(AlertTrack::getFiring)
-        .count();
+    return progress.values().stream().mapToLong(one -> firingIn(one).size()).sum();
   }
 
   public AlertProgress progressOf(AlertRule rule) {
@@ -135,7 +148,7 @@ public final class AlertState {
     for (AlertRule rule : users) {
       // A lease is given without being saved first, so any such rule may have one.
       boolean isFiring =
-          holdsLeases(name)
+          sendsLeasesTo(name)
               || !sentOf(rule).isEmpty()
               || progressOf(rule).getTracksList().stream().anyMatch(AlertTrack::getFiring);
       if (awaitsResolution && isFiring && !isFailing) {
@@ -152,9 +165,8 @@ public final class AlertState {
     destinations.remove(name);
   }
 
-  private boolean holdsLeases(String destination) {
-    AlertDestination found = destinations.get(destination);
-    return found != null && found.getKind() == AlertDestination.Kind.ALERTMANAGER;
+  private boolean sendsLeasesTo(String name) {
+    return destination(name).filter(AlertState::holdsLeases).isPresent();
   }
 
   /** Asking for the same rule again gives the same one. */
@@ -266,7 +278,7 @@ public final class AlertState {
   List<SentAlert> unresolved(long roomBytes) {
     List<SentAlert> all = new ArrayList<>();
     for (AlertRule rule : rules.values()) {
-      if (holdsLeases(rule.getDestination())) {
+      if (sendsLeasesTo(rule.getDestination())) {
         // These lapse by themselves, and ending one would withdraw its route in mid-attack.
         continue;
       }

@@ -26,6 +26,7 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.StoredQuery;
+import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.StreamEvent;
 import org.highwater.state.store.Changes;
 import org.highwater.state.store.Keys;
@@ -237,6 +238,24 @@ public final class AnswerState {
     }
     long through = keys.size() < KEYS_PER_READ ? last : Math.min(last, keys.lastKey());
     return Optional.of(new Page(events, through));
+  }
+
+  /**
+   * The next entries of the stream that are still kept, up to a count. Positions may have gaps.
+   * Empty if the store has been replaced. Reads the disk.
+   */
+  public Optional<List<StreamEntry>> entriesAfter(long position, int count) {
+    List<StreamEntry> entries = new ArrayList<>();
+    store.scan(
+        Table.POSITIONS,
+        Keys.of(position + 1),
+        (row, key) -> {
+          entries.add(
+              new StreamEntry(
+                  Keys.part(row, 0), Keys.part(key, 1), Keys.part(key, 0), Keys.part(key, 2)));
+          return entries.size() < count;
+        });
+    return isReplaced ? Optional.empty() : Optional.of(entries);
   }
 
   /** The store is about to hold a snapshot's rows, which may end before this last position. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.system.support.Installed;
 
@@ -24,6 +25,24 @@ record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
             .redirectOutput(directory.resolve(name + ".log").toFile())
             .start();
     return new BgpSpeaker(process, apiPort);
+  }
+
+  /** One without peers, once it answers. */
+  static BgpSpeaker alone(Path directory) throws IOException, InterruptedException {
+    BgpSpeaker speaker =
+        start(
+            directory, "own", "[global.config]\nas = 64512\nrouter-id = '192.0.2.10'\nport = -1\n");
+    speaker.await("global", reply -> reply.contains("64512"));
+    return speaker;
+  }
+
+  /** Asks until the reply meets the condition, or the test times out. */
+  String await(String words, Predicate<String> condition) throws IOException, InterruptedException {
+    String reply;
+    while (!condition.test(reply = ask(words))) {
+      Thread.sleep(100);
+    }
+    return reply;
   }
 
   /** What {@code gobgp} prints for these words. */

@@ -50,10 +50,11 @@ class MitigationIT {
         LiveLab lab = new LiveLab(directory, 1)) {
       FlowCache router = FlowCache.feeding(lab, directory);
       router.add(STEADY_HOST, 8, System.currentTimeMillis(), Long.MAX_VALUE);
-      String query = "SELECT dst_ip, proto, src_port HAVING SUM(bytes) > 10 Gbps WITHIN 10%";
-      Run.on(lab.cluster, "query add -n floods", query).ok();
-      mitigate(lab, own, "blackhole");
-      mitigate(lab, own, "flowspec");
+      String heavy = " HAVING SUM(bytes) > 10 Gbps WITHIN 10%";
+      Run.on(lab.cluster, "query add -n victims", "SELECT dst_ip" + heavy).ok();
+      Run.on(lab.cluster, "query add -n floods", "SELECT dst_ip, proto, src_port" + heavy).ok();
+      mitigate(lab, own, "blackhole", "victims");
+      mitigate(lab, own, "flowspec", "floods");
       Run.on(lab.cluster, "query watch floods --epochs 1").ok();
       while (!peer.ask("neighbor").contains("Establ")) {
         Thread.sleep(250);
@@ -119,7 +120,8 @@ class MitigationIT {
   }
 
   /** As docs/how-to/mitigate.md sets it up. */
-  private void mitigate(LiveLab lab, BgpSpeaker speaker, String action) throws IOException {
+  private void mitigate(LiveLab lab, BgpSpeaker speaker, String action, String query)
+      throws IOException {
     Cluster cluster = lab.cluster;
     Path secret =
         Files.writeString(directory.resolve(action + ".secret"), "a-secret-for-" + action);
@@ -130,6 +132,7 @@ class MitigationIT {
         action,
         Path.of("../highwater").toAbsolutePath().toString(),
         "mitigate",
+        "--announce",
         "--action=" + action,
         "--owner=" + owner,
         "--allow=" + allowed,
@@ -143,6 +146,6 @@ class MitigationIT {
             "--alertmanager=http://" + listen,
             "--bearer-token-file=" + secret)
         .ok();
-    Run.on(cluster, "alert add floods --on keys --hold-down 5s --to", action).ok();
+    Run.on(cluster, "alert add --on keys --hold-down 5s --to", action, query).ok();
   }
 }

@@ -2,7 +2,6 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.net.URI;
 import java.util.List;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -15,57 +14,20 @@ import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
-import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
-import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.Command;
-import org.highwater.state.message.Role;
 import org.highwater.state.model.StoredQuery;
 
-/** Alert rules, which operators add, and their destinations, which only administrators set. */
+/** Alert rules, which operators add, and what they have raised. */
 final class Alerts {
   /** A minute, which is longer than a revision can take. */
   private static final int DEFAULT_HOLD_DOWN_EPOCHS = 12;
-
-  /** Chosen, not measured: room for any usual URL or credential. */
-  private static final int MAX_SETTING_CHARS = 4096;
 
   private final Backend backend;
 
   Alerts(Backend backend) {
     this.backend = backend;
-  }
-
-  Reply destinations(Call call) {
-    backend.catchUp();
-    ObjectNode json = Json.object();
-    ArrayNode list = json.putArray("destinations");
-    backend.state().alerts().destinations().forEach(one -> list.add(view(one, call)));
-    return Reply.json(json);
-  }
-
-  Reply putDestination(Call call) {
-    RequestBody body = RequestBody.of(call, "kind", "url", "bearer_token");
-    AlertDestination.Builder destination =
-        AlertDestination.newBuilder()
-            .setName(name(call))
-            .setKind(kind(body.text("kind")))
-            .setUrl(
-                body.text("url", "an http:// or https:// URL without a user name", Alerts::url));
-    if (body.json().hasNonNull("bearer_token")) {
-      if (!body.text("bearer_token").matches("[!-~]{1," + MAX_SETTING_CHARS + "}")) {
-        throw Problem.malformed("bearer_token", "must be printable ASCII without spaces");
-      }
-      destination.setBearerToken(body.text("bearer_token"));
-    }
-    backend.change(call, Command.newBuilder().setPutDestination(destination));
-    return Reply.json(view(destination.build(), call));
-  }
-
-  Reply removeDestination(Call call) {
-    backend.change(call, Command.newBuilder().setRemoveDestination(name(call)));
-    return Reply.json(Json.object().put("name", name(call)));
   }
 
   /** As last saved, which is within an epoch of any alert firing or being resolved. */
@@ -110,6 +72,7 @@ final class Alerts {
             "on_degraded",
             "for_epochs",
             "hold_down_epochs");
+    StoredQuery query = Queries.find(backend, body.text("query"));
     AlertRule.Builder rule =
         AlertRule.newBuilder()
             .setDestination(body.text("destination"))
@@ -117,10 +80,16 @@ final class Alerts {
             .setOnDegraded(body.flag("on_degraded", true))
             .setForEpochs(body.count("for_epochs", 1))
             .setHoldDownEpochs(body.count("hold_down_epochs", DEFAULT_HOLD_DOWN_EPOCHS))
-            .setQuery(Queries.find(backend, body.text("query")).number());
+            .setQuery(query.number());
     if (!rule.getOnKeys() && !rule.getOnDegraded()) {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");
     }
+    backend.catchUp();
+    backend
+        .state()
+        .alerts()
+        .destination(rule.getDestination())
+        .ifPresent(destination -> RouteRules.check(destination, rule, query.planned().query()));
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     return Reply.json(view(saved)).withStatus(201);
@@ -157,48 +126,9 @@ final class Alerts {
             .put("for_epochs", rule.getForEpochs())
             .put("hold_down_epochs", rule.getHoldDownEpochs())
             .put("next_epoch", progress.getNextEpoch())
-            .put("firing", progress.getTracksList().stream().filter(AlertTrack::getFiring).count());
+            .put("firing", AlertState.firingIn(progress).size());
     return progress.getDeliveryError().isEmpty()
         ? json
         : json.put("trouble", progress.getDeliveryError());
-  }
-
-  /** A chat service's URL is a secret in itself. The bearer token is never shown. */
-  private static ObjectNode view(AlertDestination destination, Call call) {
-    ObjectNode json =
-        Json.object()
-            .put("name", destination.getName())
-            .put("kind", Tokens.label(destination.getKind()));
-    return call.token().getRole() == Role.ADMINISTRATOR
-        ? json.put("url", destination.getUrl())
-        : json;
-  }
-
-  private static String name(Call call) {
-    String name = call.pathParameter("name");
-    if (!name.matches("[\\w.-]{1,64}")) {
-      throw Problem.malformed("name", "must be up to 64 letters, digits, dots and dashes");
-    }
-    return name;
-  }
-
-  private static AlertDestination.Kind kind(String text) {
-    return switch (text) {
-      case "webhook" -> AlertDestination.Kind.WEBHOOK;
-      case "alertmanager" -> AlertDestination.Kind.ALERTMANAGER;
-      default -> throw Problem.malformed("kind", "must be webhook or alertmanager");
-    };
-  }
-
-  private static String url(String text) {
-    URI url = URI.create(text);
-    if (!text.matches("https?://.*")
-        || text.length() > MAX_SETTING_CHARS
-        || url.getHost() == null
-        || url.getUserInfo() != null
-        || url.getPort() > 65_535) {
-      throw new IllegalArgumentException(text);
-    }
-    return text;
   }
 }

@@ -41,6 +41,7 @@ public final class Endpoints {
     Membership members = new Membership(backend);
     Backups backups = new Backups(backend);
     Alerts alerts = new Alerts(backend);
+    AlertDestinations destinations = new AlertDestinations(backend);
     return List.of(
         new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
@@ -61,10 +62,9 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/alerts/rules", VIEWER, alerts::rules),
         new Endpoint(POST, "/v1/alerts/rules", OPERATOR, alerts::addRule),
         new Endpoint(DELETE, "/v1/alerts/rules/{id}", OPERATOR, alerts::removeRule),
-        new Endpoint(GET, "/v1/alerts/destinations", VIEWER, alerts::destinations),
-        new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::putDestination),
-        new Endpoint(
-            DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, alerts::removeDestination),
+        new Endpoint(GET, "/v1/alerts/destinations", VIEWER, destinations::list),
+        new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::put),
+        new Endpoint(DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::remove),
         new Endpoint(GET, "/v1/devices", VIEWER, devices::list),
         new Endpoint(PATCH, "/v1/devices", ADMINISTRATOR, members::nameDevices),
         new Endpoint(GET, "/v1/devices/{ids}", VIEWER, devices::some),

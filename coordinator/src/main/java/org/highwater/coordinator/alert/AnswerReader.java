@@ -1,0 +1,118 @@
+package org.highwater.coordinator.alert;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.state.machine.AnswerState;
+import org.highwater.state.model.StreamEntry;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The stream of answers as it stood at one moment, for all rules to share. It indexes the stream by
+ * query, a block at a time, and parses an answer once. So a rule's work depends neither on how many
+ * other queries there are, nor on how many rules follow its own.
+ */
+final class AnswerReader {
+  /** Positions in a block. Reading one from disk takes a few milliseconds. */
+  static final int BLOCK_POSITIONS = 2_048;
+
+  /** The most that a rule reads at a time: five epochs of the largest plan. */
+  static final int BLOCKS_PER_READ = 128;
+
+  /** Of JSON. Parsed answers take about three times as much. */
+  private static final long MAX_PARSED_BYTES = Runtime.getRuntime().maxMemory() / 128;
+
+  /** One query's entries up to and including a position. */
+  record Entries(List<StreamEntry> entries, long throughPosition) {}
+
+  record Parsed(Answer answer, int jsonBytes) {}
+
+  private record Block(Map<Long, List<StreamEntry>> byQuery, long throughPosition) {}
+
+  private record Name(long query, long epoch, long revision) {}
+
+  private final AnswerState answers;
+  private final Set<Long> queries;
+  private final long finalizedBelowEpoch;
+  private final long lastPosition;
+  private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
+  private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
+  private long parsedBytes;
+
+  /**
+   * @param queries those that have rules
+   */
+  AnswerReader(AnswerState answers, Set<Long> queries) {
+    this.answers = answers;
+    this.queries = queries;
+    // This is read first, so that no revision of a final epoch lies beyond the last position.
+    finalizedBelowEpoch = answers.finalizedBelowEpoch();
+    lastPosition = answers.lastPosition();
+  }
+
+  long lastPosition() {
+    return lastPosition;
+  }
+
+  boolean mayBeRevised(long epoch) {
+    return epoch >= finalizedBelowEpoch;
+  }
+
+  /** Reads to the end of a block. It ends where it began while a snapshot replaces the store. */
+  Entries after(long position, long query) {
+    long start = position - position % BLOCK_POSITIONS;
+    Block block = blocks.computeIfAbsent(start, this::index);
+    if (blocks.size() > 2 * BLOCKS_PER_READ) {
+      blocks.pollFirstEntry();
+    }
+    if (block == null) {
+      return new Entries(List.of(), position);
+    }
+    return new Entries(
+        block.byQuery().getOrDefault(query, List.of()).stream()
+            .filter(entry -> entry.position() > position)
+            .toList(),
+        block.throughPosition());
+  }
+
+  /** A block reaches across a gap in the positions, and then overlaps a later one. */
+  private @Nullable Block index(long start) {
+    List<StreamEntry> entries = answers.entriesAfter(start, BLOCK_POSITIONS).orElse(null);
+    if (entries == null) {
+      return null;
+    }
+    long through =
+        entries.size() < BLOCK_POSITIONS
+            ? lastPosition
+            : Math.min(lastPosition, entries.getLast().position());
+    return new Block(
+        entries.stream()
+            .filter(entry -> entry.position() <= through && queries.contains(entry.query()))
+            .collect(Collectors.groupingBy(StreamEntry::query)),
+        through);
+  }
+
+  /** Null if it is past retention. */
+  @Nullable Parsed read(long query, long epoch, long revision) {
+    Name name = new Name(query, epoch, revision);
+    Parsed known = parsed.get(name);
+    if (known != null) {
+      return known;
+    }
+    byte[] json = answers.read(query, epoch, revision);
+    if (json == null) {
+      return null;
+    }
+    while (parsedBytes > MAX_PARSED_BYTES) {
+      parsedBytes -= parsed.pollFirstEntry().getValue().jsonBytes();
+    }
+    Parsed fresh = new Parsed(AnswerJson.parse(json), json.length);
+    parsed.put(name, fresh);
+    parsedBytes += json.length;
+    return fresh;
+  }
+}

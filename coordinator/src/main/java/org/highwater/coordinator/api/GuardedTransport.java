@@ -1,0 +1,48 @@
+package org.highwater.coordinator.api;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.vertx.core.impl.transports.NioTransport;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.transport.Transport;
+import java.util.function.Supplier;
+import org.highwater.wire.link.PortGuard;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a {@link PortGuard} on each of Vert.x's listening sockets. Vert.x tells of a connection only
+ * after its TLS handshake, so the guard goes in below it.
+ */
+public final class GuardedTransport implements Transport {
+  private final NioTransport guarded;
+
+  public GuardedTransport(Supplier<PortGuard> guard) {
+    guarded =
+        new NioTransport() {
+          @Override
+          public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
+            super.configure(config, domainSocket, server);
+            server.handler(guard.get());
+          }
+        };
+  }
+
+  @Override
+  public String name() {
+    return Transport.NIO.name();
+  }
+
+  @Override
+  public boolean available() {
+    return true;
+  }
+
+  @Override
+  public @Nullable Throwable unavailabilityCause() {
+    return null;
+  }
+
+  @Override
+  public NioTransport implementation() {
+    return guarded;
+  }
+}

@@ -1,0 +1,156 @@
+package org.highwater.coordinator.api.endpoint;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.net.URI;
+import java.util.regex.Pattern;
+import org.highwater.coordinator.alert.WebhookClient;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Role;
+
+/** Where alerts may be sent, which only administrators set. */
+final class AlertDestinations {
+  /** Chosen, not measured: room for any usual URL or credential. */
+  private static final int MAX_SETTING_CHARS = 4096;
+
+  private static final Pattern PRIVATE_URL =
+      Pattern.compile("https://.*|http://(localhost|127(\\.\\d+){3}|\\[::1])([:/].*)?");
+
+  private final Backend backend;
+
+  AlertDestinations(Backend backend) {
+    this.backend = backend;
+  }
+
+  Reply list(Call call) {
+    backend.catchUp();
+    ObjectNode json = Json.object();
+    ArrayNode list = json.putArray("destinations");
+    backend.state().alerts().destinations().forEach(one -> list.add(view(one, call)));
+    return Reply.json(json);
+  }
+
+  Reply put(Call call) {
+    RequestBody body =
+        RequestBody.of(call, "kind", "url", "bearer_token", "keep_bearer_token", "ca_certificates");
+    AlertDestination.Builder destination =
+        AlertDestination.newBuilder()
+            .setName(name(call))
+            .setKind(kind(body.text("kind")))
+            .setUrl(
+                body.text(
+                    "url",
+                    "an http:// or https:// URL without a user name",
+                    AlertDestinations::url));
+    if (body.json().hasNonNull("bearer_token")) {
+      if (!body.text("bearer_token").matches("[!-~]{1," + MAX_SETTING_CHARS + "}")) {
+        throw Problem.malformed("bearer_token", "must be printable ASCII without spaces");
+      }
+      destination.setBearerToken(body.text("bearer_token"));
+    }
+    if (body.json().hasNonNull("ca_certificates")) {
+      destination.setCaCertificates(
+          body.text(
+              "ca_certificates",
+              "certificates in PEM form, without a key",
+              AlertDestinations::certificates));
+    }
+    if (RouteRules.announcesRoutes(destination.getKind())
+        && !PRIVATE_URL.matcher(destination.getUrl()).matches()) {
+      throw Problem.malformed(
+          "url",
+          "must be https:// beyond loopback, or the secret would cross the network in the clear");
+    }
+    backend.catchUp();
+    if (body.flag("keep_bearer_token", false) && destination.getBearerToken().isEmpty()) {
+      backend
+          .state()
+          .alerts()
+          .destination(destination.getName())
+          .ifPresent(before -> keepToken(before, destination));
+    }
+    RouteRules.checkDestination(backend.state(), destination.build());
+    backend.change(call, Command.newBuilder().setPutDestination(destination));
+    return Reply.json(view(destination.build(), call));
+  }
+
+  /** Nobody may see a bearer token, so none follows its destination to another server. */
+  private static void keepToken(AlertDestination before, AlertDestination.Builder destination) {
+    boolean moves =
+        !URI.create(before.getUrl())
+            .resolve("/")
+            .equals(URI.create(destination.getUrl()).resolve("/"));
+    if (moves && !before.getBearerToken().isEmpty()) {
+      throw Problem.malformed(
+          "bearer_token", "is not carried to another server: give it again, or remove it");
+    }
+    destination.setBearerToken(before.getBearerToken());
+  }
+
+  Reply remove(Call call) {
+    backend.change(call, Command.newBuilder().setRemoveDestination(name(call)));
+    return Reply.json(Json.object().put("name", name(call)));
+  }
+
+  /** A chat service's URL is a secret in itself. The bearer token is never shown. */
+  private static ObjectNode view(AlertDestination destination, Call call) {
+    ObjectNode json =
+        Json.object()
+            .put("name", destination.getName())
+            .put("kind", Tokens.label(destination.getKind()))
+            .put("has_bearer_token", !destination.getBearerToken().isEmpty());
+    if (call.token().getRole() != Role.ADMINISTRATOR) {
+      return json;
+    }
+    json.put("url", destination.getUrl());
+    return destination.getCaCertificates().isEmpty()
+        ? json
+        : json.put("ca_certificates", destination.getCaCertificates());
+  }
+
+  private static String name(Call call) {
+    String name = call.pathParameter("name");
+    if (!name.matches("[\\w.-]{1,64}")) {
+      throw Problem.malformed("name", "must be up to 64 letters, digits, dots and dashes");
+    }
+    return name;
+  }
+
+  private static AlertDestination.Kind kind(String text) {
+    return switch (text) {
+      case "webhook" -> AlertDestination.Kind.WEBHOOK;
+      case "alertmanager" -> AlertDestination.Kind.ALERTMANAGER;
+      case "blackhole" -> AlertDestination.Kind.BLACKHOLE;
+      case "flowspec" -> AlertDestination.Kind.FLOWSPEC;
+      default ->
+          throw Problem.malformed("kind", "must be webhook, alertmanager, blackhole or flowspec");
+    };
+  }
+
+  private static String certificates(String text) {
+    if (text.contains("PRIVATE KEY")) {
+      throw new IllegalArgumentException("a key");
+    }
+    WebhookClient.trusting(text);
+    return text;
+  }
+
+  private static String url(String text) {
+    URI url = URI.create(text);
+    if (!text.matches("https?://.*")
+        || text.length() > MAX_SETTING_CHARS
+        || url.getHost() == null
+        || url.getUserInfo() != null
+        || url.getPort() > 65_535) {
+      throw new IllegalArgumentException(text);
+    }
+    return text;
+  }
+}

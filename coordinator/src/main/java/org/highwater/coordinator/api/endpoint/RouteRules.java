@@ -1,0 +1,68 @@
+package org.highwater.coordinator.api.endpoint;
+
+import java.util.Map;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.route.RouteAction;
+import org.highwater.core.route.RouteRefusedException;
+import org.highwater.state.machine.AlertState;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertRuleOrBuilder;
+import org.highwater.state.model.StoredQuery;
+
+/**
+ * Refuses, with a 409, any change that would leave a rule without the routes that its destination
+ * is there to announce. So an operator learns of it before an attack. Safety does not rest on this:
+ * {@code highwater mitigate} checks every alert itself.
+ */
+final class RouteRules {
+  private static final Map<AlertDestination.Kind, RouteAction> ACTIONS =
+      Map.of(
+          AlertDestination.Kind.BLACKHOLE,
+          RouteAction.BLACKHOLE,
+          AlertDestination.Kind.FLOWSPEC,
+          RouteAction.FLOWSPEC);
+
+  private RouteRules() {}
+
+  static boolean announcesRoutes(AlertDestination.Kind kind) {
+    return ACTIONS.containsKey(kind);
+  }
+
+  /** For a destination that is being set. */
+  static void checkDestination(ClusterState state, AlertDestination destination) {
+    for (AlertRule rule : state.alerts().rules()) {
+      if (AlertState.isStanding(rule) && rule.getDestination().equals(destination.getName())) {
+        state
+            .queries()
+            .find(rule.getQuery())
+            .filter(StoredQuery::isStanding)
+            .ifPresent(query -> check(destination, rule, query.planned().query()));
+      }
+    }
+  }
+
+  static void check(AlertDestination destination, AlertRuleOrBuilder rule, Query query) {
+    RouteAction action = ACTIONS.get(destination.getKind());
+    if (action == null) {
+      return;
+    }
+    try {
+      action.check(query);
+    } catch (RouteRefusedException refused) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "%s on %s could get no routes from %s, since %s"
+              .formatted(
+                  rule.getNumber() == 0
+                      ? "a rule"
+                      : "the rule " + AlertState.idOf(rule.getNumber()),
+                  QueryIds.of(rule.getQuery()),
+                  destination.getName(),
+                  refused.getMessage()));
+    }
+  }
+}

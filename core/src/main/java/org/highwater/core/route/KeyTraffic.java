@@ -1,0 +1,95 @@
+package org.highwater.core.route;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
+import org.highwater.core.json.FilterJson;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.ListCondition;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+
+/**
+ * Describes the traffic that a query counts under one key, as a filter in JSON: the query's own,
+ * narrowed to the key's values. It copies the fields that it does not know, so that a {@link
+ * RouteAction} sees them and refuses.
+ */
+public final class KeyTraffic {
+  /** Every alert carries a description, so one is bounded. It holds about 40 IPv4 prefixes. */
+  public static final int MAX_BYTES = 1024;
+
+  private final Query query;
+  private final ObjectNode shared;
+
+  public KeyTraffic(Query query) {
+    this.query = query;
+    shared = FilterJson.write(query.filter());
+    for (ListCondition condition : query.effectiveFilter().lists()) {
+      String address = condition.field().label();
+      if (shared.path(address).path(0).asText().equals("@" + condition.list())) {
+        shared.remove(address);
+      }
+      if (isImplied(condition.part())) {
+        shared.remove(condition.part().toString());
+      } else {
+        shared.withArrayProperty(condition.part().toString());
+      }
+    }
+    query.key().stream()
+        .filter(part -> !isImplied(part))
+        .forEach(part -> shared.putArray(fieldOf(part)));
+  }
+
+  /** What all keys have in common. The key's own fields are there, without values. */
+  ObjectNode ofAnyKey() {
+    return shared.deepCopy();
+  }
+
+  /**
+   * @param values of a key that the query listed, one for each part
+   */
+  public ObjectNode of(List<String> values) {
+    ObjectNode traffic = shared.objectNode().setAll(shared);
+    for (int i = 0; i < values.size(); i++) {
+      KeyPart part = query.key().get(i);
+      if (isImplied(part)) {
+        continue;
+      }
+      ArrayNode field = traffic.putArray(fieldOf(part));
+      if (part.isLabel()) {
+        field.add(values.get(i));
+      } else if (part.field().isAddress()) {
+        countedIn(Prefixes.parse(values.get(i)).orElseThrow(), part.field())
+            .forEach(prefix -> field.add(prefix.toString()));
+      } else {
+        field.add(Long.parseLong(values.get(i)));
+      }
+    }
+    return traffic;
+  }
+
+  /** The parts of a key's prefix that pass the filter. */
+  private List<Prefix> countedIn(Prefix key, Field field) {
+    List<Prefix> passing = field == Field.SRC_IP ? query.filter().srcIp() : query.filter().dstIp();
+    return passing.isEmpty() || passing.stream().anyMatch(prefix -> prefix.covers(key))
+        ? List.of(key)
+        : passing.stream().filter(key::covers).toList();
+  }
+
+  /** A key with a whole address has one label, and was listed only if that label passes. */
+  private boolean isImplied(KeyPart label) {
+    return label.isLabel()
+        && query.key().stream()
+            .anyMatch(
+                part ->
+                    part.field() == label.field()
+                        && part.v4Length() == 32
+                        && part.v6Length() == 128);
+  }
+
+  private static String fieldOf(KeyPart part) {
+    return part.isLabel() ? part.toString() : part.field().label();
+  }
+}
