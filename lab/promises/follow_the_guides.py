@@ -127,7 +127,7 @@ def deployment():
     for n in (1, 2, 3):
         text = re.sub(r"admin_token_sha256: .*", hashed, example["coordinator"]).replace("0.0.0.0", "127.0.0.%d" % n).replace("\nname: hw1", "\nname: hw%d" % n)
         files["hw%d" % n] = re.sub(r"hw1\.(pem|key)", r"hw%d.\1" % n, text).replace("/var/lib/highwater", "data-%d" % n)
-        files["switch-%d" % (n - 1)] = example["switch"].replace("switch-0", "switch-%d" % (n - 1)).replace("ipfix://127.0.0.1:4739", '"-"')
+        files["switch-%d" % (n - 1)] = example["switch"].replace("switch-0", "switch-%d" % (n - 1)).replace("ipfix://127.0.0.1:4739", "capture://in%d" % (n - 1))
     for name, text in files.items():
         open(name + ".yaml", "w").write(text)
     nodes = []
@@ -139,7 +139,7 @@ def deployment():
     expect("hw1" in output and "leader" in output.lower(), "status replies:\n" + output)
     for d in range(3):
         step("ip link add in%d type veth peer name out%d && ip link set in%d up && ip link set out%d up" % (d, d, d, d))
-        start("switch-%d" % d, "tcpdump -i in%d -Q in -s 160 -B 65536 -U --immediate-mode -w - | highwater switch --config switch-%d.yaml" % (d, d))
+        start("switch-%d" % d, "exec highwater switch --config switch-%d.yaml" % d)
 
     def send():
         tap = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)

@@ -366,6 +366,10 @@ final class HelperThreads {
     return locked(source::problem);
   }
 
+  void check() {
+    source.check();
+  }
+
   RecordSource.Holding holding() {
     return source.holding();
   }

@@ -21,6 +21,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.ClockSteps;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.InputQuality;
@@ -165,6 +166,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
   public long poll() {
+    source.check();
     plan.notePoll();
     watchClock();
     if (rewindDue) {

@@ -17,6 +17,7 @@ import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.mitigate.MitigateCommand;
 import org.highwater.cli.names.ListsCommand;
+import org.highwater.cli.node.CaptureCommand;
 import org.highwater.cli.node.CoordinatorCommand;
 import org.highwater.cli.node.SourceCommand;
 import org.highwater.cli.node.SwitchCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       CoordinatorCommand.class,
       SwitchCommand.class,
       SourceCommand.class,
+      CaptureCommand.class,
       CertCommand.class,
       CompletionCommand.class,
       CommandLine.HelpCommand.class,

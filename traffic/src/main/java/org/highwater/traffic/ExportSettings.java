@@ -39,7 +39,7 @@ public final class ExportSettings {
         !options.exports().exporters().isEmpty()
             || listen.socket().getAddress().isLoopbackAddress(),
         "exports are not authenticated, so a listener beyond loopback must name its exporters");
-    CollectorSettings settings = settings(listen.protocol(), options, maxSamplingRate);
+    CollectorSettings settings = settings(listen.protocol(), options, maxSamplingRate, false);
     if (!settings.exporters().stream().allMatch(ExportSettings::isThisHost)) {
       requireWhatNoExportShows(options);
     }
@@ -54,7 +54,9 @@ public final class ExportSettings {
         "IPFIX in a live pipe must say how long its exporter holds a flow. For unsampled records"
             + " that are written at once, add 'sampling_rate: 1, export_delay_ms: 250' to the source."
             + " For a flow cache, give its timeout as active_timeout_ms");
-    return settings(Protocol.FLOWS, options, maxSamplingRate);
+    boolean hasNoFlowCache =
+        options.exports().activeTimeoutMs() == 0 && options.exportDelayMsOr(0) < EXPIRY_SCAN_MS;
+    return settings(Protocol.FLOWS, options, maxSamplingRate, hasNoFlowCache);
   }
 
   private static boolean isThisHost(Prefix exporter) {
@@ -84,7 +86,7 @@ public final class ExportSettings {
   }
 
   private static CollectorSettings settings(
-      Protocol protocol, SourceOptions options, int maxSamplingRate) {
+      Protocol protocol, SourceOptions options, int maxSamplingRate, boolean writesTrains) {
     require(options.shiftMs() == 0, "the times of live exports cannot be shifted");
     require(!options.edges().hasNames(), "exports name interfaces by ifIndex, which is a number");
     Exports exports = options.exports();
@@ -110,7 +112,8 @@ public final class ExportSettings {
         exports.maxPacketBytes(),
         exports.bufferMegabytes() * 1_000_000L,
         exports.streams(),
-        exports.ipv4Only());
+        exports.ipv4Only(),
+        writesTrains);
   }
 
   private static Prefix prefix(String text) {

@@ -26,6 +26,14 @@ public interface RecordSource extends AutoCloseable {
   void read(RecordBatch batch);
 
   /**
+   * Asked at each poll, so that a switch which has no plan yet, and reads nothing, stops as well.
+   *
+   * @throws org.highwater.traffic.decode.UnsuitableInputException if a pipe has shown that it
+   *     cannot give right answers as it is set up
+   */
+  default void check() {}
+
+  /**
    * Asked when {@link #read} gave nothing: no record stamped before the result is still to come. A
    * file that has ended has nothing to come; a live source trails the clock a little.
    */

@@ -16,6 +16,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.pipe.LocalWriters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * and are told apart by their exporters.
  */
 public final class Sources {
-  /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
-  private static final int PIPE_DELAY_MS = 250;
+  private static final String CAPTURE = "capture://";
 
   private record Port(UdpListener listener, List<Prefix> exporters) {}
 
@@ -41,9 +41,9 @@ public final class Sources {
   }
 
   /**
-   * @param spec the path of a trace or named pipe, {@code -} for standard input, or {@code
-   *     ipfix://}, {@code netflow://} or {@code sflow://} and then the {@code host:port} to listen
-   *     on
+   * @param spec the path of a trace or named pipe, {@code -} for standard input, {@code capture://}
+   *     and network cards with commas between, or {@code ipfix://}, {@code netflow://} or {@code
+   *     sflow://} and then the {@code host:port} to listen on
    * @param maxSamplingRate exports that are sampled more coarsely leave their epochs incomplete
    * @param streamsFile where a listener keeps its {@link KnownStreams}
    * @throws IllegalArgumentException with a line for the operator, if the options make no sense for
@@ -52,22 +52,25 @@ public final class Sources {
   public RecordSource open(
       String spec, SourceOptions options, int maxSamplingRate, @Nullable Path streamsFile)
       throws IOException {
+    if (spec.startsWith(CAPTURE)) {
+      require(
+          options.equals(SourceOptions.DEFAULTS),
+          spec + " counts all that enters those cards, and has no settings; keep only 'from'");
+      return new CaptureSource(
+          spec, List.of(spec.substring(CAPTURE.length()).split(",", -1)), clock);
+    }
     if (spec.contains("://")) {
       KnownStreams known =
           streamsFile == null ? new KnownStreams() : new KnownStreams(streamsFile, spec);
       return listen(spec, options, maxSamplingRate, known);
     }
-    require(
-        options.exports().withTrustSilence(false).equals(Exports.DEFAULTS),
-        "exporters, sampling and stamping are settings of a UDP listener, not of " + spec);
-    int delayMs = options.exportDelayMsOr(PIPE_DELAY_MS);
     if (spec.equals("-")) {
       return new PipeSource(
           "standard input",
           () -> new FileInputStream(FileDescriptor.in),
-          () -> LocalCapture.writing(Path.of("/proc/self/fd/0")),
+          () -> LocalWriters.cardsCapturedInto(Path.of("/proc/self/fd/0")),
           options,
-          delayMs,
+          maxSamplingRate,
           clock);
     }
     Path path = Path.of(spec);
@@ -75,12 +78,14 @@ public final class Sources {
       return new PipeSource(
           spec,
           () -> new FileInputStream(spec),
-          () -> LocalCapture.writing(path),
+          () -> LocalWriters.cardsCapturedInto(path),
           options,
-          delayMs,
+          maxSamplingRate,
           clock);
     }
-    require(!options.exports().trustSilence(), "a file has no silence to trust: " + spec);
+    require(
+        options.exports().equals(Exports.DEFAULTS),
+        "exporters, sampling and stamping are settings of live input, not of the file " + spec);
     return Traces.open(path, options.shiftMs(), options.edges());
   }
 

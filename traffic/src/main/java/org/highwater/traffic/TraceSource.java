@@ -12,6 +12,11 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
 import org.highwater.traffic.decode.StreamDecoder;
+import org.highwater.traffic.live.IncompleteEpochs;
+import org.highwater.traffic.packet.CapturedFrame;
+import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.pcap.FrameDecoder;
+import org.highwater.traffic.pcap.FrameDecoder.Drops;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -150,7 +155,7 @@ final class TraceSource implements RecordSource {
 
   private boolean fill(RecordBatch batch) throws IOException {
     if (decoder == null) {
-      decoder = Traces.decoder(window, counters, edges);
+      decoder = Traces.decoder(window, counters, edges, false);
       if (decoder == null) {
         return false;
       }
@@ -175,17 +180,28 @@ final class TraceSource implements RecordSource {
         }
         lastMs = batch.timeMs[batch.size - 1] + shiftMs;
       }
-      if (decoder.gap() == Counter.FRAMES_AMBIGUOUS) {
-        long frameMs = decoder.frameMs() + shiftMs;
-        losses.mark(frameMs, frameMs, Counter.FRAMES_AMBIGUOUS);
+      if (decoder instanceof FrameDecoder frames) {
+        noteFrame(frames);
       }
-      // A recording of frames is the traffic, whatever its capture left out.
       if (decoder.skippedIpFlows()) {
         openGap = decoder.gap();
         warnOfSkippedSets();
       }
     }
     return true;
+  }
+
+  /** A recording of frames is the traffic, whatever its capture left out. */
+  private void noteFrame(FrameDecoder frames) {
+    CapturedFrame frame = frames.frame();
+    if (frame != null && frame.outcome() == Outcome.AMBIGUOUS) {
+      long frameMs = frames.frameMs() + shiftMs;
+      losses.mark(frameMs, frameMs, Counter.FRAMES_AMBIGUOUS);
+    }
+    Drops drops = frames.drops();
+    if (drops != null) {
+      counters.add(Counter.CAPTURE_DROPS, drops.atCard() + drops.inKernel());
+    }
   }
 
   private void warnOfSkippedSets() {

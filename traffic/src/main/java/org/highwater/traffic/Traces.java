@@ -42,18 +42,18 @@ public final class Traces {
   }
 
   /** Chooses by the first bytes. Null for an empty stream. */
-  static @Nullable StreamDecoder decoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
-      throws IOException {
+  static @Nullable StreamDecoder decoder(
+      ReadBuffer window, Counters counters, EdgeInterfaces edges, boolean live) throws IOException {
     if (window.fill(4)) {
       int magic = Bytes.i32(window.bytes, window.position());
       if (IpfixDecoder.recognises(magic)) {
         return new IpfixDecoder(window, counters, edges);
       }
       if (PcapDecoder.recognises(magic)) {
-        return new PcapDecoder(window, counters, edges);
+        return new PcapDecoder(window, counters, edges, live);
       }
       if (PcapngDecoder.recognises(magic)) {
-        return new PcapngDecoder(window, counters, edges);
+        return new PcapngDecoder(window, counters, edges, live);
       }
     } else if (window.buffered() == 0) {
       return null;

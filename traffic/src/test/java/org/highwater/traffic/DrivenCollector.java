@@ -62,7 +62,8 @@ abstract class DrivenCollector {
                 9_216,
                 bufferBytes,
                 streams,
-                ipv4Only),
+                ipv4Only,
+                false),
             known,
             counters,
             0);

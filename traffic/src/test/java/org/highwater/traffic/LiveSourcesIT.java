@@ -7,11 +7,12 @@ import static org.highwater.traffic.Frames.TCP_V4;
 import static org.highwater.traffic.Frames.pcapHeader;
 import static org.highwater.traffic.Frames.pcapPacket;
 import static org.highwater.traffic.Frames.tcpV4Row;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.io.OutputStream;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -59,17 +60,13 @@ class LiveSourcesIT {
 
   @Test
   void aPipeIsCompleteOnlyWhileItsCaptureRuns() throws Exception {
-    Programs.run("mkfifo", dir.resolve("pipe"));
-    PipeSource.Opener opener = () -> new FileInputStream(dir.resolve("pipe").toFile());
-    PipeWriter idle = () -> true;
-    try (RecordSource source =
-        new PipeSource(
-            "pipe", opener, () -> idle, SourceOptions.DEFAULTS, 250, Clock.of(() -> nowMs))) {
+    try (RecordSource source = openPipe()) {
       assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
       try (OutputStream pipe = pipeWriter()) {
         pipe.write(pcapPacket(true, 1, 0, TCP_V4));
         readUntil(source, () -> given.size() == 1);
         nowMs = 15_300;
+        pipe.write(pcapPacket(true, 15, 100_000, new byte[40]));
         readUntil(source, () -> source.completeUntilMs(nowMs++) >= 15_000);
         assertThat(source.quality(0).complete()).isFalse();
         assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
@@ -85,60 +82,27 @@ class LiveSourcesIT {
     }
   }
 
-  @Test
-  void aTcpdumpThatWaitsForPacketsShowsAQuietLinkAndOneThatIsStoppedDoesNot() throws Exception {
-    boolean root = "root".equals(System.getProperty("user.name"));
-    assumeTrue(root || "true".equals(System.getenv("CI")), "needs the right to capture");
-    Programs.run("tcpdump", "--version");
-    try (RecordSource source = openPipe()) {
-      String command =
-          "exec tcpdump -Z root -i lo -U --immediate-mode -w - 'udp and host 192.0.2.99' > \"$0\"";
-      Process tcpdump =
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"tcpdump -Z root -U --immediate-mode -ni lo -w -", "dumpcap -q -i lo -w - -f"})
+  void aCaptureOnThisHostIsRefusedWithTheLineToSet(String program) throws Exception {
+    try (RecordSource source = openPipe();
+        DatagramSocket link = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      String command = "exec %s 'udp port %d' > \"$0\"".formatted(program, link.getLocalPort());
+      Process capture =
           new ProcessBuilder("sh", "-c", command, dir.resolve("pipe").toString()).start();
       try {
-        long[] epoch = {0};
-        readUntil(
-            source,
-            () -> {
-              nowMs = Epochs.closeMs(epoch[0]) + 300;
-              return source.completeUntilMs(nowMs) >= Epochs.closeMs(epoch[0])
-                  && source.quality(epoch[0]++).complete();
-            });
-
-        assertThat(LocalCapture.writing(dir.resolve("pipe")).bufferFrames())
-            .as("the default buffer, with whole packets")
-            .isBetween(16L, 128L);
-
-        Programs.run("sh", "-c", "kill -STOP " + tcpdump.pid());
-        nowMs += Epochs.LENGTH_MS;
-        assertThat(source.completeUntilMs(nowMs)).isLessThan(Epochs.closeMs(epoch[0]));
-
-        Programs.run("sh", "-c", "kill -CONT " + tcpdump.pid());
-        readUntil(source, () -> source.completeUntilMs(nowMs) >= Epochs.closeMs(epoch[0]));
-        assertThat(source.quality(epoch[0])).isEqualTo(InputQuality.EXACT);
+        assertThatThrownBy(
+                () -> {
+                  while (true) {
+                    link.send(new DatagramPacket(new byte[1], 1, link.getLocalSocketAddress()));
+                    source.check();
+                    Thread.sleep(10);
+                  }
+                })
+            .hasMessageEndingWith("set 'from: capture://lo'");
       } finally {
-        tcpdump.destroyForcibly();
-      }
-    }
-  }
-
-  @Test
-  void aLocalDumpcapsBufferIsSeen() throws Exception {
-    boolean root = "root".equals(System.getProperty("user.name"));
-    assumeTrue(root || "true".equals(System.getenv("CI")), "needs the right to capture");
-    Programs.run("dumpcap", "--version");
-    try (RecordSource source = openPipe()) {
-      String command = "exec dumpcap -q -i lo -f 'udp and host 192.0.2.99' -w - > \"$0\"";
-      Process dumpcap =
-          new ProcessBuilder("sh", "-c", command, dir.resolve("pipe").toString()).start();
-      try {
-        // Its default of 2 MB has as much room as so many slots of the documented length.
-        readUntil(source, () -> LocalCapture.writing(dir.resolve("pipe")).bufferFrames() == 8_738);
-        assertThat(LocalCapture.writing(dir.resolve("pipe")).isIdle())
-            .as("it may hold frames while it waits")
-            .isFalse();
-      } finally {
-        dumpcap.destroyForcibly();
+        capture.destroyForcibly();
       }
     }
   }

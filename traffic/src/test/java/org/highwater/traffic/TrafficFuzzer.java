@@ -78,7 +78,8 @@ public final class TrafficFuzzer {
                 9_216,
                 1 << 17,
                 0,
-                true),
+                true,
+                false),
             new Counters(),
             0);
     RecordBatch batch = new RecordBatch();

@@ -16,6 +16,7 @@ import org.highwater.agent.warmup.WarmUp;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.Sources;
 import org.highwater.traffic.TraceException;
+import org.highwater.traffic.decode.UnsuitableInputException;
 import org.highwater.wire.config.ConfigException;
 
 /**
@@ -80,7 +81,9 @@ public final class SwitchProcess {
       System.err.println("highwater: " + failure);
       requireNonNull(failure).printStackTrace();
     }
-    return failure instanceof ConfigException ? BAD_CONFIGURATION : FAILED;
+    return failure instanceof ConfigException || failure instanceof UnsuitableInputException
+        ? BAD_CONFIGURATION
+        : FAILED;
   }
 
   private static SwitchHost start(List<SwitchSettings> switches, int mostThreads)

@@ -15,10 +15,11 @@ import org.highwater.traffic.RecordSource;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.Sources;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives a switch generated traffic through a real socket or pipe, read with the default settings. A
+ * Gives a switch generated traffic through a real socket or pipe, read with the fewest settings. A
  * thread in the switch's process plays the router or the capture.
  *
  * <p>A flawed feed goes wrong once a minute at two switches, in ways that the switch can notice. An
@@ -32,6 +33,12 @@ public final class LiveFeed {
   private static final int ACTIVE_TIMEOUT_SECONDS = Epochs.LENGTH_MS / 1000;
 
   private static final int STEP_MS = 2;
+
+  /** A pipe's writer may be this late on a busy machine, and its switch still be in time. */
+  private static final int PIPE_DELAY_MS = 750;
+
+  /** A pipe's writer speaks so often, even without a record. */
+  private static final int PIPE_BEAT_MS = 100;
 
   private static final int FLAW_EVERY_EPOCHS = 12;
 
@@ -92,6 +99,13 @@ public final class LiveFeed {
     try (DatagramSocket probe = new DatagramSocket(0, loopback)) {
       port = probe.getLocalPort();
     }
+    RecordSource source =
+        new Sources(Clock.SYSTEM).open("ipfix://127.0.0.1:" + port, unsampled(null));
+    start(INACTIVE_TIMEOUT_MS, () -> Datagrams.over(new DatagramSocket(0, loopback), port));
+    return source;
+  }
+
+  private static SourceOptions unsampled(@Nullable Integer exportDelayMs) {
     Exports usual = Exports.DEFAULTS;
     Exports unsampled =
         new Exports(
@@ -105,14 +119,8 @@ public final class LiveFeed {
             usual.bufferMegabytes(),
             0,
             false);
-    RecordSource source =
-        new Sources(Clock.SYSTEM)
-            .open(
-                "ipfix://127.0.0.1:" + port,
-                new SourceOptions(
-                    0, List.of(), null, SourceOptions.DEFAULT_QUEUE_RECORDS, unsampled));
-    start(INACTIVE_TIMEOUT_MS, () -> Datagrams.over(new DatagramSocket(0, loopback), port));
-    return source;
+    return new SourceOptions(
+        0, List.of(), exportDelayMs, SourceOptions.DEFAULT_QUEUE_RECORDS, unsampled);
   }
 
   private RecordSource piped() throws IOException {
@@ -121,7 +129,7 @@ public final class LiveFeed {
     if (new ProcessBuilder("mkfifo", fifo.toString()).start().onExit().join().exitValue() != 0) {
       throw new IOException("cannot make the pipe " + fifo);
     }
-    RecordSource source = new Sources(Clock.SYSTEM).open(fifo.toString(), SourceOptions.DEFAULTS);
+    RecordSource source = new Sources(Clock.SYSTEM).open(fifo.toString(), unsampled(PIPE_DELAY_MS));
     start(
         0,
         () -> {
@@ -169,7 +177,11 @@ public final class LiveFeed {
         while (batch.timeMs[row] > untilMs) {
           exporter.flush();
           Thread.sleep(STEP_MS);
+          long beat = untilMs / PIPE_BEAT_MS;
           untilMs = System.currentTimeMillis() - delayMs;
+          if (!isExported(id) && untilMs / PIPE_BEAT_MS != beat && batch.timeMs[row] > untilMs) {
+            exporter.sendTemplates();
+          }
         }
         long epoch = Epochs.at(batch.timeMs[row]);
         if (epoch >= stallEpoch) {

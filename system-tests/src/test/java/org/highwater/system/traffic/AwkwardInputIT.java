@@ -45,7 +45,7 @@ class AwkwardInputIT {
   static void run() throws Exception {
     lab = new LiveLab(dir, 5);
     int[] ports = {0, freePort(), freePort(), freePort(), freePort()};
-    Process piped = lab.startSwitch(PIPE, "from: '-', export_delay_ms: 1500");
+    Process piped = lab.startSwitch(PIPE, "from: '-', sampling_rate: 1, export_delay_ms: 1500");
     for (int id : List.of(LONG_FLOWS, UNREADABLE, SLOW_ROUTER)) {
       lab.startSwitch(id, "from: 'ipfix://127.0.0.1:" + ports[id] + "', sampling_rate: 1");
     }

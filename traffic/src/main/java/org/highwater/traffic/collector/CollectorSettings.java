@@ -17,6 +17,7 @@ import org.highwater.traffic.export.Protocol;
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
  * @param streams the fewest that the router has
  * @param ipv4Only whether the operator has promised that no IPv6 enters at the router
+ * @param writesTrains whether a record without a duration is a train of like packets, as in a trace
  */
 public record CollectorSettings(
     Protocol protocol,
@@ -33,4 +34,5 @@ public record CollectorSettings(
     int largestPacketBytes,
     long bufferBytes,
     int streams,
-    boolean ipv4Only) {}
+    boolean ipv4Only,
+    boolean writesTrains) {}

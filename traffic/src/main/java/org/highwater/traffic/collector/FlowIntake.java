@@ -170,7 +170,7 @@ final class FlowIntake extends StreamIntake {
       leaveOut(one, flow, place);
       return;
     }
-    if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
+    if (flow.durationMs() == NO_TIME && isAggregate(one, flow)) {
       spoil(Counter.RECORDS_WITHOUT_START);
       return;
     }
@@ -298,7 +298,7 @@ final class FlowIntake extends StreamIntake {
     long epoch = Epochs.at(timeMs);
     if (epoch >= epochs.first()) {
       int rate = rateOf(flow.samplingRate());
-      epochs.fields().flow(epoch, one.header[0], flow.absentFields(), one.packets[0] > 1);
+      epochs.fields().flow(epoch, one.header[0], flow.absentFields(), isAggregate(one, flow));
       epochs.fields().parsedByExporter(epoch, one.header[0], flow.mayBeFragment());
       count(
           one,
@@ -307,6 +307,11 @@ final class FlowIntake extends StreamIntake {
           part(one.bytes[0] * rate, from, to),
           rate);
     }
+  }
+
+  /** Whether its packets may have had different times and flags. */
+  private boolean isAggregate(RecordBatch one, ExportedFlow flow) {
+    return one.packets[0] > 1 && (flow.durationMs() > 0 || !settings.writesTrains());
   }
 
   private static long part(long count, double from, double to) {

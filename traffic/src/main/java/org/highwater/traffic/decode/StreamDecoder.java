@@ -2,17 +2,12 @@ package org.highwater.traffic.decode;
 
 import java.io.IOException;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a stream in one format into records, stamped as the stream has them. */
 public interface StreamDecoder {
   /** Later than any real time, and far enough from overflow to be shifted. */
   long MAX_TIME_MS = 1L << 60;
-
-  long NO_FRAME = -1;
-
-  long NO_STREAM = -1;
 
   /**
    * Appends the records, if any, of the next small piece of the stream to a batch that has room. It
@@ -29,11 +24,6 @@ public interface StreamDecoder {
    */
   @Nullable Counter gap();
 
-  /** The {@link UnknownFields} that the capture cut off the last step's frame. */
-  default int cutFields() {
-    return UnknownFields.NONE;
-  }
-
   /** Whether that gap is of flow records which have, or may have, IP addresses. */
   default boolean skippedIpFlows() {
     return false;
@@ -42,16 +32,6 @@ public interface StreamDecoder {
   /** Whether the last step left out records because of {@link #skipTo}. They precede its gap. */
   default boolean skippedEarlyRecords() {
     return false;
-  }
-
-  /** The time of the captured frame that the last step read, whether or not it gave a record. */
-  default long frameMs() {
-    return NO_FRAME;
-  }
-
-  /** The observation domain or interface that, with the last step, has told of all it has lost. */
-  default long countedStream() {
-    return NO_STREAM;
   }
 
   /** Whether the next step can be taken without waiting for input. */

@@ -39,15 +39,6 @@ public final class IpfixDecoder implements StreamDecoder {
           Element.FRAME_SECTION,
           Element.IP_SECTION);
 
-  /** Is shown each message before it is decoded. */
-  public interface SequenceCheck {
-    /** Whether no record of its observation domain is missing before this message. */
-    boolean follows(byte[] bytes, int start, int end);
-
-    /** Whether the domain has flows, and numbers them. */
-    boolean countsFlows(int domain);
-  }
-
   private final ReadBuffer window;
   private final byte[] bytes;
   private final Counters counters;
@@ -62,8 +53,6 @@ public final class IpfixDecoder implements StreamDecoder {
   /** Of the set being read, or null between sets. */
   private @Nullable Template template;
 
-  private @Nullable SequenceCheck sequences;
-  private int domain;
   private long skipBeforeMs;
   private @Nullable Counter gap;
   private boolean skippedIpFlows;
@@ -78,19 +67,6 @@ public final class IpfixDecoder implements StreamDecoder {
     this.bytes = window.bytes;
     this.counters = counters;
     this.edges = edges;
-  }
-
-  /** From now on, a message that does not follow the last begins with a step that is only a gap. */
-  public void checkSequences(SequenceCheck check) {
-    sequences = check;
-  }
-
-  @Override
-  public long countedStream() {
-    boolean counted = at == messageEnd || gap == Counter.SEQUENCE_GAPS;
-    return counted && sequences != null && sequences.countsFlows(domain)
-        ? Integer.toUnsignedLong(domain)
-        : NO_STREAM;
   }
 
   @Override
@@ -142,10 +118,12 @@ public final class IpfixDecoder implements StreamDecoder {
     skipBeforeMs = Math.max(timeMs, 0);
   }
 
-  private boolean beginMessage() throws IOException {
+  /** Makes all of the next message readable, and returns its length, or 0 at the stream's end. */
+  public static int fillMessage(ReadBuffer window) throws IOException {
+    byte[] bytes = window.bytes;
     if (!window.fill(MESSAGE_HEADER)) {
       if (window.buffered() == 0) {
-        return false;
+        return 0;
       }
       throw new MalformedInputException(window.offset(), "a message header is cut short");
     }
@@ -163,14 +141,18 @@ public final class IpfixDecoder implements StreamDecoder {
       throw new MalformedInputException(
           window.offset(), "a message of " + length + " bytes is cut short");
     }
-    domain = i32(bytes, window.position() + 12);
+    return length;
+  }
+
+  private boolean beginMessage() throws IOException {
+    int length = fillMessage(window);
+    if (length == 0) {
+      return false;
+    }
+    int domain = i32(bytes, window.position() + 12);
     templates.enter(domain);
     at = window.position() + MESSAGE_HEADER;
     messageEnd = window.position() + length;
-    if (sequences != null && !sequences.follows(bytes, window.position(), messageEnd)) {
-      counters.add(Counter.SEQUENCE_GAPS);
-      gap = Counter.SEQUENCE_GAPS;
-    }
     window.skip(length);
     return true;
   }

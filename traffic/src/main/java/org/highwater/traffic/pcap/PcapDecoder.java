@@ -2,21 +2,18 @@ package org.highwater.traffic.pcap;
 
 import java.io.IOException;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
-import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.packet.FrameParser;
-import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.packet.CapturedFrame;
 import org.highwater.traffic.packet.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** Classic pcap, in either byte order, with microsecond or nanosecond times. */
-public final class PcapDecoder implements StreamDecoder {
+public final class PcapDecoder implements FrameDecoder {
   private static final int MICROSECONDS = 0xa1b2c3d4;
   private static final int NANOSECONDS = 0xa1b23c4d;
   private static final int FILE_HEADER = 24;
@@ -35,8 +32,8 @@ public final class PcapDecoder implements StreamDecoder {
   private final LinkType link;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
-  private @Nullable Counter gap;
-  private int cutFields;
+  private final CapturedFrame parsed = new CapturedFrame();
+  private boolean isParsed;
 
   public static boolean recognises(int magic) {
     return isMagic(magic) || isMagic(Integer.reverseBytes(magic));
@@ -46,7 +43,7 @@ public final class PcapDecoder implements StreamDecoder {
     return magic == MICROSECONDS || magic == NANOSECONDS;
   }
 
-  public PcapDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
+  public PcapDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges, boolean live)
       throws IOException {
     this.window = window;
     this.counters = counters;
@@ -61,6 +58,9 @@ public final class PcapDecoder implements StreamDecoder {
     if (link == LinkType.UNKNOWN) {
       throw new MalformedInputException(20, "link type " + linkNumber + " is not supported");
     }
+    if (live) {
+      LiveCaptures.checkLink(link);
+    }
     if (!edges.isAll() && (link != LinkType.LINUX_COOKED_2 || edges.hasNames())) {
       throw new MalformedInputException(
           20,
@@ -73,8 +73,7 @@ public final class PcapDecoder implements StreamDecoder {
   @Override
   public boolean step(RecordBatch batch) throws IOException {
     frameMs = NO_FRAME;
-    gap = null;
-    cutFields = UnknownFields.NONE;
+    isParsed = false;
     long offset = window.offset();
     if (!window.fill(PACKET_HEADER)) {
       if (window.buffered() == 0) {
@@ -103,12 +102,12 @@ public final class PcapDecoder implements StreamDecoder {
 
   @Override
   public @Nullable Counter gap() {
-    return gap;
+    return null;
   }
 
   @Override
-  public int cutFields() {
-    return cutFields;
+  public @Nullable CapturedFrame frame() {
+    return isParsed ? parsed : null;
   }
 
   @Override
@@ -130,11 +129,9 @@ public final class PcapDecoder implements StreamDecoder {
     if (!edges.isAll() && at + 20 <= end && !entersAtEdge(at)) {
       counters.add(Counter.RECORDS_NOT_EDGE);
     } else {
-      Outcome outcome = FrameParser.parse(link, window.bytes, at, end, at + u32(12), timeMs, batch);
-      outcome.count(counters);
-      boolean cut = u32(8) < u32(12);
-      gap = CapturedFrame.gap(outcome, link, end - at, cut);
-      cutFields = CapturedFrame.cutFields(outcome, cut);
+      parsed.parse(link, window.bytes, at, end, u32(12), timeMs, batch);
+      parsed.outcome().count(counters);
+      isParsed = true;
     }
   }
 

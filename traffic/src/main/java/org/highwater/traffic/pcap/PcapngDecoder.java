@@ -1,43 +1,41 @@
 package org.highwater.traffic.pcap;
 
+import static org.highwater.traffic.pcap.Pcapng.APPLICATION_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.BYTE_ORDER;
+import static org.highwater.traffic.pcap.Pcapng.DROP_COUNT_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.ENHANCED_PACKET;
+import static org.highwater.traffic.pcap.Pcapng.FILTER_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.FLAGS_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.INBOUND;
+import static org.highwater.traffic.pcap.Pcapng.INTERFACE;
+import static org.highwater.traffic.pcap.Pcapng.INTERFACE_DROPS_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.KERNEL_DROPS_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.NAME_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.OFFSET_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.OLD_PACKET;
+import static org.highwater.traffic.pcap.Pcapng.OUTBOUND;
+import static org.highwater.traffic.pcap.Pcapng.RESOLUTION_OPTION;
+import static org.highwater.traffic.pcap.Pcapng.SECTION;
+import static org.highwater.traffic.pcap.Pcapng.SIMPLE_PACKET;
+import static org.highwater.traffic.pcap.Pcapng.STATISTICS;
+
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
-import org.highwater.traffic.decode.StreamDecoder;
-import org.highwater.traffic.packet.FrameParser;
-import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.packet.CapturedFrame;
 import org.highwater.traffic.packet.LinkType;
 import org.jspecify.annotations.Nullable;
 
 /** pcapng, a block at a step. Each section has its own byte order and interfaces. */
-public final class PcapngDecoder implements StreamDecoder {
-  private static final int SECTION = 0x0a0d0d0a;
-  private static final int INTERFACE = 1;
-  private static final int OLD_PACKET = 2;
-  private static final int SIMPLE_PACKET = 3;
-  private static final int STATISTICS = 5;
-  private static final int ENHANCED_PACKET = 6;
-  private static final int BYTE_ORDER = 0x1a2b3c4d;
-
-  private static final int NAME_OPTION = 2;
-  private static final int RESOLUTION_OPTION = 9;
-  private static final int OFFSET_OPTION = 14;
-  private static final int FLAGS_OPTION = 2;
-  private static final int OUTBOUND = 2;
-  private static final int DROP_COUNT_OPTION = 4;
-  private static final int INTERFACE_DROPS_OPTION = 5;
-  private static final int KERNEL_DROPS_OPTION = 7;
+public final class PcapngDecoder implements FrameDecoder {
   private static final int UNKNOWN_DROPS = 0xffff;
 
   private static final int SHORTEST_BLOCK = 12;
@@ -49,21 +47,23 @@ public final class PcapngDecoder implements StreamDecoder {
   private final EdgeInterfaces edges;
   private final List<CaptureInterface> interfaces = new ArrayList<>();
 
-  /** By interface, as its last statistics block had them. */
-  private final Map<Long, Long> dropsSoFar = new HashMap<>();
-
+  private final boolean live;
+  private final CapturedFrame parsed = new CapturedFrame();
   private boolean swapped;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
-  private long countedStream = NO_STREAM;
+  private long firstFrameMs = NO_FRAME;
+  private long accountedMs;
+  private boolean isParsed;
   private @Nullable Counter gap;
-  private int cutFields;
+  private @Nullable Drops drops;
 
   public static boolean recognises(int magic) {
     return magic == SECTION;
   }
 
-  public PcapngDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges) {
+  public PcapngDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges, boolean live) {
+    this.live = live;
     this.window = window;
     this.counters = counters;
     this.edges = edges;
@@ -72,9 +72,9 @@ public final class PcapngDecoder implements StreamDecoder {
   @Override
   public boolean step(RecordBatch batch) throws IOException {
     frameMs = NO_FRAME;
-    countedStream = NO_STREAM;
+    isParsed = false;
     gap = null;
-    cutFields = UnknownFields.NONE;
+    drops = null;
     long offset = window.offset();
     if (!window.fill(SHORTEST_BLOCK)) {
       if (window.buffered() == 0) {
@@ -97,15 +97,15 @@ public final class PcapngDecoder implements StreamDecoder {
     int sizeBefore = batch.size;
     switch (type) {
       case INTERFACE -> addInterface(length);
+      case SECTION -> checkApplication(visible);
       case ENHANCED_PACKET -> {
         packet(u32(8), length, visible, batch);
-        if (length == visible) {
-          dropped(u32(8), count(padded(PACKET_DATA + (int) u32(20)), visible, DROP_COUNT_OPTION));
-        }
+        int options = padded(PACKET_DATA + (int) u32(20));
+        droppedBefore(u32(8), length == visible ? count(options, visible, DROP_COUNT_OPTION) : -1);
       }
       case OLD_PACKET -> {
         packet(u16(8), length, visible, batch);
-        dropped(u16(8), u16(10) == UNKNOWN_DROPS ? 0 : u16(10));
+        droppedBefore(u16(8), u16(10) == UNKNOWN_DROPS ? -1 : u16(10));
       }
       case SIMPLE_PACKET -> {
         counters.add(Counter.FRAMES_WITHOUT_TIME);
@@ -129,8 +129,8 @@ public final class PcapngDecoder implements StreamDecoder {
   }
 
   @Override
-  public int cutFields() {
-    return cutFields;
+  public @Nullable CapturedFrame frame() {
+    return isParsed ? parsed : null;
   }
 
   @Override
@@ -139,8 +139,13 @@ public final class PcapngDecoder implements StreamDecoder {
   }
 
   @Override
-  public long countedStream() {
-    return countedStream;
+  public @Nullable Drops drops() {
+    return drops;
+  }
+
+  /** Every interface at the edge has declared all of its drops before this time. */
+  public long accountedMs() {
+    return accountedMs;
   }
 
   @Override
@@ -162,7 +167,14 @@ public final class PcapngDecoder implements StreamDecoder {
     // Nothing was captured between two sections.
     gap = interfaces.isEmpty() ? null : Counter.CAPTURE_RESTARTS;
     interfaces.clear();
-    dropsSoFar.clear();
+    firstFrameMs = NO_FRAME;
+  }
+
+  private void checkApplication(int visible) {
+    int application = live ? option(24, visible - 4, APPLICATION_OPTION, 1) : -1;
+    if (application >= 0) {
+      LiveCaptures.checkApplication(text(application));
+    }
   }
 
   private void addInterface(long length) {
@@ -186,9 +198,20 @@ public final class PcapngDecoder implements StreamDecoder {
     int name = option(16, end, NAME_OPTION, 1);
     boolean edge =
         edges.contains(interfaces.size()) || (name >= 0 && edges.containsName(text(name)));
+    LinkType link = LinkType.of(u16(8));
+    if (live && edge) {
+      LiveCaptures.checkLink(link);
+    }
+    int filter = option(16, end, FILTER_OPTION, 1);
+    boolean onlyInbound = live && filter >= 0 && LiveCaptures.isOnlyInbound(text(filter));
     interfaces.add(
         new CaptureInterface(
-            LinkType.of(u16(8)), edge, ticksPerSecond, offset < 0 ? 0 : i64(offset)));
+            link,
+            edge,
+            onlyInbound,
+            ticksPerSecond,
+            offset < 0 ? 0 : i64(offset),
+            new DropCounts()));
   }
 
   private void packet(long interfaceId, long length, int visible, RecordBatch batch) {
@@ -209,55 +232,75 @@ public final class PcapngDecoder implements StreamDecoder {
     skipBeforeMs = 0;
     frameMs = timeMs;
     int dataEnd = (int) Math.min(PACKET_DATA + u32(20), visible);
-    if (!edges.isAll()
-        && (!capture.edge() || (length == visible && isOutbound(dataEnd, visible)))) {
+    if ((live || !edges.isAll())
+        && !enters(capture, length == visible ? direction(dataEnd, visible) : 0)) {
       counters.add(Counter.RECORDS_NOT_EDGE);
       return;
     }
     int at = window.position();
-    Outcome outcome =
-        FrameParser.parse(
-            capture.link(),
-            window.bytes,
-            at + PACKET_DATA,
-            at + dataEnd,
-            at + PACKET_DATA + u32(24),
-            timeMs,
-            batch);
-    outcome.count(counters);
-    boolean cut = u32(20) < u32(24);
-    gap = CapturedFrame.gap(outcome, capture.link(), dataEnd - PACKET_DATA, cut);
-    cutFields = CapturedFrame.cutFields(outcome, cut);
+    parsed.parse(
+        capture.link(), window.bytes, at + PACKET_DATA, at + dataEnd, u32(24), timeMs, batch);
+    parsed.outcome().count(counters);
+    isParsed = true;
+  }
+
+  private boolean enters(CaptureInterface capture, int direction) {
+    if (!capture.edge() || direction == OUTBOUND) {
+      return false;
+    }
+    if (live) {
+      LiveCaptures.checkDirection(direction == INBOUND || capture.onlyInbound());
+    }
+    return true;
+  }
+
+  /** Takes the count of drops of the packet that was just read, or -1 if it has none. */
+  private void droppedBefore(long interfaceId, long count) {
+    CaptureInterface capture = interfaces.get((int) interfaceId);
+    if (frameMs == NO_FRAME || !capture.edge()) {
+      return;
+    }
+    drops = capture.drops().packet(frameMs, count);
+    if (count >= 0) {
+      account();
+    } else if (live && capture.drops().accountedMs() == 0) {
+      firstFrameMs = firstFrameMs == NO_FRAME ? frameMs : firstFrameMs;
+      LiveCaptures.checkWithoutStatistics(frameMs - firstFrameMs);
+    }
   }
 
   private void statistics(long length) {
     if (length < 24 || length > ReadBuffer.CAPACITY || u32(8) >= interfaces.size()) {
       return;
     }
-    long drops =
-        count(20, (int) length, INTERFACE_DROPS_OPTION)
-            + count(20, (int) length, KERNEL_DROPS_OPTION);
-    dropped(u32(8), drops - dropsSoFar.getOrDefault(u32(8), 0L));
-    dropsSoFar.merge(u32(8), drops, Math::max);
-    countedStream = edges.isAll() || interfaces.get((int) u32(8)).edge() ? u32(8) : NO_STREAM;
-  }
-
-  private void dropped(long interfaceId, long frames) {
-    if (frames > 0 && (edges.isAll() || interfaces.get((int) interfaceId).edge())) {
-      counters.add(Counter.CAPTURE_DROPS, Math.min(frames, Integer.MAX_VALUE));
-      gap = Counter.CAPTURE_DROPS;
+    CaptureInterface capture = interfaces.get((int) u32(8));
+    long atCard = count(20, (int) length, INTERFACE_DROPS_OPTION);
+    long inKernel = count(20, (int) length, KERNEL_DROPS_OPTION);
+    if (capture.edge() && (atCard >= 0 || inKernel >= 0)) {
+      drops = capture.drops().statistics(capture.timeMs(u32(12) << 32 | u32(16)), atCard, inKernel);
+      account();
     }
   }
 
-  /** An option that holds a count, or 0 if it is absent. */
-  private long count(int start, int length, int code) {
-    int at = option(start, length - 4, code, 8);
-    return at < 0 ? 0 : i64(at);
+  private void account() {
+    if (live) {
+      accountedMs = Long.MAX_VALUE;
+      for (CaptureInterface each : interfaces) {
+        accountedMs = each.edge() ? Math.min(accountedMs, each.drops().accountedMs()) : accountedMs;
+      }
+    }
   }
 
-  private boolean isOutbound(int dataEnd, int length) {
+  /** An option that holds a count; negative if it is absent, or says that the count is unknown. */
+  private long count(int start, int length, int code) {
+    int at = option(start, length - 4, code, 8);
+    return at < 0 ? -1 : i64(at);
+  }
+
+  /** 0 if the packet does not say. */
+  private int direction(int dataEnd, int length) {
     int flags = option(padded(dataEnd), length - 4, FLAGS_OPTION, 4);
-    return flags >= 0 && (u32(flags) & 3) == OUTBOUND;
+    return flags < 0 ? 0 : (int) u32(flags) & 3;
   }
 
   /** Where in the block the value of an option lies, or -1 if it is absent or too short. */

@@ -1,9 +1,7 @@
-package org.highwater.agent;
-
-import org.highwater.core.time.Clock;
+package org.highwater.core.time;
 
 /** Notices when the wall clock steps, by comparing it with the monotonic one. */
-final class ClockSteps {
+public final class ClockSteps {
   /** The error that clocks are allowed. A clock that is slewed never moves so far at once. */
   private static final int MAX_STEP_MS = 250;
 
@@ -13,13 +11,13 @@ final class ClockSteps {
   private final Clock clock;
   private long offsetMs;
 
-  ClockSteps(Clock clock) {
+  public ClockSteps(Clock clock) {
     this.clock = clock;
     offsetMs = readOffsetMs();
   }
 
   /** How far the clock has stepped ahead since the last call, or back if negative; usually 0. */
-  long takeStepMs() {
+  public long takeStepMs() {
     long beforeMs = offsetMs;
     offsetMs = readOffsetMs();
     return Math.abs(offsetMs - beforeMs) > MAX_STEP_MS ? offsetMs - beforeMs : 0;

@@ -1,4 +1,4 @@
-package org.highwater.traffic;
+package org.highwater.traffic.pipe;
 
 import org.highwater.traffic.live.RecentMaximum;
 
@@ -7,7 +7,7 @@ import org.highwater.traffic.live.RecentMaximum;
  * soon forgotten, so that its switch is back in the first answer. Disorder that returns after that
  * is remembered for twice as long as it stayed away. Its owner guards it.
  */
-final class Disorder {
+public final class Disorder {
   /** Any disorder is remembered for one or two of these, which is at most three epochs. */
   private static final int WINDOW_MS = 7_500;
 
@@ -27,12 +27,12 @@ final class Disorder {
   /**
    * @param harmlessMs so little is waited for anyway
    */
-  Disorder(int harmlessMs) {
+  public Disorder(int harmlessMs) {
     this.harmlessMs = harmlessMs;
   }
 
   /** Takes how far a record was behind, or 0 to say only that time has passed. */
-  void add(long behindMs, long monotonicMs) {
+  public void add(long behindMs, long monotonicMs) {
     nowMs = monotonicMs;
     if (behindMs > Math.max(harmlessMs, recentMs.get())) {
       long absentMs = nowMs - lastSpellAtMs;
@@ -48,7 +48,7 @@ final class Disorder {
     recentMs.add(behindMs, nowMs);
   }
 
-  long expectedMs() {
+  public long expectedMs() {
     long rememberedMs = nowMs < rememberedUntilMs ? Math.max(lastSpellMs, earlierSpellMs) : 0;
     return Math.max(recentMs.get(), rememberedMs);
   }

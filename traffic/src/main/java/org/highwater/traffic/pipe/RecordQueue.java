@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.pipe;
 
 import java.util.ArrayDeque;
 import org.highwater.core.flow.RecordBatch;

@@ -1,9 +1,8 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.pipe;
 
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.function.BooleanSupplier;
 import org.highwater.core.time.Clock;
 
 /**
@@ -54,11 +53,6 @@ public final class PipeInput extends FilterInputStream {
   /** Whether nothing has been left to pass on for at least so long. */
   public synchronized boolean isDrainedFor(long ms) {
     return waiting && clock.monotonicMs() - waitingSinceMs >= ms && isEmpty();
-  }
-
-  /** Whether that holds both before and after the check, with nothing read between. */
-  public synchronized boolean isDrainedWhile(BooleanSupplier check) {
-    return isDrainedFor(0) && check.getAsBoolean() && isEmpty();
   }
 
   private boolean isEmpty() {

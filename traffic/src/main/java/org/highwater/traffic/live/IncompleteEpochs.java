@@ -1,4 +1,4 @@
-package org.highwater.traffic;
+package org.highwater.traffic.live;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,7 +7,7 @@ import org.highwater.traffic.decode.Counter;
 import org.jspecify.annotations.Nullable;
 
 /** The epochs of which a file or pipe has lost something. Its owner guards it. */
-final class IncompleteEpochs {
+public final class IncompleteEpochs {
   /** Several causes in each epoch that a switch may trail by. More are joined, and never lost. */
   private static final int MAX_RANGES = 1_024;
 
@@ -16,7 +16,7 @@ final class IncompleteEpochs {
   private final Deque<Range> ranges = new ArrayDeque<>();
 
   /** Marks the epochs of both times, and those between. */
-  void mark(long oneMs, long otherMs, Counter why) {
+  public void mark(long oneMs, long otherMs, Counter why) {
     long first = Epochs.at(Math.min(oneMs, otherMs));
     long last = Epochs.at(Math.max(oneMs, otherMs));
     Range latest = ranges.peekLast();
@@ -31,7 +31,7 @@ final class IncompleteEpochs {
   }
 
   /** The first cause that was marked for the epoch, or null if none was. */
-  @Nullable Counter gap(long epoch) {
+  public @Nullable Counter gap(long epoch) {
     return ranges.stream()
         .filter(range -> range.first <= epoch && epoch <= range.last)
         .map(Range::why)
@@ -39,11 +39,11 @@ final class IncompleteEpochs {
         .orElse(null);
   }
 
-  void forgetBefore(long epoch) {
+  public void forgetBefore(long epoch) {
     ranges.removeIf(range -> range.last < epoch);
   }
 
-  void clear() {
+  public void clear() {
     ranges.clear();
   }
 }

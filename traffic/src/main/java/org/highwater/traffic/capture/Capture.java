@@ -1,0 +1,334 @@
+package org.highwater.traffic.capture;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.ClockSteps;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.traffic.capture.DropBounds.Counts;
+import org.highwater.traffic.capture.Frame.Merging;
+import org.highwater.traffic.capture.NativeSocket.CallException;
+import org.highwater.traffic.decode.Counter;
+
+/**
+ * The packets that enter some of this host's cards, as they were on the wire, in the order of their
+ * epochs. It has no thread: whoever owns it calls {@link #poll}, from one thread at a time.
+ *
+ * <p>It keeps a watermark, before which every frame has been read. Empty rings advance it, so an
+ * idle link is proven idle. Ten times a second it looks at the counts of drops, and it accounts for
+ * each look once the watermark has passed that. journal/own-capture.md has the reasons.
+ */
+public final class Capture implements AutoCloseable {
+  /** All of its rings together. The contract allows a switch so much. */
+  public static final int RING_BYTES = 64_000_000;
+
+  /** Each card's rings still get about 4 MB. */
+  private static final int MOST_CARDS = 16;
+
+  /** A drop is placed to within this time. */
+  private static final int LOOK_MS = 100;
+
+  /** Chosen by judgement: from a frame's timestamp until it is in a ring. */
+  private static final int IN_FLIGHT_MS = 20;
+
+  /** Chosen by judgement: from a frame's timestamp until Linux has counted it as discarded. */
+  private static final int DISCARD_MS = 1_000;
+
+  /** A frame from further ahead of the clock was stamped before the clock was set back. */
+  private static final int AHEAD_MS = 1_000;
+
+  /** The counts of every card, read between two times of one epoch. */
+  private record Look(long timeMs, long endMs, List<Counts> counts) {}
+
+  private final Clock clock;
+  private final ClockSteps clockSteps;
+  private final CardStates states;
+  private final List<Card> cards;
+  private final Frame frame = new Frame();
+  private final Segmenter segmenter = new Segmenter();
+
+  /** The last look that was accounted for, and those that the watermark has not passed. */
+  private final Deque<Look> looks = new ArrayDeque<>();
+
+  private long nextLookMs = Long.MIN_VALUE;
+  private long watermarkMs;
+  private boolean closed;
+
+  /**
+   * Begins to capture.
+   *
+   * @throws IllegalArgumentException with the line for the operator, if it cannot work as it is set
+   *     up
+   * @throws IOException if a card is not there
+   */
+  public static Capture open(List<String> names, Clock clock) throws IOException {
+    checkNames(names);
+    Capture capture = new Capture(names, clock);
+    try {
+      capture.begin();
+      return capture;
+    } catch (IOException | RuntimeException e) {
+      capture.close();
+      throw e;
+    }
+  }
+
+  private static void checkNames(List<String> names) {
+    if (!"Linux".equals(System.getProperty("os.name"))) {
+      throw new IllegalArgumentException(
+          "capturing needs Linux; elsewhere, pipe tcpdump's pcap in");
+    }
+    if (names.size() > MOST_CARDS || Set.copyOf(names).size() < names.size()) {
+      throw new IllegalArgumentException("name up to " + MOST_CARDS + " cards, and each only once");
+    }
+    for (String name : names) {
+      if (name.equals("any")) {
+        throw new IllegalArgumentException(
+            "'any' sees a packet again at each bond, bridge and VLAN; name the cards at the edge");
+      }
+      if (name.isEmpty() || name.getBytes(UTF_8).length > CardStates.NAME_BYTES) {
+        throw new IllegalArgumentException("'" + name + "' is not the name of a network card");
+      }
+    }
+  }
+
+  private Capture(List<String> names, Clock clock) throws IOException {
+    this.clock = clock;
+    clockSteps = new ClockSteps(clock);
+    states = new CardStates();
+    cards = names.stream().map(name -> new Card(name, RING_BYTES / names.size())).toList();
+  }
+
+  private void begin() throws IOException {
+    checkPrivilege();
+    looks.add(look());
+    for (Card card : cards) {
+      if (card.state().index() == 0) {
+        throw new IOException("there is no network card " + card.name + "; 'ip link' lists them");
+      }
+      if (card.state().lro()) {
+        throw new IllegalArgumentException(
+            "%s merges packets in a way that cannot be undone; run: ethtool -K %s lro off"
+                .formatted(card.name, card.name));
+      }
+      for (Card other : cards) {
+        if (card.state().lowerCards().contains(other.state().index())) {
+          throw new IllegalArgumentException(
+              "%s is beneath %s, so its packets would count twice; name only one of them"
+                  .formatted(other.name, card.name));
+        }
+      }
+    }
+  }
+
+  private static void checkPrivilege() throws IOException {
+    try {
+      new NativeSocket(PacketRing.AF_PACKET).close();
+    } catch (CallException e) {
+      if (e.errno != NativeSocket.EPERM && e.errno != NativeSocket.EAFNOSUPPORT) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          "capturing needs CAP_NET_RAW and AF_PACKET sockets. Use the shipped systemd unit, run it as root,"
+              + " or pipe 'sudo highwater capture CARD' into a switch that has 'from: \"-\"'",
+          e);
+    }
+  }
+
+  /** What an operator can do about a cause that it has told its sink of. */
+  public static String advice(Counter why) {
+    return switch (why) {
+      case CAPTURE_DROPS, CAPTURE_BACKLOGS ->
+          "the capture fell behind; give it processors of its own. With 'ethtool -K CARD gro off', a dropped frame widens bounds by only one packet";
+      case CARD_DROPS ->
+          "the card or its driver dropped packets; see 'ip -s link', and enlarge its ring with 'ethtool -G'";
+      case CARD_DOWN ->
+          "a card is down, has no carrier or has gone; the capture goes on when it is back";
+      case CARD_MERGES ->
+          "packets were merged in a way that cannot be undone; run 'ethtool -K CARD lro off', and if this goes on, 'ethtool -K CARD gro off'";
+      case LISTENER_CLOCK_STEPS, RECORDS_EARLY, RECORDS_LATE ->
+          "this host's clock was stepped, or its kernel held packets up; have the clock slewed instead";
+      default ->
+          "the headers of some frames are too long or too odd to be read, so bounds widen by those";
+    };
+  }
+
+  /** No packet is still to come for an epoch that closed by this time. */
+  public long watermarkMs() {
+    return watermarkMs;
+  }
+
+  /** Passes on what has come, while the sink has room. It never waits for a packet. */
+  public void poll(CaptureSink sink) throws IOException {
+    if (closed) {
+      return;
+    }
+    if (clockSteps.takeStepMs() != 0) {
+      long accountedMs = looks.getFirst().timeMs();
+      restart();
+      sink.gap(Counter.LISTENER_CLOCK_STEPS, accountedMs, clock.unixMs());
+    }
+    if (clock.monotonicMs() >= nextLookMs) {
+      nextLookMs = clock.monotonicMs() + LOOK_MS;
+      lookForGaps(sink);
+    }
+    long nowMs = clock.unixMs();
+    while (sink.hasRoomFor(Segmenter.MOST_TRAINS) && readEarliest(sink, nowMs)) {
+      account(sink);
+    }
+    account(sink);
+  }
+
+  /** Forgets all times so far, after a step of the clock. Nothing before now is accounted for. */
+  public void restart() throws IOException {
+    clockSteps.takeStepMs();
+    watermarkMs = 0;
+    cards.forEach(card -> card.rings.forEach(ring -> ring.passedMs = 0));
+    looks.clear();
+    looks.add(look());
+  }
+
+  /** Reads the earliest millisecond of one ring, or returns false if no frame is ready. */
+  private boolean readEarliest(CaptureSink sink, long nowMs) {
+    PacketRing earliest = null;
+    long earliestMs = Long.MAX_VALUE;
+    long passedMs = nowMs - IN_FLIGHT_MS;
+    for (int card = 0; card < cards.size(); card++) {
+      for (PacketRing ring : cards.get(card).rings) {
+        skipFramesFromAhead(ring, sink, nowMs);
+        if (!ring.hasFrame()) {
+          ring.passedMs = ring.isEmpty() ? nowMs - IN_FLIGHT_MS : ring.passedMs;
+          passedMs = Math.min(passedMs, ring.passedMs);
+        } else if (ring.timeMs() < earliestMs) {
+          earliest = ring;
+          earliestMs = ring.timeMs();
+          frame.card = card;
+        }
+      }
+    }
+    watermarkMs = Math.max(watermarkMs, Math.min(passedMs, earliestMs));
+    // A poll ends at the time of its start, so that looks stay frequent under a flood.
+    if (earliest == null || earliestMs > nowMs || Epochs.at(earliestMs) > Epochs.at(watermarkMs)) {
+      return false;
+    }
+    earliest.passedMs = earliestMs;
+    do {
+      earliest.take(frame);
+      pass(sink);
+    } while (sink.hasRoomFor(Segmenter.MOST_TRAINS)
+        && earliest.hasFrame()
+        && earliest.timeMs() == earliestMs);
+    return true;
+  }
+
+  private void skipFramesFromAhead(PacketRing ring, CaptureSink sink, long nowMs) {
+    // The clock is read again, since this thread may have been paused.
+    while (ring.hasFrame()
+        && ring.timeMs() > nowMs + AHEAD_MS
+        && ring.timeMs() > clock.unixMs() + AHEAD_MS) {
+      ring.take(frame);
+      sink.gap(Counter.RECORDS_EARLY, nowMs - AHEAD_MS, nowMs);
+    }
+  }
+
+  private void pass(CaptureSink sink) {
+    long startMs = Epochs.startMs(Epochs.at(watermarkMs));
+    if (frame.timeMs < startMs - TimeBudget.CLOCK_ERROR_MS) {
+      sink.gap(Counter.RECORDS_LATE, frame.timeMs, startMs);
+      return;
+    }
+    // A frame that was on its way to the ring at a close is stamped as it got there.
+    frame.timeMs = Math.max(frame.timeMs, startMs);
+    Card card = cards.get(frame.card);
+    if (!frame.isUntaggedIp()) {
+      card.bounds.sawDiscardable(frame.timeMs);
+    }
+    if (frame.merging != Merging.NONE) {
+      card.bounds.sawMerged(frame.wireBytes, card.shortBytes());
+      if (!segmenter.split(frame, sink::packets)) {
+        loseMerged(sink);
+      }
+    } else if (frame.wireBytes
+        > Math.max(card.state().mtu(), InputSampling.JUMBO_PACKET_BYTES) + Card.LINK_HEADER_BYTES) {
+      loseMerged(sink);
+    } else {
+      sink.packets(frame, 1);
+    }
+  }
+
+  private void loseMerged(CaptureSink sink) {
+    InputLoss loss = DropBounds.merged(1, frame.wireBytes);
+    sink.lost(frame.card, Counter.CARD_MERGES, frame.timeMs, frame.timeMs, loss);
+  }
+
+  private Look look() throws IOException {
+    while (true) {
+      long beforeMs = clock.unixMs();
+      List<Counts> counts = new ArrayList<>();
+      for (Card card : cards) {
+        counts.add(card.look(states));
+      }
+      long afterMs = clock.unixMs();
+      if (Epochs.at(afterMs) == Epochs.at(beforeMs)) {
+        return new Look(beforeMs, afterMs, counts);
+      }
+    }
+  }
+
+  /** A card that has gone takes its unread frames with it, so a gap begins at the last account. */
+  private void lookForGaps(CaptureSink sink) throws IOException {
+    Look last = looks.getLast();
+    Look next = look();
+    for (int card = 0; card < cards.size(); card++) {
+      Counts before = last.counts().get(card);
+      Counts after = next.counts().get(card);
+      if (!after.continues(before)) {
+        sink.gap(Counter.CARD_DOWN, looks.getFirst().timeMs(), next.timeMs());
+      } else if (before.card().lro() || after.card().lro()) {
+        sink.gap(Counter.CARD_MERGES, last.timeMs(), next.timeMs());
+      }
+    }
+    looks.add(next);
+  }
+
+  private void account(CaptureSink sink) {
+    Look last = looks.removeFirst();
+    while (!looks.isEmpty() && looks.getFirst().endMs() + IN_FLIGHT_MS <= watermarkMs) {
+      Look next = looks.removeFirst();
+      for (int card = 0; card < cards.size(); card++) {
+        Counts before = last.counts().get(card);
+        Counts after = next.counts().get(card);
+        if (after.continues(before)) {
+          DropBounds bounds = cards.get(card).bounds;
+          InputLoss inRings = bounds.inRings(before, after);
+          InputLoss atCard = bounds.beforeRings(before, after, last.timeMs() - DISCARD_MS);
+          if (!inRings.isNone()) {
+            sink.lost(card, Counter.CAPTURE_DROPS, last.timeMs(), next.timeMs(), inRings);
+          }
+          if (!atCard.isNone()) {
+            sink.lost(card, Counter.CARD_DROPS, last.timeMs(), next.timeMs(), atCard);
+          }
+        }
+      }
+      sink.accounted(next.timeMs());
+      last = next;
+    }
+    looks.addFirst(last);
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    cards.forEach(Card::close);
+    states.close();
+  }
+}

@@ -1,0 +1,41 @@
+package org.highwater.traffic.capture;
+
+import java.util.Set;
+
+/**
+ * What Linux says of a network card at one moment. The offloads and {@code missed} include the
+ * cards beneath a VLAN, bridge or bond.
+ *
+ * @param index 0 if there is no card of that name
+ * @param up whether it is up, and has a carrier
+ * @param lowerCards the indexes of the cards beneath it
+ * @param gro whether Linux merges the packets that it receives, which can be undone
+ * @param lro whether the card itself merges them, which cannot
+ * @param missed the packets that the card has had no room for, or has found damaged or too long
+ * @param discarded the frames that its driver or Linux has dropped, before or after a capture
+ * @param backlogDrops the frames, of any card, that have found a processor's input queue full
+ */
+record CardState(
+    int index,
+    boolean up,
+    long carrierChanges,
+    int mtu,
+    int queues,
+    Set<Integer> lowerCards,
+    boolean gro,
+    boolean lro,
+    long missed,
+    long discarded,
+    long backlogDrops) {
+  static final CardState ABSENT = new CardState(0, false, 0, 0, 0, Set.of(), false, false, 0, 0, 0);
+
+  /** Whether it has been up ever since the earlier state, with its counters running. */
+  boolean continues(CardState earlier) {
+    return up
+        && earlier.up
+        && index == earlier.index
+        && carrierChanges == earlier.carrierChanges
+        && missed >= earlier.missed
+        && discarded >= earlier.discarded;
+  }
+}

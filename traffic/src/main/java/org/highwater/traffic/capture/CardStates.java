@@ -1,0 +1,233 @@
+package org.highwater.traffic.capture;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.traffic.capture.NativeSocket.CallException;
+
+/**
+ * Asks Linux about the cards of this network namespace, by rtnetlink(7) and ethtool's ioctl. Unlike
+ * {@code /sys}, those cannot show another namespace's card of the same name.
+ */
+final class CardStates implements AutoCloseable {
+  /** The longest name of a card. */
+  static final int NAME_BYTES = 15;
+
+  private static final int AF_NETLINK = 16;
+  private static final int NLMSG_ERROR = 2;
+  private static final int NLMSG_DONE = 3;
+  private static final short RTM_GETLINK = 18;
+  private static final short ONE_LINK = 0x1;
+  private static final short ALL_LINKS = 0x301;
+
+  // struct nlmsghdr, and the struct ifinfomsg after it
+  private static final int MESSAGE_TYPE = 4;
+  private static final int ERROR_CODE = 16;
+  private static final int INDEX = 20;
+  private static final int FLAGS = 24;
+  private static final int ATTRIBUTES = 32;
+  private static final int IFF_LOOPBACK = 0x8;
+  private static final int IFF_LOWER_UP = 0x10000;
+
+  private static final int IFLA_IFNAME = 3;
+  private static final int IFLA_MTU = 4;
+  private static final int IFLA_LINK = 5;
+  private static final int IFLA_MASTER = 10;
+  private static final int IFLA_LINKINFO = 18;
+  private static final int IFLA_STATS64 = 23;
+  private static final int IFLA_NUM_RX_QUEUES = 32;
+  private static final int IFLA_CARRIER_CHANGES = 35;
+  private static final int IFLA_LINK_NETNSID = 37;
+  private static final int IFLA_INFO_KIND = 1;
+  private static final int ATTRIBUTE_TYPE_MASK = 0x3fff;
+
+  // struct rtnl_link_stats64, by field
+  private static final int RX_ERRORS = 4;
+  private static final int RX_DROPPED = 6;
+  private static final int RX_OVER_ERRORS = 11;
+  private static final int RX_FIFO_ERRORS = 14;
+  private static final int RX_MISSED_ERRORS = 15;
+
+  private static final long SIOCETHTOOL = 0x8946;
+  private static final int ETHTOOL_GFLAGS = 0x25;
+  private static final int ETHTOOL_GGRO = 0x2b;
+  private static final int ETH_FLAG_LRO = 1 << 15;
+
+  private record Link(int index, int flags, Map<Integer, ByteBuffer> attributes) {
+    int number(int attribute) {
+      ByteBuffer value = attributes.get(attribute);
+      return value == null ? 0 : value.getInt(0);
+    }
+
+    long count(int field) {
+      ByteBuffer counts = attributes.get(IFLA_STATS64);
+      return counts == null ? 0 : counts.getLong(field * Long.BYTES);
+    }
+
+    String name() {
+      return text(attributes, IFLA_IFNAME);
+    }
+
+    String kind() {
+      ByteBuffer info = attributes.get(IFLA_LINKINFO);
+      return info == null ? "" : text(attributesIn(info), IFLA_INFO_KIND);
+    }
+  }
+
+  private final NativeSocket socket;
+  private final MemorySegment buffer = Arena.ofAuto().allocate(32 << 10, Long.BYTES);
+
+  CardStates() throws IOException {
+    socket = new NativeSocket(AF_NETLINK);
+  }
+
+  CardState of(String name) throws IOException {
+    try {
+      Link card = ask(ONE_LINK, 0, IFLA_IFNAME, (name + "\0").getBytes(UTF_8)).getFirst();
+      Map<Integer, Link> stack = new HashMap<>();
+      addWithLowerCards(card, stack);
+      boolean gro = false;
+      boolean lro = false;
+      long missed = 0;
+      for (Link each : stack.values()) {
+        gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each, ETHTOOL_GGRO) != 0;
+        lro |= (ethtool(each, ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0;
+        // Drivers differ in which of these they use, and in whether the errors include the others.
+        missed +=
+            each.count(RX_MISSED_ERRORS)
+                + Math.max(
+                    each.count(RX_ERRORS), each.count(RX_OVER_ERRORS) + each.count(RX_FIFO_ERRORS));
+      }
+      stack.remove(card.index());
+      return new CardState(
+          card.index(),
+          (card.flags() & IFF_LOWER_UP) != 0,
+          card.number(IFLA_CARRIER_CHANGES),
+          card.number(IFLA_MTU),
+          card.number(IFLA_NUM_RX_QUEUES),
+          stack.keySet(),
+          gro,
+          lro,
+          missed,
+          card.count(RX_DROPPED),
+          backlogDrops());
+    } catch (CallException e) {
+      if (e.errno == NativeSocket.ENODEV) {
+        return CardState.ABSENT;
+      }
+      throw e;
+    }
+  }
+
+  /** A veth's link is its peer, and no card beneath it. */
+  private void addWithLowerCards(Link card, Map<Integer, Link> stack) throws IOException {
+    if (stack.putIfAbsent(card.index(), card) != null) {
+      return;
+    }
+    List<Link> lower = List.of();
+    if (List.of("bridge", "bond", "team").contains(card.kind())) {
+      byte[] master = inNativeOrder(ByteBuffer.allocate(4)).putInt(card.index()).array();
+      lower = ask(ALL_LINKS, 0, IFLA_MASTER, master);
+    } else if (card.number(IFLA_LINK) != 0
+        && !card.kind().equals("veth")
+        && !card.attributes().containsKey(IFLA_LINK_NETNSID)) {
+      lower = ask(ONE_LINK, card.number(IFLA_LINK), 0, new byte[0]);
+    }
+    for (Link each : lower) {
+      addWithLowerCards(each, stack);
+    }
+  }
+
+  private List<Link> ask(short scope, int index, int attribute, byte[] value) throws IOException {
+    MemorySegment request =
+        buffer.asSlice(0, ATTRIBUTES + aligned(4 + value.length)).fill((byte) 0);
+    ByteBuffer out = inNativeOrder(request.asByteBuffer());
+    out.putInt(out.capacity()).putShort(RTM_GETLINK).putShort(scope).putInt(INDEX, index);
+    out.position(ATTRIBUTES)
+        .putShort((short) (4 + value.length))
+        .putShort((short) attribute)
+        .put(value);
+    socket.write(request);
+
+    List<Link> links = new ArrayList<>();
+    while (scope == ALL_LINKS || links.isEmpty()) {
+      ByteBuffer in = inNativeOrder(ByteBuffer.wrap(socket.read(buffer).toArray(JAVA_BYTE)));
+      for (int at = 0; at < in.limit(); at += aligned(in.getInt(at))) {
+        int type = in.getShort(at + MESSAGE_TYPE);
+        if (type == NLMSG_DONE) {
+          return links;
+        }
+        if (type == NLMSG_ERROR) {
+          throw new CallException("RTM_GETLINK", -in.getInt(at + ERROR_CODE));
+        }
+        ByteBuffer attributes = in.slice(at + ATTRIBUTES, in.getInt(at) - ATTRIBUTES);
+        links.add(new Link(in.getInt(at + INDEX), in.getInt(at + FLAGS), attributesIn(attributes)));
+      }
+    }
+    return links;
+  }
+
+  private static Map<Integer, ByteBuffer> attributesIn(ByteBuffer bytes) {
+    ByteBuffer in = inNativeOrder(bytes);
+    Map<Integer, ByteBuffer> attributes = new HashMap<>();
+    for (int at = 0; at < in.limit(); at += aligned(in.getChar(at))) {
+      attributes.put(
+          in.getChar(at + 2) & ATTRIBUTE_TYPE_MASK,
+          inNativeOrder(in.slice(at + 4, in.getChar(at) - 4)));
+    }
+    return attributes;
+  }
+
+  private static String text(Map<Integer, ByteBuffer> attributes, int attribute) {
+    ByteBuffer value = attributes.get(attribute);
+    return value == null ? "" : MemorySegment.ofBuffer(value).getString(0);
+  }
+
+  private static ByteBuffer inNativeOrder(ByteBuffer bytes) {
+    return bytes.order(ByteOrder.nativeOrder());
+  }
+
+  private static int aligned(int length) {
+    return (length + 3) & ~3;
+  }
+
+  private int ethtool(Link card, int command) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment value = arena.allocateFrom(JAVA_INT, command, 0);
+      MemorySegment request = arena.allocate(ADDRESS, 5);
+      request.setString(0, card.name());
+      request.set(ADDRESS, NAME_BYTES + 1, value);
+      socket.ioctl(SIOCETHTOOL, request);
+      return value.getAtIndex(JAVA_INT, 1);
+    }
+  }
+
+  /** A line for each processor, whose second column has its drops. */
+  private static long backlogDrops() throws IOException {
+    // Not a channel, which an interrupt of the reading thread would close.
+    try (InputStream table = new FileInputStream("/proc/net/softnet_stat")) {
+      return new String(table.readAllBytes(), UTF_8)
+          .lines()
+          .mapToLong(line -> Long.parseLong(line.split(" ", 3)[1], 16))
+          .sum();
+    }
+  }
+
+  @Override
+  public void close() {
+    socket.close();
+  }
+}

@@ -1,0 +1,96 @@
+package org.highwater.traffic.capture;
+
+import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
+
+/**
+ * Turns one card's counts of dropped frames into upper bounds on the packets and bytes of the wire.
+ * Linux counts a merged frame once. So where frames may be merged, a dropped one is taken for the
+ * worst that it can have been: a packet for each byte, each with the longest headers.
+ */
+final class DropBounds {
+  /** The longest frame that GRO or GSO makes without BIG TCP, and with it. */
+  private static final int MERGED_BYTES = 65_536 + Frame.SNAPSHOT_BYTES;
+
+  private static final int BIG_TCP_BYTES = 8 * 65_536;
+
+  /**
+   * The counts so far, at one look.
+   *
+   * @param openings how often its rings have been made
+   * @param shortDrops of the rings for frames of up to {@code shortBytes}
+   * @param longDrops of the ring for longer ones
+   */
+  record Counts(CardState card, int openings, int shortBytes, long shortDrops, long longDrops) {
+    /** Whether the same rings have captured ever since the earlier look. */
+    boolean continues(Counts earlier) {
+      return openings == earlier.openings && card.continues(earlier.card);
+    }
+  }
+
+  private boolean sawShortMerged;
+  private int longestBytes;
+
+  /** Captured frames that Linux may have discarded afterwards, and that explain no discard yet. */
+  private long discardable;
+
+  private long lastDiscardableMs;
+
+  void sawMerged(int wireBytes, int shortBytes) {
+    sawShortMerged |= wireBytes <= shortBytes;
+    longestBytes = Math.max(longestBytes, wireBytes);
+  }
+
+  /** Notes a frame that is tagged or is not IP. Linux discards such if nothing here wants them. */
+  void sawDiscardable(long timeMs) {
+    discardable++;
+    lastDiscardableMs = timeMs;
+  }
+
+  /** What the rings had no room for between two looks. */
+  InputLoss inRings(Counts before, Counts after) {
+    return shortFrames(after.shortDrops - before.shortDrops, before, after)
+        .plus(longFrames(after.longDrops - before.longDrops));
+  }
+
+  /**
+   * What never reached the rings between two looks. Every frame until the second must have been
+   * noted.
+   *
+   * @param explainedSinceMs a frame that was captured before this explains no discard any more
+   */
+  InputLoss beforeRings(Counts before, Counts after, long explainedSinceMs) {
+    if (lastDiscardableMs < explainedSinceMs) {
+      discardable = 0;
+    }
+    long discarded = after.card.discarded() - before.card.discarded();
+    long inBacklog =
+        Math.clamp(after.card.backlogDrops() - before.card.backlogDrops(), 0, discarded);
+    long explained = Math.min(discardable, discarded - inBacklog);
+    discardable -= explained;
+    long unseen = discarded - explained;
+
+    long missed = after.card.missed() - before.card.missed();
+    int packetBytes = Math.max(after.card.mtu(), InputSampling.JUMBO_PACKET_BYTES);
+    return InputLoss.dropped(missed, missed * packetBytes)
+        .plus(
+            longestBytes > after.shortBytes
+                ? longFrames(unseen)
+                : shortFrames(unseen, before, after));
+  }
+
+  private InputLoss shortFrames(long frames, Counts before, Counts after) {
+    return sawShortMerged || before.card.gro() || after.card.gro()
+        ? merged(frames, after.shortBytes)
+        : InputLoss.dropped(frames, frames * after.shortBytes);
+  }
+
+  private InputLoss longFrames(long frames) {
+    return merged(frames, longestBytes > MERGED_BYTES ? BIG_TCP_BYTES : MERGED_BYTES);
+  }
+
+  /** The most that so many merged frames of up to this length can have been. */
+  static InputLoss merged(long frames, int frameBytes) {
+    return InputLoss.dropped(frames * frameBytes, frames * frameBytes * Frame.SNAPSHOT_BYTES);
+  }
+}

@@ -1,0 +1,140 @@
+package org.highwater.traffic;
+
+import static org.highwater.traffic.Frames.TCP_V4;
+import static org.highwater.traffic.Frames.block;
+import static org.highwater.traffic.Frames.enhanced;
+import static org.highwater.traffic.Frames.option;
+import static org.highwater.traffic.Frames.pcapHeader;
+import static org.highwater.traffic.Frames.pcapPacket;
+import static org.highwater.traffic.Frames.rawInterface;
+import static org.highwater.traffic.Frames.section;
+import static org.highwater.traffic.Octets.big;
+
+import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** A pipe's source, with a writer and a clock that a test drives. Epoch 1 is from 5 to 10 s. */
+@Timeout(30)
+abstract class DrivenPipe {
+  static final byte[] INBOUND = option(false, 2, big().ints(4, 1).bytes());
+
+  PipedOutputStream writer;
+  final List<Row> given = new ArrayList<>();
+  volatile long nowMs = 1_000;
+  RecordSource source;
+
+  private final AtomicLong clockReadings = new AtomicLong();
+  private AtomicLong takenBytes;
+  private long writtenBytes;
+
+  @BeforeEach
+  void open() throws IOException {
+    open(SourceOptions.DEFAULTS);
+  }
+
+  void open(SourceOptions options) throws IOException {
+    writer = new PipedOutputStream();
+    AtomicLong taken = new AtomicLong();
+    takenBytes = taken;
+    writtenBytes = 0;
+    PipedInputStream pipe =
+        new PipedInputStream(writer, 1 << 16) {
+          private long readBytes;
+
+          @Override
+          public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
+            taken.set(readBytes);
+            int read = super.read(bytes, offset, length);
+            readBytes += read;
+            return read;
+          }
+        };
+    source =
+        new PipeSource(
+            "pipe",
+            () -> pipe,
+            Optional::empty,
+            options,
+            Integer.MAX_VALUE,
+            Clock.of(this::readClock));
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    source.close();
+    writer.close();
+  }
+
+  void write(byte[]... parts) throws IOException {
+    byte[] bytes = Octets.join(parts);
+    writtenBytes += bytes.length;
+    writer.write(bytes);
+    writer.flush();
+  }
+
+  private long readClock() {
+    clockReadings.incrementAndGet();
+    return nowMs;
+  }
+
+  /** Waits until the reader has dealt with all that was written, and has asked for more. */
+  void awaitReader() throws InterruptedException {
+    while (takenBytes.get() < writtenBytes) {
+      Thread.sleep(1);
+    }
+  }
+
+  /** Waits until the timer of piped exports has acted on the present time. */
+  void awaitClockReadings() throws InterruptedException {
+    for (long before = clockReadings.get(); clockReadings.get() < before + 2; ) {
+      Thread.sleep(1);
+    }
+  }
+
+  void readUntil(BooleanSupplier done) throws InterruptedException {
+    for (given.addAll(Row.drain(source)); !done.getAsBoolean(); given.addAll(Row.drain(source))) {
+      Thread.sleep(2);
+    }
+  }
+
+  void beginPcap() throws Exception {
+    write(pcapHeader(true, false, 101), pcapPacket(true, 1, 0, TCP_V4));
+    readUntil(() -> given.size() == 1);
+  }
+
+  void beginPcapng() throws Exception {
+    // Interface 1 has the link type of NFLOG, which is not read.
+    byte[] unknownLink = block(false, 1, big().ints(2, 239, 0).ints(4, 0));
+    write(
+        section(false),
+        rawInterface(false),
+        unknownLink,
+        enhanced(false, 0, 1_000_000, TCP_V4, INBOUND));
+    readUntil(() -> given.size() == 1);
+  }
+
+  void writeAt(long clockMs, long timeMs) throws Exception {
+    nowMs = clockMs;
+    write(pcapPacket(true, timeMs / 1_000, timeMs % 1_000 * 1_000, TCP_V4));
+    readUntil(() -> given.stream().anyMatch(row -> row.timeMs() == timeMs));
+  }
+
+  boolean isSealedWhole(long epoch) {
+    long closeMs = Epochs.closeMs(epoch);
+    boolean passed =
+        source.completeUntilMs(nowMs) >= closeMs
+            || given.stream().anyMatch(row -> row.timeMs() >= closeMs);
+    return passed && source.isSettled(epoch) && source.quality(epoch).complete();
+  }
+}
