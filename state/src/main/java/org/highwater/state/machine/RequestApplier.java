@@ -175,7 +175,7 @@ final class RequestApplier {
   }
 
   private Outcome carryOutWithinLimits(Command command, Token token) {
-    SizeLimits limits = new SizeLimits(parts, command.getCaller().getRoomBytes());
+    SizeLimits limits = new SizeLimits(parts, command.getCaller());
     if (command.hasSubmit()) {
       return submitUnlessRefusedBefore(command, token, limits);
     }

@@ -4,6 +4,7 @@ import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.Locale;
 import org.highwater.core.budget.Budget;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
@@ -39,7 +40,10 @@ public final class SizeLimits {
   /** Chosen by hand: 100,000 ordinary queries, and a sixteenth of the smallest usual heap. */
   static final long MAX_MEMORY_BYTES = 64 << 20;
 
-  /** Owners with a quota cannot take the room that unlimited tokens need. */
+  /**
+   * Of the queries that count against a quota. Their owners cannot take the room that unlimited
+   * tokens need, and what those tokens save takes none of theirs.
+   */
   private static final long MAX_MEMORY_WITH_QUOTA_BYTES = MAX_MEMORY_BYTES * 3 / 4;
 
   /** At most a tag, a length, and the numbers that the state adds to an item or changes later. */
@@ -54,14 +58,12 @@ public final class SizeLimits {
   private final StateParts parts;
 
   private final long maxMemoryBytes;
+  private final int rules;
 
-  /**
-   * @param roomBytes for an unlimited token's queries, if the heap allows more than the smallest
-   *     does
-   */
-  SizeLimits(StateParts parts, long roomBytes) {
+  SizeLimits(StateParts parts, Caller caller) {
     this.parts = parts;
-    maxMemoryBytes = Math.max(MAX_MEMORY_BYTES, roomBytes);
+    maxMemoryBytes = Math.max(MAX_MEMORY_BYTES, caller.getRoomBytes());
+    rules = caller.getRules();
   }
 
   /** Of a new query, or of an edit. */
@@ -72,7 +74,8 @@ public final class SizeLimits {
     long validFromEpoch = parts.queries.plan().validFromEpoch();
     for (StoredQuery query : parts.queries.all()) {
       for (QueryVersion version : query.versions()) {
-        memory += version.memoryBytes();
+        boolean hasQuota = version.receipt().getShare() > 0;
+        memory += hasQuota || token.getUnlimited() || rules < 5 ? version.memoryBytes() : 0;
         ownersMemory += query.owner().equals(token.getOwner()) ? version.memoryBytes() : 0;
         plan += version.planned().lastEpoch() >= validFromEpoch ? version.savedBytes() : 0;
       }

@@ -2,8 +2,13 @@ package org.highwater.state.machine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.highwater.core.json.QueryJson;
+import org.highwater.language.QueryText;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
@@ -36,6 +41,33 @@ class QueriesOnRecordTest {
 
       replica.run(100);
       assertThat(submitAsEve(replica).getCode()).isEqualTo(Outcome.Code.DONE);
+    }
+  }
+
+  @Test
+  void anUnlimitedTokensCancelledQueriesTakeNoRoomFromOperators(@TempDir Path directory)
+      throws IOException {
+    String ports =
+        IntStream.range(0, 4_000).mapToObj(n -> "" + 2 * n).collect(Collectors.joining(","));
+    String text =
+        "SELECT dst_ip WHERE dst_port IN (" + ports + ") HAVING SUM(bytes) > 1% WITHIN 10%";
+    ByteString json = ByteString.copyFromUtf8(QueryJson.write(QueryText.parse(text)).toString());
+    try (Replica replica = new Replica(directory).formed(1)) {
+      Outcome outcome;
+      do {
+        Command.Builder submission = replica.submission("", 1_000);
+        outcome =
+            replica.request(
+                submission.setSubmit(submission.getSubmit().toBuilder().setQueryJson(json)));
+        replica.request(Command.newBuilder().setCancel(outcome.getNumber()));
+      } while (outcome.getCode() == Outcome.Code.DONE);
+
+      assertThat(outcome.getDetail()).startsWith("The queries on record would take");
+      Command.Builder cheap = replica.submission("", 1_000).setCaller(replica.operator("ana"));
+      cheap.setSubmit(
+          cheap.getSubmit().toBuilder()
+              .setReceipt(cheap.getSubmit().getReceipt().toBuilder().setShare(0.01)));
+      assertThat(replica.apply(cheap).getCode()).isEqualTo(Outcome.Code.DONE);
     }
   }
 

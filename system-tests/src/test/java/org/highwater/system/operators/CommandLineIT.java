@@ -9,6 +9,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
@@ -131,7 +133,7 @@ class CommandLineIT {
                     "2 kbps", "--where", "proto = udp", cy)
                 .ok()
                 .out())
-        .contains("WHERE proto = udp HAVING SUM(bytes) > 2 kbps WITHIN 30%", "version 2 of " + id);
+        .contains("WHERE proto = udp HAVING SUM(bytes) > 1250 WITHIN 30%", "version 2 of " + id);
     assertThat(run("query edit floods --where", "", cy).ok().out())
         .contains("30%")
         .doesNotContain("WHERE");
@@ -160,10 +162,16 @@ class CommandLineIT {
   void aDryRunForetellsWhatTheQuotaAndAdmissionRefuse() throws IOException {
     String eve = tokenOf("eve", "--max-queries 1");
     String query = RotatingPortTraffic.QUERY;
+    String ports =
+        IntStream.range(0, 2_500)
+            .mapToObj(n -> "" + 2 * n)
+            .collect(Collectors.joining(",", "(", ")"));
     Path file =
         Files.writeString(
             directory.resolve("eve.sql"),
-            "SELECT src_ip HAVING SUM(bytes) > 0.00001% WITHIN 0.001% NAMED 'tight';"
+            query.replace(
+                    "HAVING", "WHERE src_port IN %1$s AND dst_port IN %1$s HAVING".formatted(ports))
+                + " NAMED 'long';"
                 + query
                 + " NAMED 'first';"
                 + query
@@ -171,7 +179,7 @@ class CommandLineIT {
 
     for (String dryRun : List.of(" --dry-run", "")) {
       assertThat(run("query apply --csv" + dryRun, eve, "-f", file).out())
-          .contains("tight,refused", "first,add", "second,refused");
+          .contains("long,refused", "first,add", "second,refused");
     }
   }
 
