@@ -1,6 +1,6 @@
 # I-27. A frame that was cut before its ports was counted with ports of 0
 
-**Open.** If a flow exporter gives up before a TCP or UDP header and exports ports of 0, `ok` answers have those ports, unless it is softflowd behind long IPv6 extension headers. Such a record is the same as one of later fragments. pmacct's nfprobe counts those under their first one's ports, where a capture gives them none, and that record is the same as one of whole packets.
+**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If a flow exporter gives up before a TCP or UDP header and exports ports of 0, `ok` answers have those ports, unless it is softflowd behind long IPv6 extension headers. Such a record is the same as one of later fragments. pmacct's nfprobe counts those under their first one's ports, where a capture gives them none, and that record is the same as one of whole packets.
 
 ## How it showed
 
@@ -46,3 +46,8 @@ At a sampled input it takes over 18 samples an epoch, and fewer widen every boun
 
 One such flow record keeps its switch out of those queries in each epoch that it spans. So behind softflowd or pmacct, a link with SCTP cannot serve queries on ports. Nor can one with IPv6 fragments behind softflowd, or at a router that gives an extension header as the protocol.
 An exporter that has softflowd's template for NetFlow v9 is out of the queries on ports while it carries later IPv6 fragments.
+
+## How it was closed
+
+The two marked tests are now pairs of histories with equal bytes: `FlowExportLimitsTest.udpThatTheExporterGaveUpOnLooksLikeALaterFragment` and `aLaterFragmentUnderItsFirstOnesPortsLooksLikeAWholePacket`.
+Putting every record without ports into the bound was considered again. A flood of fragments would then degrade every query on ports at a sound router, and take a sampled one out of them. A local probe can be replaced by `capture://`.

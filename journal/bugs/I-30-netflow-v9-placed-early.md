@@ -1,6 +1,6 @@
 # I-30. NetFlow v9's flows were placed up to a second early
 
-**Open.** If a NetFlow v9 router always exports at about the same point in the second, and every one of its datagrams takes over 250 ms to arrive, its flows are placed late by that time, and by at most a second. `ok` answers then have a burst just before a close in the next epoch. No fix is possible.
+**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If a NetFlow v9 router always exports at about the same point in the second, and every one of its datagrams takes over 250 ms to arrive, its flows are placed late by that time, and by at most a second. `ok` answers then have a burst just before a close in the next epoch. No fix is possible.
 
 ## How it showed
 
@@ -36,3 +36,7 @@ The tester's case was run again on real processes. The late router, the early on
 ## Cost
 
 The case that remains is new. Flows are also placed late by the shortest transit. Where the headers decide, the estimate can move by some tens of milliseconds, which moves about 1% of a steady flow's epoch. That figure is reasoned, not measured.
+
+## How it was closed
+
+`FlowExportLimitsTest.aPathThatIsAlwaysSlowLooksLikeALaterBoot` replaces the marked test. It generates both routers, and compares their bytes and arrivals.

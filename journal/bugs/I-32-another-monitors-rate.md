@@ -1,6 +1,6 @@
 # I-32. An unsampled monitor's flows took another monitor's sampling rate
 
-**Open.** If one exporter mixes sampled and unsampled monitors, states no rate for the unsampled ones, and its records do not show which is which, `ok` answers multiply their flows by the others' rate. That takes a rate for the whole domain, or one for a sampler that no template names, or one for an interface while the records name none. Have each monitor export its sampler, and state a rate for each.
+**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If one exporter mixes sampled and unsampled monitors, states no rate for the unsampled ones, and its records do not show which is which, `ok` answers multiply their flows by the others' rate. That takes a rate for the whole domain, or one for a sampler that no template names, or one for an interface while the records name none. Have each monitor export its sampler, and state a rate for each.
 
 ## How it showed
 
@@ -43,3 +43,7 @@ A router that samples everything at one rate now needs `sampling_rate` if only s
 When its rate changes, it is `missing` until that setting follows.
 A router that states a rate for one port or sampler, and none for another that has a different rate, is always `missing`, even if `sampling_rate` is right for the second. That includes a sampled core port that `edge_interfaces` leaves out, beside an unsampled edge.
 Its bytes are those of a router whose setting is stale, so no setting helps. Have it state a rate for every port or sampler.
+
+## How it was closed
+
+`FlowExportLimitsTest.anUnsampledMonitorThatNothingSetsApartLooksSampled` replaces the marked test. A rate in another observation domain was a trace that went unread. It now applies, or contradicts `sampling_rate` ([Facts about a router](../router-facts.md)).

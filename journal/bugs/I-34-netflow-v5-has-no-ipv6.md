@@ -1,7 +1,5 @@
 # I-34. Answers from NetFlow v5 lack all IPv6
 
-**Open.** NetFlow v5 cannot carry IPv6. If a link has any, and its router exports only v5, `ok` answers lack it. Use v9 or IPFIX on such a link.
-
 ## How it showed
 
 Found by an independent tester of the clients and connectors, at `a7807149`. A link carried 500 packets an epoch of each family. With `softflowd -6 -v 5`, which the guide said would work, and with pmacct's v5, every answer was `ok` and exact, and lacked the IPv6 key.
@@ -26,3 +24,9 @@ It was not written, because every healthy v5 router would be `missing` from near
 ## Cost
 
 None.
+
+## How it was closed
+
+A v5 stream now counts only with `families: [ipv4]`, or once another stream from its address has carried IPv6. Otherwise the switch is `missing`, and prints that line (`exporter_without_ipv6`).
+It cannot stop at its start, since a listener learns the version only from the first datagram, and stopping then would let one datagram end a process that serves many routers.
+`ExportedCountsTest.aDualStackRouterThatExportsNetflowV5IsNotTakenToBeWhole` passes, and `netflowV5CountsIfAnotherStreamHasTheRoutersIpv6` is its control.

@@ -1,6 +1,6 @@
 # I-35. softflowd's bytes include padding and MPLS labels
 
-**Open.** softflowd counts Ethernet padding and MPLS labels as a packet's bytes, and `ok` answers have them: 15% too much for a flood of bare SYNs. Take bytes from pmacct or tcpdump where packets are that small.
+**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** softflowd counts Ethernet padding and MPLS labels as bytes: 15softflowd counts Ethernet padding and MPLS labels as a packet's bytes, and `ok` answers have them: 15% too much for a flood of bare SYNs. Take bytes from pmacct or tcpdump where packets are that small. too much for bare SYNs.
 
 ## How it showed
 
@@ -30,3 +30,7 @@ Both would work only over IPFIX, where a switch can recognize softflowd.
 ## Cost
 
 None.
+
+## How it was closed
+
+`FlowExportLimitsTest.countedPaddingLooksLikeALongerPacket` replaces the marked test. A switch that captures for itself with `capture://` has no such error.

@@ -1,7 +1,5 @@
 # I-37. Flows from an unknown interface were left out as transit
 
-**Open.** With `edge_interfaces`, a flow whose input interface is 0 is taken for the router's own once its stream has named any other. If the exporter gives 0 for some traffic that entered at the edge, `ok` answers lack that. So it is with sFlow's input 0x3FFFFFFF. IPFIX records with input 0 in a file or a pipe are always left out.
-
 ## How it showed
 
 Found by an independent tester of the clients and connectors, at `a7807149`. pmacct's nfprobe gives every flow the interface 0. With `edge_interfaces` set to its card's index, every answer counted the switch, was `ok` and exact, and had no key, over NetFlow v5 and IPFIX.
@@ -36,3 +34,8 @@ On real processes, pmacct's v5 and IPFIX were each wrong in 4 epochs of 5 before
 
 With `edge_interfaces`, a stream that only ever has the router's own packets keeps its switch `missing`. Stop exporting it.
 So does an sFlow agent that gives any input another format, which sFlow does not allow. Give pmacct `pcap_ifindex: sys`.
+
+## How it was closed
+
+A listener now puts a flow from interface 0 into the bound of each epoch that it spans: as packets of unknown key, or as lost samples if the router samples. So a router's own packets cost a little accuracy, and edge traffic is never left out unseen.
+`ExportedCountsTest.edgeTrafficWhoseInterfaceIsSometimesUnknownIsNotLeftOut` checks the bound, for IPFIX and v5. A live pipe takes the same path. A file is by definition the traffic that its records state, and is unchanged.

@@ -1,6 +1,6 @@
 # I-38. With `edge_interfaces`, flows that were exported only on egress were left out
 
-**Open.** With `edge_interfaces`, flows from egress are left out while their edge port exports any from ingress. `ok` answers lack those that its monitor on ingress does not cover, such as IPv6 where that has only IPv4. If that monitor is removed, they lack the port's traffic for a minute or 1,000 records, whichever is longer, and in epochs that are sealed with no record from egress. Monitor all traffic of every edge port on ingress.
+**Fixed, but for [a limit of what any receiver can know](../../docs/reference/input-limits.md):** a monitor on ingress that covers only part of one address family, and the first 30 or so samples after a sampled monitor is removed.
 
 ## How it showed
 
@@ -28,3 +28,9 @@ On real processes, the tester's router was wrong in 5 epochs of 5 before the fix
 
 With `edge_interfaces`, a router that exports both directions loses the open epochs whenever an edge port's first record since the switch started is one from egress. By reasoning, that happens up to once for each quiet port, and more often if egress is sampled more finely.
 It stays `missing` if it names a listed port as the input only on egress, or exports ingress from another address or as NetFlow v5. A router that exports only ingress pays nothing.
+
+## How it was closed
+
+`IngressMonitors` now matches records by port, family and the seconds that they span, and judges when an epoch is finalized and all its records have come ([Facts about a router](../router-facts.md)).
+`FlowsFromEgressTest.itIsMissedAtOnce` passes unchanged, and `VendorRecordsTest.ipv6ThatIsSeenOnlyLeavingIsNotCoveredByAMonitorOfIpv4` covers the families.
+Without sampling, a removal shows to within 250 ms. Otherwise the match is by whole seconds, so up to a second before a monitor is added, or a pause of under two, can go unseen. `FlowExportLimitsTest` has the two limits.

@@ -1,6 +1,6 @@
 # I-5. A line card that stopped exporting was taken to be idle after a minute
 
-**Open.** If a line card's exporter has been silent ever since its switch began its `.streams` file, and `streams` does not say how many there are, `ok` answers lack that card's traffic until it speaks. *No fix is possible.*
+**Fixed where `streams` is true. The rest is [a limit of what any receiver can know](../../docs/reference/input-limits.md):** a card that never exported, if `streams` is too low, or is left out for an exporter on the switch's own host.
 
 ## How it showed
 
@@ -38,3 +38,8 @@ A real switch whose state directory did not exist was `missing`, named the file 
 
 A listener that can write nowhere, as under the systemd unit of 0.1.0, is `missing` until it has a folder or `streams`.
 When a line card or an exporter is removed for good, or comes back under another domain, protocol or agent address, the switch is `missing` until its `.streams` file is deleted and it is restarted. That file is new, and so is the state directory in the switch's systemd unit.
+
+## How it was closed
+
+`streams` is now required for an exporter on another host, and the switch stops at its start with the line to add (`SourceCheckTest.aRouterOnAnotherHostNeedsItsStreamsAndItsEdge`).
+`FlowExportLimitsTest.aLineCardThatWasNeverHeardOrCountedLooksLikeNone` replaces the marked test. [Facts about a router](../router-facts.md) says why the `.streams` file stays.

@@ -1,6 +1,6 @@
 # K-2. Six kinds of input gave `ok` answers that were too low
 
-**Open.** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. *No fix is possible.*
+**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If a router's active timeout is raised and the router does not say so in its options, `ok` answers lack a flow that it holds until that flow's first record arrives. *No fix is possible.*
 
 ## How it showed
 
@@ -48,3 +48,8 @@ In `ExportGapsTest`, `aRepeatedStartDoesNotSqueezeTheRecordsOfALongerTimeout`, `
 A router that repeats its timeouts in options is waited for until the next, which is at most 25 s after the close with options every 10 s.
 An sFlow agent whose pool is over 1% more than its samples and rate account for is `missing` from some epochs.
 A file that ends with an unreadable set leaves its switch `missing` from its last record on.
+
+## How it was closed
+
+`FlowExportLimitsTest.aFlowThatARaisedTimeoutStillHoldsLooksLikeNoFlow` replaces the marked test, and `theFirstRecordOfAHeldFlowIsShownAndGuardsLaterEpochs` shows the later trace.
+Two traces were being ignored, and are now used. A stream with only transit needed no known timeout, and the age of transit said nothing about the monitor that also holds the edge's flows (`VendorRecordsTest.aStreamOfOnlyTransitMustShowItsTimeoutToo`, `oldTransitShowsALongTimeoutOnlyOfItsOwnMonitor`).

@@ -19,10 +19,12 @@ import org.highwater.identity.Authority;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.wire.config.ConfigException;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What {@code source check} prints, and what a switch requires of its source. */
+@Tag("slow")
 class SourceCheckTest {
   private static final String REMOTE =
       "source: {from: 'ipfix://0.0.0.0:4739', exporters: [192.0.2.1]%s}";

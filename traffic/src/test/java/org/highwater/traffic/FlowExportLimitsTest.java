@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -145,6 +147,60 @@ class FlowExportLimitsTest extends ScriptedRouter {
     assertIndistinguishable(
         new History(List.of(PLAIN, ELSEWHERE), all -> all.limit(1)),
         new History(List.of(PLAIN, PLAIN), all -> all.skip(random.nextInt(2)).limit(1)));
+  }
+
+  private void exportFromPortOne(Stream<String> destinations, int direction) {
+    destinations.forEach(
+        each -> export(1, FLOWS, flow(each, 1).with(10, 1).with(14, 2).with(61, direction)));
+  }
+
+  private void forward(
+      List<String> entering,
+      Predicate<String> monitored,
+      UnaryOperator<Stream<String>> forwarding) {
+    run(
+        40,
+        ms -> {
+          exportFromPortOne(entering.stream().filter(monitored), 0);
+          exportFromPortOne(forwarding.apply(entering.stream()), 1);
+        });
+  }
+
+  @Test
+  void aFilterOnIngressLooksLikeARouterThatCopiesPackets() {
+    assertThat(receivedIn(() -> forward(List.of(VICTIM, OTHER), VICTIM::equals, all -> all)))
+        .isEqualTo(
+            receivedIn(
+                () ->
+                    forward(
+                        List.of(VICTIM),
+                        any -> true,
+                        all -> all.flatMap(each -> Stream.of(each, OTHER)))));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  /** The sampler on egress picks a packet each second. */
+  private void sampleBothWays(int seconds, long monitoredUntilMs, LongPredicate ingressPicks) {
+    samplingRate = 100;
+    run(
+        seconds,
+        ms -> {
+          if (ms % 1_000 == 50) {
+            exportFromPortOne(
+                Stream.of(VICTIM).filter(any -> ms < monitoredUntilMs && ingressPicks.test(ms)), 0);
+            exportFromPortOne(Stream.of(VICTIM), 1);
+          }
+        });
+  }
+
+  @Test
+  void aSampledMonitorThatHasJustLeftTheIngressLooksUnlucky() {
+    assertThat(receivedIn(() -> sampleBothWays(28, 20_000, ms -> true)))
+        .isEqualTo(receivedIn(() -> sampleBothWays(28, Long.MAX_VALUE, ms -> ms < 20_000)));
+    assertThat(collector.isComplete(EPOCH)).isTrue();
+
+    sampleBothWays(70, 20_000, ms -> true);
+    assertMissing(10, "records_unknown_direction");
   }
 
   /** Single packets, and perhaps one flow that begins at 10 s and is cut at this timeout. */

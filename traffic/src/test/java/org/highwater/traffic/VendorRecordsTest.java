@@ -199,6 +199,71 @@ class VendorRecordsTest extends ScriptedRouter {
     assertThat(counted(14, VICTIM)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {FLOWS, FLOWS + 1})
+  void oldTransitShowsALongTimeoutOnlyOfItsOwnMonitor(int template) {
+    delayMs = 17_000;
+    edges = new EdgeInterfaces(List.of("7"));
+    run(
+        120,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1).with(10, 7));
+          if (ms == 70_050) {
+            export(1, template, packets(VICTIM, 9).from(ms - 60_000, ms).with(10, 8));
+          }
+        });
+    assertThat(collector.isComplete(16)).isEqualTo(template != FLOWS);
+  }
+
+  /** Every minute a flow of 20 s gives two records, which both have its first start. */
+  private void repeatStarts(boolean statesTimeout) {
+    delayMs = 17_000;
+    longestDelayMs = 25_000;
+    run(
+        180,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (statesTimeout && ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 10));
+          }
+          if (ms % 60_000 == 10_050 || ms % 60_000 == 20_050) {
+            export(1, FLOWS, packets(VICTIM, 10_000).from(ms - ms % 60_000, ms - 50));
+          }
+        });
+  }
+
+  @Test
+  void aRepeatedStartThatNoSettingAnnouncedIsNotSpreadOverTheWholeFlow() {
+    repeatStarts(false);
+    assertMissing(24, "records_without_start");
+    assertMissing(27, "records_without_start");
+    assertThat(collector.problem(24)).contains("repeats_flow_start: true");
+  }
+
+  @Test
+  void aRouterThatStatesItsTimeoutNeedsNoSettingForRepeatedStarts() {
+    repeatStarts(true);
+    assertThat(LongStream.range(24, 28).map(epoch -> counted(epoch, VICTIM))).containsOnly(5_000L);
+  }
+
+  @Test
+  void aFlowThatIsOlderThanTheSwitchDoesNotKeepSuchARouterOut() {
+    delayMs = 17_000;
+    longestDelayMs = 25_000;
+    run(
+        400,
+        ms -> {
+          if (ms > 300_000) {
+            export(1, OPTIONS, about(149, 1).with(36, 10));
+            export(1, FLOWS, flow(OTHER, 1));
+            if (ms % 10_000 == 50) {
+              export(1, FLOWS, packets(VICTIM, 10_000).from(50, ms));
+            }
+          }
+        });
+    assertThat(LongStream.range(66, 74).map(epoch -> counted(epoch, VICTIM))).containsOnly(5_000L);
+  }
+
   private static Fields seen(Fields flow, int input, int output, int direction) {
     return flow.with(10, input).with(14, output).with(61, direction);
   }
@@ -250,6 +315,19 @@ class VendorRecordsTest extends ScriptedRouter {
           }
         });
     assertThat(LongStream.range(1, 200)).allMatch(collector::isComplete);
+  }
+
+  @Test
+  void aMonitorThatLeavesTheIngressJustBeforeACloseIsMissedInThatEpoch() {
+    run(
+        20,
+        ms -> {
+          for (int direction = ms < 14_500 ? 0 : 1; direction < 2; direction++) {
+            export(1, FLOWS, seen(flow(VICTIM, 1), 1, 2, direction));
+          }
+        });
+    assertThat(counted(1, VICTIM)).isEqualTo(50);
+    assertMissing(2, "records_unknown_direction");
   }
 
   /** One flow runs from 10 to 100 s. Its two caches cut it 7 s apart. */

@@ -154,7 +154,9 @@ public final class Collector {
   private boolean judgeFirstEpoch() {
     long epoch = epochs.first();
     Counter gap = epochs.losses().gap(epoch);
-    if (gap == null) {
+    if (gap == null && Epochs.startMs(epoch) <= router.holdsTooLongUntilMs) {
+      gap = Counter.RECORDS_LATE;
+    } else if (gap == null) {
       Doubt doubt = doubt();
       if (doubt == null && expectsStatement()) {
         return false;

@@ -1,5 +1,6 @@
 package org.highwater.traffic.collector;
 
+import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
@@ -11,6 +12,7 @@ import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
+import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +49,10 @@ final class FlowIntake extends StreamIntake {
   private final SampleIntake samples;
   private final FlowStallDetector stalls = new FlowStallDetector();
   private final FlowTimeouts timeouts;
+  private final RepeatedStartDetector starts = new RepeatedStartDetector();
+
+  /** The templates that have had flows from the edge. */
+  private final BitSet edgeTemplates = new BitSet();
 
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
@@ -184,11 +190,7 @@ final class FlowIntake extends StreamIntake {
       return;
     }
     long endMs = settings.stampByArrival() ? stampMs() : one.timeMs[0];
-    long spanMs = Math.max(0, flow.durationMs());
-    if (router.repeatedStarts != null && endMs >= 0) {
-      long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
-      spanMs = router.repeatedStarts.spanMs(key, endMs, spanMs, arrival.earliestMs());
-    }
+    long spanMs = endMs < 0 ? 0 : spanMs(one, flow, endMs);
     if (spanMs == RepeatedStarts.UNKNOWN) {
       spoil(Counter.RECORDS_WITHOUT_START);
     } else if (endMs < 0) {
@@ -212,10 +214,37 @@ final class FlowIntake extends StreamIntake {
     boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
-    timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+    if (edgeTemplates.get(flow.template())
+        && timed
+        && clockIsSound()
+        && router.repeatedStarts == null) {
+      // The same monitor holds the edge's flows for as long.
+      timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    } else {
+      timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+    }
     if (place == Place.LEAVING) {
       sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate());
     }
+  }
+
+  /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
+  private long spanMs(RecordBatch one, ExportedFlow flow, long endMs) {
+    long durationMs = Math.max(0, flow.durationMs());
+    long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+    long nowMs = arrival.earliestMs();
+    if (router.repeatedStarts != null) {
+      return router.repeatedStarts.spanMs(key, endMs, durationMs, nowMs);
+    }
+    if (!starts.observe(key, durationMs, endMs, nowMs)) {
+      return durationMs;
+    }
+    if (timeouts.statedMs() > 0) {
+      router.repeatedStarts = new RepeatedStarts(timeouts.statedMs(), nowMs);
+      // Its earlier records only seemed late.
+      router.holdsTooLongUntilMs = nowMs;
+    }
+    return RepeatedStarts.UNKNOWN;
   }
 
   private void sawLeaving(RecordBatch one, long startMs, long endMs, int statedRate) {
@@ -237,6 +266,7 @@ final class FlowIntake extends StreamIntake {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
     long lateMs = flow.inWholeSeconds() ? HEADER_ERROR_MS : 0;
     if (place == Place.UNKNOWN_INTERFACE) {

@@ -47,6 +47,13 @@ final class FlowTimeouts {
     epochs = router.epochs;
   }
 
+  /**
+   * The longest timeout in the options, if they state an active one that can be waited for; or 0.
+   */
+  int statedMs() {
+    return statedTimeout && statedHoldMs <= router.delay.ms() ? (int) statedHoldMs : 0;
+  }
+
   boolean areKnown() {
     return statedTimeout || showedTimeout || settings.timeoutStated();
   }
@@ -107,7 +114,8 @@ final class FlowTimeouts {
     router.counters.add(Counter.RECORDS_LATE);
     router.log.note(Counter.RECORDS_LATE, arrival.latestMs(), () -> lateAdvice(ageMs));
     long untilMs = arrival.latestMs() + Math.min(absenceMs, LONGEST_ABSENCE_MS);
-    epochs.losses().markIncompleteThrough(Epochs.at(untilMs), Counter.RECORDS_LATE);
+    epochs.losses().markIncompleteThrough(Epochs.at(arrival.latestMs()), Counter.RECORDS_LATE);
+    router.holdsTooLongUntilMs = Math.max(router.holdsTooLongUntilMs, untilMs);
   }
 
   private String lateAdvice(long ageMs) {

@@ -37,18 +37,19 @@ final class IngressMonitors {
   private static final int REMEMBERED_SECONDS = 128;
 
   /** Whole seconds of one port's traffic of one family, both ends included. */
-  private record Span(int port, boolean v6, long first, long last) {
+  private record Span(int port, int family, long first, long last) {
     static Span of(RecordBatch one, long startMs, long endMs) {
       long last = Math.floorDiv(endMs, 1_000);
       long first = Math.max(Math.floorDiv(startMs, 1_000), last - LONGEST_SPAN_SECONDS);
-      return new Span(one.inIf[0], Header.isV6(one.header[0]), first, last);
+      return new Span(one.inIf[0], Header.isV6(one.header[0]) ? 1 : 0, first, last);
     }
   }
 
   /** What records from egress show if no packet entered at one of their ends, or in their span. */
-  private record Evidence(double ofOneEnd, double ofAll) {
+  private record Evidence(double ofOneEnd, double ofAll, long endMs) {
     Evidence plus(Evidence other) {
-      return new Evidence(ofOneEnd + other.ofOneEnd, ofAll + other.ofAll);
+      return new Evidence(
+          ofOneEnd + other.ofOneEnd, ofAll + other.ofAll, Math.max(endMs, other.endMs));
     }
   }
 
@@ -56,10 +57,13 @@ final class IngressMonitors {
     /** A ring for both families, which holds the number of each second in which traffic entered. */
     final long[] seconds = new long[2 * REMEMBERED_SECONDS];
 
+    /** The end of the latest record from ingress, of IPv4 and of IPv6. */
+    final long[] latestMs = new long[2];
+
     int rate;
 
-    static int slot(boolean v6, long second) {
-      return 2 * Math.floorMod(second, REMEMBERED_SECONDS) + (v6 ? 1 : 0);
+    static int slot(int family, long second) {
+      return 2 * Math.floorMod(second, REMEMBERED_SECONDS) + family;
     }
   }
 
@@ -73,8 +77,9 @@ final class IngressMonitors {
     if (ports.size() < MAX_PORTS || ports.containsKey(span.port())) {
       Port port = ports.computeIfAbsent(span.port(), unused -> new Port());
       port.rate = rate;
+      port.latestMs[span.family()] = Math.max(port.latestMs[span.family()], endMs);
       for (long second = span.first(); second <= span.last(); second++) {
-        port.seconds[Port.slot(span.v6(), second)] = second;
+        port.seconds[Port.slot(span.family(), second)] = second;
       }
     }
   }
@@ -92,7 +97,7 @@ final class IngressMonitors {
     Port port = ports.get(span.port());
     int ingressRate = port == null ? rate : port.rate;
     double each = ingressRate == 1 ? CONCLUSIVE : Math.log1p((double) rate / ingressRate);
-    leaving.merge(span, new Evidence(each, each * one.packets[0]), Evidence::plus);
+    leaving.merge(span, new Evidence(each, each * one.packets[0], endMs), Evidence::plus);
     return true;
   }
 
@@ -115,8 +120,12 @@ final class IngressMonitors {
     if (span.first() > last || span.last() < first - GUARDED_SECONDS) {
       return 0;
     }
-    if (!ports.containsKey(span.port())) {
+    Port port = ports.get(span.port());
+    if (port == null) {
       return span.last() >= first ? CONCLUSIVE : evidence.ofAll();
+    }
+    if (port.rate == 1 && span.last() <= last && evidence.endMs() > port.latestMs[span.family()]) {
+      return CONCLUSIVE;
     }
     if (!entered(span, span.first(), Math.max(span.last(), first))) {
       return evidence.ofAll();
@@ -133,7 +142,7 @@ final class IngressMonitors {
   private boolean entered(Span span, long first, long last) {
     long[] seconds = requireNonNull(ports.get(span.port())).seconds;
     for (long second = first; second <= last; second++) {
-      if (seconds[Port.slot(span.v6(), second)] == second) {
+      if (seconds[Port.slot(span.family(), second)] == second) {
         return true;
       }
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -20,12 +21,17 @@ final class Router {
   final ExportDelay delay;
   final OpenEpochs epochs;
   final DeclaredLosses declaredLosses = new DeclaredLosses(this);
-  final @Nullable RepeatedStarts repeatedStarts;
+
+  /** Null unless the router is stated or proven to repeat its flows' starts. */
+  @Nullable RepeatedStarts repeatedStarts;
 
   private final Map<InetAddress, IngressMonitors> monitors = new HashMap<>();
 
   /** Flows that began before this may have been sampled at an earlier rate. */
   long rateChangedMs = Long.MIN_VALUE;
+
+  /** A late record has shown that flows of any epoch up to this time may come too late. */
+  long holdsTooLongUntilMs = Long.MIN_VALUE;
 
   /** Whether any record from an edge interface has been counted. */
   boolean countedAny;
@@ -73,8 +79,17 @@ final class Router {
    * a router that samples, each is taken for a lost sample.
    */
   void bound(long fromEpoch, long toEpoch, long packets, long bytes, Counter why) {
-    if (epochs.losses().sampling(toEpoch, settings.largestPacketBytes()).isSampled()) {
+    int rate = epochs.losses().sampling(toEpoch, settings.largestPacketBytes()).rate();
+    if (rate > 1) {
       epochs.losses().loseSamples(Math.max(epochs.first(), fromEpoch), toEpoch, packets, why);
+      // A lost sample stands for packets of the standard length.
+      long jumboBytes =
+          Math.min(bytes, packets * settings.largestPacketBytes())
+              - packets * InputSampling.STANDARD_PACKET_BYTES;
+      if (jumboBytes > 0) {
+        epochs.declare(
+            fromEpoch, toEpoch, InputLoss.dropped(1, (long) ((double) jumboBytes * rate)));
+      }
     } else {
       epochs.declare(fromEpoch, toEpoch, InputLoss.dropped(packets, bytes));
     }

@@ -5,6 +5,7 @@ import org.highwater.core.flow.UnknownFields;
 /**
  * What a flow record says besides its key, counts and end.
  *
+ * @param template its number, by which an exporter's monitors differ; 0 in NetFlow v5
  * @param durationMs {@link ExportSink#NO_TIME} if the record states no start
  * @param samplingRate n, if packets were sampled 1 in n
  * @param startStamp the same in any two records that state the same start
@@ -15,6 +16,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param mayBeMerged whether receive offload may have merged its packets
  */
 public record ExportedFlow(
+    int template,
     long durationMs,
     int samplingRate,
     long startStamp,

@@ -335,6 +335,7 @@ final class FlowStream implements ExportStream {
     boolean hadPorts =
         (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
     return new ExportedFlow(
+        id,
         durationMs,
         rate,
         start,

@@ -105,6 +105,7 @@ final class NetflowV5Stream implements ExportStream {
       sink.flow(
           one,
           new ExportedFlow(
+              /* template= */ 0,
               FlowClock.plausible(last - first),
               rate,
               first,

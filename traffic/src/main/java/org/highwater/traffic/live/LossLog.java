@@ -75,7 +75,8 @@ public final class LossLog {
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
       case RECORDS_WITHOUT_START ->
-          "a flow's rate is unknown without a start before its end; export that";
+          "a flow's rate is unknown without a start before its end; export that. If its records"
+              + " repeat its first start, add 'repeats_flow_start: true' and active_timeout_ms";
       case RECORDS_COARSE_TIME ->
           "a flow whose times are in whole seconds cannot be split between epochs; export its start"
               + " and end in milliseconds, or send packet samples";

@@ -2,7 +2,6 @@ package org.highwater.traffic.survey;
 
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +21,7 @@ import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.jspecify.annotations.Nullable;
 
 /** What one router's exports have shown. It reads them with the decoders that a switch uses. */
@@ -29,10 +29,8 @@ final class RouterSurvey {
   /** As many as a switch accepts. */
   private static final int MAX_STREAMS = 64;
 
-  /** The most interfaces, rates or long flows that are remembered. */
+  /** The most interfaces or rates that are remembered. */
   private static final int MAX_VALUES = 4_096;
-
-  private static final int LONG_FLOW_MS = 1_000;
 
   final SortedSet<Long> interfaces = new TreeSet<>();
   final SortedSet<Integer> rates = new TreeSet<>();
@@ -48,7 +46,7 @@ final class RouterSurvey {
   private final RecordBatch scratch = new RecordBatch();
   private final Map<StreamId, StreamSurvey> streams = new LinkedHashMap<>();
   private final Map<Counter, Long> lastProblemMs = new EnumMap<>(Counter.class);
-  private final Map<Long, Long> durationsByFlow = new HashMap<>();
+  private final RepeatedStartDetector starts = new RepeatedStartDetector();
   private final long firstMs;
   private long nowMs;
 
@@ -146,11 +144,7 @@ final class RouterSurvey {
         shownTimeoutMs = Math.max(shownTimeoutMs, durationMs);
       }
       long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
-      repeatsFlowStart |=
-          durationsByFlow.getOrDefault(key, durationMs) + LONG_FLOW_MS <= durationMs;
-      if (durationMs >= LONG_FLOW_MS && durationsByFlow.size() < MAX_VALUES) {
-        durationsByFlow.put(key, durationMs);
-      }
+      repeatsFlowStart |= starts.observe(key, durationMs, endMs, nowMs);
     }
 
     @Override
