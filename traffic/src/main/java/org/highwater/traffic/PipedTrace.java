@@ -478,6 +478,7 @@ final class PipedTrace implements RecordSource {
     }
     if (Epochs.at(timeMs) < Epochs.at(queuedMs)) {
       // The switch takes the record that is ahead as proof that all these epochs are over.
+      counters.add(Counter.RECORDS_LATE);
       losses.gap(Counter.RECORDS_LATE, timeMs, Epochs.startMs(Epochs.at(queuedMs)) - 1);
     }
     closeGap(timeMs);

@@ -37,8 +37,7 @@ public record SourceOptions(
       new SourceOptions(0, List.of(), null, DEFAULT_QUEUE_RECORDS, Exports.DEFAULTS);
 
   /**
-   * The options that only a UDP listener has, except that a pipe accepts {@code trustSilence}: it
-   * always waits so long.
+   * The options of live exports. A capture in a pipe heeds only {@code maxPacketBytes}.
    *
    * @param exporters the addresses or prefixes that it accepts datagrams from; none means this host
    *     alone
@@ -83,20 +82,6 @@ public record SourceOptions(
           "the largest packet must have from 1500 to 65535 bytes");
       require(streams >= 0, "the number of streams cannot be negative");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
-    }
-
-    Exports withTrustSilence(boolean trust) {
-      return new Exports(
-          exporters,
-          stampByArrival,
-          trust,
-          samplingRate,
-          activeTimeoutMs,
-          repeatsFlowStart,
-          maxPacketBytes,
-          bufferMegabytes,
-          streams,
-          ipv4Only);
     }
   }
 

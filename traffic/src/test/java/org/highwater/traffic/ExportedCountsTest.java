@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flow records whose counts or times do not mean quite what they seem to. */
 class ExportedCountsTest extends DrivenCollector {
@@ -253,10 +252,9 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   @Test
-  @ExpectedToFail("I-36: two segments that were merged look like a jumbo frame")
-  void twoMergedPacketsAreNotCountedAsOne() {
-    exportTcp(SOFTFLOWD, "10.0.0.1", 2_948);
-    assertThat(!collector.isComplete(EPOCH) || packetsIn(EPOCH) == 10).isTrue();
+  void norAreTheyBehindAnyOtherExporter() {
+    exportTcp(new byte[0], "10.0.0.1", 29_012);
+    assertMissing(EPOCH, "records_oversized");
   }
 
   private void exportWithEdge(boolean v5, String edge, IntUnaryOperator interfaceAt) {

@@ -81,6 +81,27 @@ class FlowExportLimitsTest extends ScriptedRouter {
   }
 
   @Test
+  void packetsThatAProbeDropsOrSkipsUncountedLookLikeLessTraffic() {
+    assertIndistinguishable(
+        new History(List.of(PLAIN, PLAIN, ELSEWHERE), all -> all.limit(1)), History.healthy(PLAIN));
+  }
+
+  @Test
+  void twoSegmentsThatWereMergedLookLikeAJumboFrame() {
+    Packet segment = new Packet(1, VICTIM, 53, 1_488);
+    Packet jumbo = new Packet(1, VICTIM, 53, 2_948);
+    assertIndistinguishable(
+        new History(
+            List.of(segment, segment),
+            all ->
+                all
+                    .reduce(
+                        (one, next) -> new Packet(1, VICTIM, 53, one.bytes() + next.bytes() - 28))
+                    .stream()),
+        History.healthy(jumbo));
+  }
+
+  @Test
   void aLineCardThatWasNeverHeardOrCountedLooksLikeNone() {
     assertIndistinguishable(
         new History(

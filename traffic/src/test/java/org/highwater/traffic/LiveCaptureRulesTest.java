@@ -13,6 +13,8 @@ import static org.highwater.traffic.Frames.section;
 import static org.highwater.traffic.Octets.big;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
@@ -164,6 +166,31 @@ class LiveCaptureRulesTest extends DrivenPipe {
     countAt(10_500, 5, 0);
     assertThat(source.quality(1).loss()).isEqualTo(dropped(5));
     assertThat(source.counters()).containsEntry("card_drops", 5L);
+  }
+
+  /** Returns the counts until the seal, of a driver that reads its card at each even second. */
+  private List<Long> countsUntilTheSeal(long droppedAtMs) throws Exception {
+    close();
+    nowMs = 1_000;
+    open();
+    begin();
+    List<Long> counts = new ArrayList<>();
+    for (long ms = 1_500; ms <= 15_500; ms += 1_000) {
+      counts.add(ms / 2_000 * 2_000 > droppedAtMs ? 5L : 0L);
+      countAt(ms, counts.getLast(), 0);
+    }
+    assertThat(isSealedWhole(2)).as("for the first answer").isTrue();
+    return counts;
+  }
+
+  /** A limit of docs/reference/input-limits.md. */
+  @Test
+  void firstDropsThatADriverCountsAfterTheSealLookLikeNoneAndThenGuardLaterEpochs()
+      throws Exception {
+    assertThat(countsUntilTheSeal(Long.MAX_VALUE)).isEqualTo(countsUntilTheSeal(14_900));
+    countAt(16_500, 5, 0);
+    assertThat(source.counters()).containsEntry("card_drops", 5L);
+    assertALateCountIsWaitedFor(25_000, 5);
   }
 
   @Test

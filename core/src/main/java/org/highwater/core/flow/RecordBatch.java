@@ -56,6 +56,13 @@ public final class RecordBatch {
     inIf[row] = 0;
   }
 
+  /** Whether the record's source is 127.0.0.0/8 or ::1, where packets really have up to 64 kB. */
+  public boolean isFromLoopback(int row) {
+    return Header.isV6(header[row])
+        ? srcHigh[row] == 0 && srcLow[row] == 1
+        : srcLow[row] >>> 24 == 127;
+  }
+
   /** Sets the input interface of the record that was added last. */
   public void setLastInIf(long index) {
     inIf[size - 1] = (int) index;

@@ -49,7 +49,7 @@ final class Card implements AutoCloseable {
       close();
     }
     if (rings.isEmpty() && state.up()) {
-      open();
+      open(Math.clamp(states.queuesOf(name), 1, MOST_FANOUT));
     }
     long shortDrops = 0;
     for (int each = 1; each < rings.size(); each++) {
@@ -64,10 +64,9 @@ final class Card implements AutoCloseable {
     return !rings.isEmpty() && rings.getFirst().ifIndex() == state.index();
   }
 
-  private void open() throws IOException {
+  private void open(int fanout) throws IOException {
     openings++;
     shortBytes = state.mtu() + LINK_HEADER_BYTES;
-    int fanout = Math.clamp(state.queues(), 1, MOST_FANOUT);
     try {
       rings.add(new PacketRing(state.index(), shortBytes, Integer.MAX_VALUE, ringBytes / 4));
       int group = 0;

@@ -20,14 +20,13 @@ record CardState(
     boolean up,
     long carrierChanges,
     int mtu,
-    int queues,
     Set<Integer> lowerCards,
     boolean gro,
     boolean lro,
     long missed,
     long discarded,
     long backlogDrops) {
-  static final CardState ABSENT = new CardState(0, false, 0, 0, 0, Set.of(), false, false, 0, 0, 0);
+  static final CardState ABSENT = new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0);
 
   /** Whether it has been up ever since the earlier state, with its counters running. */
   boolean continues(CardState earlier) {

@@ -48,7 +48,6 @@ final class CardStates implements AutoCloseable {
   private static final int IFLA_MASTER = 10;
   private static final int IFLA_LINKINFO = 18;
   private static final int IFLA_STATS64 = 23;
-  private static final int IFLA_NUM_RX_QUEUES = 32;
   private static final int IFLA_CARRIER_CHANGES = 35;
   private static final int IFLA_LINK_NETNSID = 37;
   private static final int IFLA_INFO_KIND = 1;
@@ -65,6 +64,11 @@ final class CardStates implements AutoCloseable {
   private static final int ETHTOOL_GFLAGS = 0x25;
   private static final int ETHTOOL_GGRO = 0x2b;
   private static final int ETH_FLAG_LRO = 1 << 15;
+  private static final int ETHTOOL_GCHANNELS = 0x3c;
+
+  // struct ethtool_channels, by word
+  private static final int RX_CHANNELS = 5;
+  private static final int COMBINED_CHANNELS = 8;
 
   private record Link(int index, int flags, Map<Integer, ByteBuffer> attributes) {
     int number(int attribute) {
@@ -103,8 +107,8 @@ final class CardStates implements AutoCloseable {
       boolean lro = false;
       long missed = 0;
       for (Link each : stack.values()) {
-        gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each, ETHTOOL_GGRO) != 0;
-        lro |= (ethtool(each, ETHTOOL_GFLAGS) & ETH_FLAG_LRO) != 0;
+        gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each.name(), ETHTOOL_GGRO, 2)[1] != 0;
+        lro |= (ethtool(each.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
         // Drivers differ in which of these they use, and in whether the errors include the others.
         missed +=
             each.count(RX_MISSED_ERRORS)
@@ -117,7 +121,6 @@ final class CardStates implements AutoCloseable {
           (card.flags() & IFF_LOWER_UP) != 0,
           card.number(IFLA_CARRIER_CHANGES),
           card.number(IFLA_MTU),
-          card.number(IFLA_NUM_RX_QUEUES),
           stack.keySet(),
           gro,
           lro,
@@ -129,6 +132,16 @@ final class CardStates implements AutoCloseable {
         return CardState.ABSENT;
       }
       throw e;
+    }
+  }
+
+  /** The queues on which the card receives. */
+  int queuesOf(String name) throws IOException {
+    try {
+      int[] channels = ethtool(name, ETHTOOL_GCHANNELS, COMBINED_CHANNELS + 1);
+      return channels[RX_CHANNELS] + channels[COMBINED_CHANNELS];
+    } catch (CallException hasNoChannels) {
+      return 1;
     }
   }
 
@@ -204,14 +217,16 @@ final class CardStates implements AutoCloseable {
     return (length + 3) & ~3;
   }
 
-  private int ethtool(Link card, int command) throws IOException {
+  /** Returns the command's structure of so many words, of which the first is the command. */
+  private int[] ethtool(String card, int command, int words) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment value = arena.allocateFrom(JAVA_INT, command, 0);
+      MemorySegment value = arena.allocate(JAVA_INT, words);
+      value.set(JAVA_INT, 0, command);
       MemorySegment request = arena.allocate(ADDRESS, 5);
-      request.setString(0, card.name());
+      request.setString(0, card);
       request.set(ADDRESS, NAME_BYTES + 1, value);
       socket.ioctl(SIOCETHTOOL, request);
-      return value.getAtIndex(JAVA_INT, 1);
+      return value.toArray(JAVA_INT);
     }
   }
 

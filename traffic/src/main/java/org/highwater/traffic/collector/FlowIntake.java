@@ -2,7 +2,6 @@ package org.highwater.traffic.collector;
 
 import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
-import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -182,11 +181,6 @@ final class FlowIntake extends StreamIntake {
     }
     if (!settings.stampByArrival() && !clockIsSound()) {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
-      return;
-    }
-    double longestBytes = Math.max(settings.largestPacketBytes(), InputSampling.JUMBO_PACKET_BYTES);
-    if (flow.mayBeMerged() && one.bytes[0] > one.packets[0] * longestBytes) {
-      spoil(Counter.RECORDS_OVERSIZED);
       return;
     }
     long endMs = settings.stampByArrival() ? stampMs() : one.timeMs[0];

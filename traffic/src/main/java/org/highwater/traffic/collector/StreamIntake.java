@@ -1,5 +1,6 @@
 package org.highwater.traffic.collector;
 
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
@@ -157,8 +158,12 @@ abstract class StreamIntake implements ExportSink {
       return fault;
     }
     long packets = one.packets[0];
+    // No link carries more, so an offload has merged packets before the exporter saw them.
+    double longestBytes = Math.max(settings.largestPacketBytes(), InputSampling.JUMBO_PACKET_BYTES);
+    boolean merged = one.bytes[0] > Math.max(1, packets) * longestBytes && !one.isFromLoopback(0);
     boolean oversized =
-        packets > (Long.MAX_VALUE >> 16) / rate
+        merged
+            || packets > (Long.MAX_VALUE >> 16) / rate
             || (rate > 1 && one.bytes[0] > packets * settings.largestPacketBytes());
     return oversized ? Counter.RECORDS_OVERSIZED : null;
   }

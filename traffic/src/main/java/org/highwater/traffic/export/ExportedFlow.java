@@ -13,7 +13,6 @@ import org.highwater.core.flow.UnknownFields;
  * @param absentFields the {@link UnknownFields} that the record has no place for
  * @param mayBeFragment whether TCP or UDP without ports may be a flow of later fragments
  * @param inWholeSeconds whether its start or end is cut to seconds
- * @param mayBeMerged whether receive offload may have merged its packets
  */
 public record ExportedFlow(
     int template,
@@ -23,5 +22,4 @@ public record ExportedFlow(
     int endReason,
     int absentFields,
     boolean mayBeFragment,
-    boolean inWholeSeconds,
-    boolean mayBeMerged) {}
+    boolean inWholeSeconds) {}

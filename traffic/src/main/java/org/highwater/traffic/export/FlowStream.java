@@ -342,15 +342,7 @@ final class FlowStream implements ExportStream {
         (int) template.value(Element.END_REASON, bytes, at),
         template.absentFields(reverse),
         !hadPorts,
-        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
-        isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one));
-  }
-
-  /** Packets there really have up to 64 kB. */
-  private static boolean isFromLoopback(RecordBatch one) {
-    return Header.isV6(one.header[0])
-        ? one.srcHigh[0] == 0 && one.srcLow[0] == 1
-        : one.srcLow[0] >>> 24 == 127;
+        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds());
   }
 
   /**

@@ -112,8 +112,7 @@ final class NetflowV5Stream implements ExportStream {
               /* endReason= */ 0,
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
-              resolution.isWholeSeconds(),
-              /* mayBeMerged= */ false),
+              resolution.isWholeSeconds()),
           place);
     }
     return count > 0;

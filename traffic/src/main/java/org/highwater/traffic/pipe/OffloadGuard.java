@@ -1,6 +1,5 @@
 package org.highwater.traffic.pipe;
 
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
@@ -44,7 +43,7 @@ public final class OffloadGuard {
    */
   public void check(RecordBatch batch, long timeMs, boolean statesNoLength) {
     int row = batch.size - 1;
-    if (!statesNoLength && isLoopback(batch, row)) {
+    if (!statesNoLength && batch.isFromLoopback(row)) {
       longestBytes = Math.max(longestBytes, batch.bytes[row]);
     } else if (statesNoLength || batch.bytes[row] > maxPacketBytes) {
       boolean again = isSuspect(timeMs) && Epochs.at(timeMs) != Epochs.at(provenMs);
@@ -69,12 +68,5 @@ public final class OffloadGuard {
   /** The most bytes that one packet of this link has. */
   public long longestBytes() {
     return longestBytes;
-  }
-
-  /** The loopback device really carries packets of 64 kB. */
-  private static boolean isLoopback(RecordBatch batch, int row) {
-    return Header.isV6(batch.header[row])
-        ? batch.srcHigh[row] == 0 && batch.srcLow[row] == 1
-        : batch.srcLow[row] >>> 24 == 127;
   }
 }

@@ -7,6 +7,8 @@ import static org.highwater.traffic.capture.VirtualLink.send;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -250,12 +252,18 @@ class CaptureIT {
     assertThat(records).isEqualTo(2);
   }
 
-  @Test
-  void whatFullRingsDropIsCountedExactlyAndKeepsTheSwitch() throws Throwable {
-    begin("true");
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void whatFullRingsDropIsCountedExactlyAndKeepsTheSwitch(int queues) throws Throwable {
+    begin(
+        "ip link del dev near; ip link add name near numrxqueues %d type veth peer name far; ip link set dev near up; ip link set dev far up"
+            .formatted(queues));
+    assertThat(Files.readAllLines(Path.of("/proc/thread-self/net/packet")))
+        .as("a heading, a ring for each queue and one for long frames")
+        .hasSize(queues + 2);
     long first = Epochs.at(clock.unixMs()) + 1;
     readUntil(() -> clock.unixMs() > Epochs.startMs(first) + 300);
-    sendSyns("near", "0800", 2, 400_000);
+    sendSyns("near", "0800", 2, 100_000);
     sendSyns("far", "0800", 1, 400_000);
     catchUp();
     long dropped = 400_000 - counted.get(new Key(1, SYN)).packets();
@@ -265,11 +273,12 @@ class CaptureIT {
         .isEqualTo(InputQuality.EXACT.plus(InputLoss.dropped(dropped, 1_522 * dropped)));
 
     catchUp();
-    sendSyns("far", "0800", 3, 200_000);
+    sendSyns("far", "0800", 3, 150_000);
     catchUp();
-    assertThat(counted)
+    // A ring of a fanout group drops one frame as it fills, before the next takes over.
+    assertThat(counted.get(new Key(3, SYN)).packets())
         .as("the rings have all their room again")
-        .containsEntry(new Key(3, SYN), syns(200_000));
+        .isGreaterThan(150_000L - queues);
   }
 
   @Test

@@ -15,7 +15,7 @@ class DropBoundsTest {
 
   private static Counts counts(boolean gro, long missed, long discarded, long backlog, long ring) {
     return new Counts(
-        new CardState(2, true, 0, 1_500, 1, Set.of(), gro, false, missed, discarded, backlog),
+        new CardState(2, true, 0, 1_500, Set.of(), gro, false, missed, discarded, backlog),
         1,
         1_522,
         ring,

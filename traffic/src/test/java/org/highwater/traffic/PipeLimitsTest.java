@@ -1,0 +1,110 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.traffic.Frames.TCP_V4;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The limits of a piped pcap in docs/reference/input-limits.md. In each, a faulty writer and a
+ * healthy one see different traffic in epoch 1, and write the same bytes at the same times until 11
+ * s. The healthy one must by then be sealed for the first answer.
+ */
+class PipeLimitsTest extends DrivenPipe {
+  private static final int SEALED_BY_MS = 11_000;
+
+  /** A packet of the wire, and when it is written. */
+  private record Packet(long timeMs, int bytes, long writtenMs) {
+    Packet(long timeMs, int bytes) {
+      this(timeMs, bytes, timeMs);
+    }
+
+    byte[] inPcap() {
+      byte[] headers = ByteBuffer.wrap(TCP_V4.clone()).putShort(2, (short) bytes).array();
+      return Octets.ordered(true)
+          .ints(4, timeMs / 1_000, timeMs % 1_000 * 1_000, headers.length, bytes)
+          .add(headers)
+          .bytes();
+    }
+  }
+
+  private static final Packet FIRST = new Packet(6_000, 1_500);
+  private static final Packet LAST = new Packet(9_999, 1_500);
+
+  /** Returns what the switch has received when it seals epoch 1. */
+  private List<String> play(Stream<Packet> written) throws Exception {
+    close();
+    given.clear();
+    nowMs = 1_000;
+    open();
+    beginPcap();
+    List<String> received = new ArrayList<>();
+    for (Packet packet : Stream.concat(written, Stream.of(new Packet(SEALED_BY_MS, 40))).toList()) {
+      if (packet.writtenMs() <= SEALED_BY_MS) {
+        deliver(packet);
+        received.add(nowMs + " " + HexFormat.of().formatHex(packet.inPcap()));
+      }
+    }
+    readUntil(() -> isSealedWhole(1));
+    return received;
+  }
+
+  private void deliver(Packet packet) throws Exception {
+    nowMs = packet.writtenMs();
+    write(packet.inPcap());
+    awaitReader();
+  }
+
+  /** Leaves the source in the faulty history. */
+  private void assertIndistinguishable(
+      List<Packet> traffic, UnaryOperator<Stream<Packet>> fault, List<Packet> healthy)
+      throws Exception {
+    assertThat(traffic).isNotEqualTo(healthy);
+    List<String> fromHealthy = play(healthy.stream());
+    assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
+    assertThat(
+            given.subList(1, given.size() - 1).stream()
+                .map(row -> new Packet(row.timeMs(), (int) row.bytes())))
+        .containsExactlyElementsOf(healthy);
+    assertThat(play(fault.apply(traffic.stream()))).isEqualTo(fromHealthy);
+  }
+
+  @Test
+  void dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic() throws Exception {
+    assertIndistinguishable(List.of(FIRST, LAST), all -> all.limit(1), List.of(FIRST));
+  }
+
+  @Test
+  void twoSegmentsThatWereMergedLookLikeAJumboFrame() throws Exception {
+    assertIndistinguishable(
+        List.of(FIRST, FIRST),
+        all ->
+            all
+                .reduce((one, next) -> new Packet(one.timeMs(), one.bytes() + next.bytes() - 40))
+                .stream(),
+        List.of(new Packet(6_000, 2_960)));
+  }
+
+  @Test
+  void aFirstStragglerLooksLikeNoPacketUntilItComesAndThenGuardsLaterEpochs() throws Exception {
+    Packet straggler = new Packet(LAST.timeMs(), LAST.bytes(), SEALED_BY_MS + 1);
+    assertIndistinguishable(
+        List.of(FIRST, LAST),
+        all -> all.map(each -> each.equals(LAST) ? straggler : each),
+        List.of(FIRST));
+
+    deliver(straggler);
+    assertThat(source.counters()).containsEntry("records_late", 1L);
+    deliver(new Packet(21_000, 40));
+    deliver(new Packet(19_999, 1_500, 21_001));
+    deliver(new Packet(22_000, 40));
+    readUntil(() -> isSealedWhole(3));
+    assertThat(given).extracting(Row::timeMs).endsWith(19_999L, 21_000L, 22_000L);
+  }
+}
