@@ -38,7 +38,7 @@ Likewise a few samples that are dropped without a count are what a sound random 
 
 Skipped frames are not fixed. The exports are those of a link without them, so no fix exists for a probe on another host.
 For a local one, comparing the card's counts with the exports was tried in a script. A real softflowd was given 2,000 plain packets, and 2,000 frames with two tags that held IP in one run and ARP in the other.
-The card's counts, softflowd's own counts and the exported counts were the same in both runs. The second link is healthy and must be in the answer, so only a capture of the switch's own could tell them apart, and that is [the tcpdump input](../../docs/how-to/traffic-sources.md#capture-with-tcpdump).
+The card's counts, softflowd's own counts and the exported counts were the same in both runs. The second link is healthy and must be in the answer, so only a capture of the switch's own could tell them apart, and that is [the tcpdump input](../../docs/how-to/traffic-sources.md#capture-on-a-card).
 pmacct was not tried.
 
 ## Test

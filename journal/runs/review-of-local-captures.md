@@ -22,7 +22,7 @@ The shorter wait after a drop has a price. Drops that recur every 10 to 60 s, ju
 
 - **A real pmacct that was paused for 0.7 s in a flood** was `missing` from those five epochs, before the fix too. After it, one of the five epochs that followed was `missing` as well.
   With traffic that comes and goes it was `missing` from 5 of 19 epochs, as before. Steady pmacct and softflowd were in every epoch after their start.
-- **A switch that is not root, or has its own process namespace,** had tcpdump, pmacct and softflowd in every epoch after their start, but one. That was the last of a pipe whose traffic ended at the close, which [waits for a frame](../../docs/how-to/traffic-sources.md#capture-with-tcpdump). A probe in another network namespace was only reasoned about.
+- **A switch that is not root, or has its own process namespace,** had tcpdump, pmacct and softflowd in every epoch after their start, but one. That was the last of a pipe whose traffic ended at the close, which [waits for a frame](../../docs/how-to/traffic-sources.md#capture-on-a-card). A probe in another network namespace was only reasoned about.
 - **A listener that can write nowhere** is `missing` ([I-5](../bugs/I-5-silent-line-card.md)). That was kept: the shipped unit has a folder, the switch names two remedies, and a temporary folder would bring the wrong answer back.
 - **The sharded merge** keeps the disk's limit on spare keys, and now has a test. K-20 was only read.
 

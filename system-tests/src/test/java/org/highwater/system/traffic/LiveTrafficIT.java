@@ -31,8 +31,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Real programs feed real switches. Those that capture have the settings of the how-to, apart from
- * the interface, the ports and a filter for the test's own packets.
+ * Real programs feed real switches. tcpdump has the options of the how-to, and the test relays its
+ * output as ssh would.
  */
 @Tag("timed")
 class LiveTrafficIT {
@@ -66,7 +66,7 @@ class LiveTrafficIT {
           tls: {authority: lab/tls/ca.pem}
           routers:
             - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1}
-            - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1}
+            - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1, families: [ipv4]}
             - {%s, from: 'sflow://127.0.0.1:%d'}
             - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000}
           """
@@ -85,7 +85,9 @@ class LiveTrafficIT {
 
       startSoftflowd("10", ports[0], filter);
       startSoftflowd("5", ports[1], filter);
-      String agent = documented("pcap_interface:", "```").replace(":6343", ":" + ports[2]);
+      String agent =
+          "pcap_interface: lo\nplugins: sfprobe\nsampling_rate: 16\nsfprobe_receiver: 127.0.0.1:%d\n"
+              .formatted(ports[2]);
       Files.writeString(dir.resolve("sfprobe.conf"), agent + "pcap_filter: " + filter + "\n");
       lab.start("pmacctd", pmacctd, "-f", "sfprobe.conf");
       String capture = documented("tcpdump -i", " |").replace("tcpdump", tcpdump) + " " + filter;
@@ -153,10 +155,8 @@ class LiveTrafficIT {
 
   private void startSoftflowd(String version, int port, String filter) throws IOException {
     String command =
-        documented("softflowd -d", "\n")
-            .replace("softflowd", softflowd)
-            .replace("-v 10", "-v " + version)
-            .replace(":4739", ":" + port);
+        "%s -d -6 -i lo -B 67108864 -v %s -A milli -n 127.0.0.1:%d -t maxlife=10 -t expint=1"
+            .formatted(softflowd, version, port);
     lab.start("softflowd-" + version, (command + " -c none -p pid " + filter).split(" "));
   }
 

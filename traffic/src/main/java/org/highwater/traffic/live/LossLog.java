@@ -83,10 +83,6 @@ public final class LossLog {
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
-      case CAPTURE_BACKLOGS ->
-          "it was held up or too slow, so its capture's buffer may have overflowed; give softflowd"
-              + " -B 67108864, and a processor of its own";
-      case CARD_DROPS -> "the network card dropped packets; enlarge its ring with ethtool -G";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
           "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
