@@ -11,7 +11,8 @@ import org.highwater.core.time.Clock;
 
 /** Counts a switch's encrypted bytes as they enter its sockets, apart from the pacer's own sums. */
 @ChannelHandler.Sharable
-final class SocketCounter extends ChannelOutboundHandlerAdapter implements Switch.SocketMeter {
+public final class SocketCounter extends ChannelOutboundHandlerAdapter
+    implements Switch.SocketMeter {
   private record Write(long atMs, int bytes) {}
 
   private final Deque<Write> lastSecond = new ArrayDeque<>();

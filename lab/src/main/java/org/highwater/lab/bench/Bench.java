@@ -2,13 +2,16 @@ package org.highwater.lab.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Churn;
+import org.highwater.lab.bench.drive.CoordinatorLoss;
 import org.highwater.lab.bench.drive.Operators;
 import org.highwater.lab.bench.drive.ResourceMonitor;
 import org.highwater.lab.bench.drive.ResourceUsage;
@@ -24,7 +27,9 @@ import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a scenario: {@link #drive} a cluster as its operators would, then {@link #score} what
@@ -33,9 +38,6 @@ import org.highwater.lab.traffic.Workload;
 public final class Bench {
   /** A whole epoch must have been reported before admission knows the traffic. */
   private static final int EPOCHS_TO_SETTLE = 2;
-
-  /** How long after the last close the run waits for missing answers. Chosen by judgement. */
-  private static final int ANSWER_TIMEOUT_MS = 20_000;
 
   private final Settings settings;
   private final Scenario scenario;
@@ -77,7 +79,12 @@ public final class Bench {
       DeviceSet dead,
       Duration oracleTime,
       boolean cleanUp,
-      Consumer<String> progress) {}
+      @Nullable CoordinatorLoss fault,
+      Consumer<String> progress) {
+    public String title() {
+      return fault == null ? scenario : scenario + " with " + fault;
+    }
+  }
 
   /**
    * @param workload the one that the cluster's switches play
@@ -93,7 +100,7 @@ public final class Bench {
     return EPOCHS_TO_SETTLE + 3 + warmUpEpochs;
   }
 
-  public void drive(Cluster cluster) throws InterruptedException {
+  public void drive(Cluster cluster) throws IOException, InterruptedException {
     drive(cluster, () -> workload);
   }
 
@@ -101,7 +108,8 @@ public final class Bench {
    * @param onceSeated asked when the mix has been admitted, for the workload as it is from then on:
    *     the same traffic, with its start and its events at other times
    */
-  public void drive(Cluster cluster, Supplier<Workload> onceSeated) throws InterruptedException {
+  public void drive(Cluster cluster, Supplier<Workload> onceSeated)
+      throws IOException, InterruptedException {
     // Fails now, not after the admissions, if the workload lacks the scenario's events.
     scenario.lastEpochNeeded(workload);
     coordinators = cluster.coordinators().size();
@@ -116,6 +124,16 @@ public final class Bench {
       try {
         if (settings.churn() && scenario.wantsWholeMix() && mix.canChurn()) {
           churn.start();
+        }
+        if (settings.fault() != null) {
+          long fromEpoch =
+              workload.events().stream().mapToLong(Event::epoch).reduce(firstEpoch, Math::max);
+          lastEpoch =
+              Math.max(
+                  lastEpoch,
+                  settings
+                      .fault()
+                      .strike(cluster, operators.client(), fromEpoch, settings.progress()));
         }
         watch();
       } finally {
@@ -141,6 +159,7 @@ public final class Bench {
     Outcome outcome =
         new Outcome(
             workload,
+            LongUnaryOperator.identity(),
             DeviceSet.parse("0-" + (workload.switches() - 1)).minus(settings.dead()),
             firstEpoch,
             lastEpoch,
@@ -155,7 +174,8 @@ public final class Bench {
     Figures figures = Figures.of(outcome);
     return new Scorecard(
         Scorecard.FORMAT,
-        settings.scenario(),
+        settings.title(),
+        false,
         Runtime.getRuntime().availableProcessors() + " cores, Java " + Runtime.version().feature(),
         coordinators,
         Check.promises(outcome, figures),
@@ -203,15 +223,7 @@ public final class Bench {
 
   private void collect(Operators operators) throws InterruptedException {
     submissions = operators.submissions();
-    while (true) {
-      boolean lastTry = System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + ANSWER_TIMEOUT_MS;
-      transcript.add(operators.audience().drain());
-      dues = transcript.dues(submissions, lastEpoch);
-      if (lastTry || dues.stream().noneMatch(ExpectedAnswer::isMissing)) {
-        break;
-      }
-      Thread.sleep(1_000);
-    }
+    dues = transcript.awaitDues(operators.audience(), submissions, lastEpoch);
     failures = operators.failures();
     clients = operators.audience().clients();
     streamMoves = operators.audience().moves();

@@ -14,7 +14,10 @@ import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.bench.Bench;
+import org.highwater.lab.bench.drive.CoordinatorLoss;
 import org.highwater.lab.bench.drive.WallClock;
+import org.highwater.lab.bench.recorded.RecordedBench;
+import org.highwater.lab.bench.recorded.Recordings;
 import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
@@ -51,16 +54,34 @@ import picocli.CommandLine.Parameters;
     })
 final class BenchCommand implements Callable<Integer> {
   private static final int CRITERIA_NOT_MET = 3;
+  private static final double FULL_LINK_HEADROOM = 1.25;
 
   @Parameters(
       arity = "0..1",
       paramLabel = "SCENARIO",
       description =
           "standard, before-traffic, spread (or spread-even, spread-proportional, spread-scan),"
-              + " storm-up, storm-down, storm-tenfold, churn, dense, dense-distinct, live or soak.")
+              + " storm-up, storm-down, storm-tenfold, botnet, churn, dense, dense-distinct, live or soak.")
   String scenarioName = "standard";
 
   @Mixin GeneratedTrafficOptions generated;
+
+  // On, a few cores play a fleet that no one machine can run. It is off because a recording does
+  // not
+  // react to tuning or churn. Turn it on to load the coordinators; see journal/recorded-loads.md.
+  @Option(
+      names = "--recorded",
+      description = "Play recorded reports to the coordinators. They are recorded on first use.")
+  boolean recorded;
+
+  @Option(names = "--recordings", paramLabel = "DIR", description = "Default: run/recordings.")
+  Path recordings = Path.of("run/recordings");
+
+  @Option(
+      names = "--fault",
+      paramLabel = "FAULT",
+      description = "kill-leader, kill-one (a follower) or kill-two (both), just before a close.")
+  @Nullable CoordinatorLoss fault;
 
   @Option(names = "--queries", paramLabel = "N", description = "Default: 500, or 2,000 on growth.")
   Integer queries;
@@ -104,8 +125,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "Default: a new temporary one.")
   @Nullable Path directory;
 
-  @Option(names = "--coordinators", paramLabel = "N", description = "How many vote.")
-  int coordinators = 3;
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "How many vote. Default: 3, or 5 for kill-two.")
+  Integer coordinators;
 
   @Option(names = "--non-voters", paramLabel = "N", description = "How many more do not.")
   int nonVoters;
@@ -113,7 +137,10 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--switches-per-process", paramLabel = "N", description = "Default: by profile.")
   Integer switchesPerProcess;
 
-  @Option(names = "--headroom", paramLabel = "FACTOR", description = "Default: 2; 1.25 for dense.")
+  @Option(
+      names = "--headroom",
+      paramLabel = "FACTOR",
+      description = "Default: 2; 1.25 on full links.")
   Double headroom;
 
   @Option(
@@ -137,7 +164,20 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
-    Scorecard report = (clusterFile == null ? launch(scenario) : attach(scenario)).score();
+    if (clusterFile != null && (recorded || fault != null)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--recorded and --fault start a cluster of their own, so leave out --cluster");
+    }
+    coordinators = or(coordinators, fault == null ? 3 : fault.votersNeeded());
+    if (fault != null && coordinators < fault.votersNeeded()) {
+      throw new CommandException(
+          ExitCode.USAGE, fault + " needs at least " + fault.votersNeeded() + " coordinators");
+    }
+    Scorecard report =
+        recorded
+            ? play(scenario)
+            : (clusterFile == null ? launch(scenario) : attach(scenario)).score();
     Path file = json == null ? requireNonNull(directory).resolve("bench.json") : json;
     Files.writeString(file, report.json());
     System.err.println("The figures of every epoch are in " + file + ".");
@@ -155,63 +195,102 @@ final class BenchCommand implements Callable<Integer> {
         generated.profile != null
             ? Workload.parse(generated.profile)
             : cluster.workload().orElseThrow(() -> new CommandException("--workload is required"));
-    Bench bench = bench(scenario, workload, DeviceSet.parse(deadIds));
+    Bench bench = new Bench(settings(scenario, workload), workload);
     bench.drive(cluster);
     return bench;
   }
 
   private Bench launch(Scenario scenario) throws IOException, InterruptedException {
-    if (generated.profile == null) {
-      generated.profile = scenario.defaultWorkload();
-    }
-    if (directory == null) {
-      directory = Files.createTempDirectory("highwater-bench-");
-    }
-    Workload plain = generated.workload();
-    if (plain.events().stream().noneMatch(event -> event.kind() == Event.Kind.MARKERS)) {
-      plain = plain.with(new Event(Event.Kind.MARKERS, 0, Event.FOREVER));
-    }
-    int startEpochs = or(startSeconds, 20 + plain.switches() / 100) / 5;
+    Workload calm = calmWorkload(scenario);
+    int startEpochs = or(startSeconds, 20 + calm.switches() / 100) / 5;
     Workload workload =
-        scenario.plant(plain, WallClock.epoch() + startEpochs + Bench.epochsToWarm(warmUpEpochs));
-    DeviceSet dead = DeviceSet.parse(deadIds).plus(randomShare(workload));
-    Bench bench = bench(scenario, workload, dead);
+        scenario.plant(calm, WallClock.epoch() + startEpochs + Bench.epochsToWarm(warmUpEpochs));
+    Bench bench = new Bench(settings(scenario, workload), workload);
     LabSpec spec =
         new LabSpec(
-                directory,
+                labDirectory(),
                 new SwitchTraffic.Generated(
                     workload, scenario.isLive() ? Input.LIVE : Input.DIRECT))
-            .coordinators(coordinators)
-            .nonVoters(nonVoters)
-            .switchesPerProcess(
-                or(
-                    switchesPerProcess,
-                    scenario.isLive() ? 1 : workload.profile().switchesPerProcess()))
-            .dead(dead)
-            .headroom(or(headroom, scenario.defaults().headroom()))
-            .retentionSeconds(or(retentionSeconds, scenario.defaults().retentionSeconds()))
-            .coordinatorJvmOptions(coordinatorJvm)
-            .switchJvmOptions(switchJvm)
-            .progress(System.err::println);
-    System.err.println("starting " + workload + " in " + directory);
-    TemporaryCluster.use(spec, directory, bench::drive);
+            .switchesPerProcess(scenario.isLive() ? 1 : workload.profile().switchesPerProcess());
+    run(spec, scenario, workload, bench::drive);
     return bench;
   }
 
-  private Bench bench(Scenario scenario, Workload workload, DeviceSet dead) {
+  private Scorecard play(Scenario scenario) throws IOException, InterruptedException {
+    Recordings store = new Recordings(recordings);
+    Workload calm = calmWorkload(scenario);
+    if (!generated.namesSeed()) {
+      calm = calm.withSeed(store.usualSeed(calm.seed()));
+    }
+    var bench =
+        new RecordedBench(
+            settings(scenario, calm),
+            calm,
+            headroom(scenario, calm),
+            coordinators,
+            nonVoters,
+            store);
+    run(bench.labSpec(labDirectory()), scenario, calm, bench::drive);
+    return bench.score();
+  }
+
+  private Workload calmWorkload(Scenario scenario) {
+    if (generated.profile == null) {
+      generated.profile = scenario.defaultWorkload();
+    }
+    Workload plain = generated.workload();
+    return plain.events().stream().anyMatch(event -> event.kind() == Event.Kind.MARKERS)
+        ? plain
+        : plain.with(new Event(Event.Kind.MARKERS, 0, Event.FOREVER));
+  }
+
+  private Path labDirectory() throws IOException {
+    if (directory == null) {
+      directory = Files.createTempDirectory("highwater-bench-");
+    }
+    return directory;
+  }
+
+  private void run(LabSpec spec, Scenario scenario, Workload workload, TemporaryCluster.Job job)
+      throws IOException, InterruptedException {
+    if (switchesPerProcess != null) {
+      spec.switchesPerProcess(switchesPerProcess);
+    }
+    spec.coordinators(coordinators)
+        .nonVoters(nonVoters)
+        .dead(dead(workload))
+        .headroom(headroom(scenario, workload))
+        .retentionSeconds(or(retentionSeconds, scenario.defaults().retentionSeconds()))
+        .coordinatorJvmOptions(coordinatorJvm)
+        .switchJvmOptions(switchJvm)
+        .progress(System.err::println);
+    System.err.println("starting " + workload + " in " + labDirectory());
+    TemporaryCluster.use(spec, labDirectory(), job);
+  }
+
+  private double headroom(Scenario scenario, Workload workload) {
+    return or(
+        headroom,
+        workload.profile().hasFullLinks() ? FULL_LINK_HEADROOM : scenario.defaults().headroom());
+  }
+
+  private Bench.Settings settings(Scenario scenario, Workload workload) {
     int usual = StandardMix.QUERIES * (workload.profile() == Profile.GROWTH ? 4 : 1);
-    return new Bench(
-        new Bench.Settings(
-            scenarioName,
-            or(queries, usual),
-            warmUpEpochs,
-            or(epochs, scenario.defaults().epochs()),
-            !noChurn,
-            dead,
-            Duration.ofSeconds(oracleSeconds),
-            clusterFile != null,
-            System.err::println),
-        workload);
+    return new Bench.Settings(
+        scenarioName,
+        or(queries, usual),
+        warmUpEpochs,
+        or(epochs, scenario.defaults().epochs()),
+        !noChurn,
+        dead(workload),
+        Duration.ofSeconds(oracleSeconds),
+        clusterFile != null,
+        fault,
+        System.err::println);
+  }
+
+  private DeviceSet dead(Workload workload) {
+    return DeviceSet.parse(deadIds).plus(randomShare(workload));
   }
 
   private DeviceSet randomShare(Workload workload) {

@@ -10,8 +10,8 @@ final class GeneratedTrafficOptions {
       names = {"--profile", "--workload"},
       paramLabel = "PROFILE",
       description =
-          "Generate traffic: demo, wide, dense, kestrel, growth or backbone, or a whole workload such as"
-              + " wide,seed=7,markers.")
+          "Generate traffic: demo, wide, dense, kestrel, growth, backbone, carrier, full or sampled,"
+              + " or a whole workload such as wide,seed=7,markers.")
   String profile;
 
   @Option(
@@ -26,6 +26,10 @@ final class GeneratedTrafficOptions {
       description = "Instead of the profile's own number.")
   Integer switches;
 
+  boolean namesSeed() {
+    return seed != null || profile.contains(",seed=");
+  }
+
   Workload workload() {
     if (profile == null) {
       throw new IllegalArgumentException("--profile is required");
@@ -33,7 +37,7 @@ final class GeneratedTrafficOptions {
     Workload workload = Workload.parse(profile);
     if (seed != null) {
       workload = workload.withSeed(seed);
-    } else if (!profile.contains(",seed=")) {
+    } else if (!namesSeed()) {
       workload = workload.withSeed(ThreadLocalRandom.current().nextInt(1_000_000));
     }
     return switches == null ? workload : workload.withSwitches(switches);

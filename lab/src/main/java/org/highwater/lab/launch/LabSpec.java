@@ -12,6 +12,7 @@ public final class LabSpec {
   final Path directory;
   final SwitchTraffic traffic;
   final Map<String, Long> clockOffsetsMs = new HashMap<>();
+  final Map<String, String> coresByProcess = new HashMap<>();
   int voters = 3;
   int nonVoters;
   int switchesPerProcess = 1;
@@ -84,6 +85,12 @@ public final class LabSpec {
   /** These come after the launcher's own, and so override them. */
   public LabSpec switchJvmOptions(List<String> options) {
     switchJvmOptions = List.copyOf(options);
+    return this;
+  }
+
+  /** Keeps a process on these cores, such as {@code 0,1,2}, across its restarts too. */
+  public LabSpec pin(String process, String cores) {
+    coresByProcess.put(process, cores);
     return this;
   }
 

@@ -3,6 +3,7 @@ package org.highwater.lab.launch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.agent.warmup.WarmUp;
 import org.highwater.aggregation.report.MergeWarmUp;
 import org.highwater.consensus.raft.BootstrapRequests;
@@ -57,7 +58,12 @@ final class Launch {
       startup.start(coordinator);
     }
     startup.awaitCoordinators();
-    startup.startSwitches(processes.subList(coordinators, processes.size()));
+    List<LabProcess> switches = processes.subList(coordinators, processes.size());
+    if (spec.traffic instanceof SwitchTraffic.Recorded) {
+      List<LabProcess> all = Stream.concat(startup.started().stream(), switches.stream()).toList();
+      return new ClusterFile(blueprint.token(), null, all);
+    }
+    startup.startSwitches(switches);
     String workload =
         spec.traffic instanceof SwitchTraffic.Generated generated ? generated.workload() : null;
     return new ClusterFile(blueprint.token(), workload, startup.started());
@@ -144,6 +150,9 @@ final class Launch {
   private List<String> place(String name, List<String> command) throws IOException {
     List<String> timed =
         JvmCommands.withClockOffset(command, spec.clockOffsetsMs.getOrDefault(name, 0L));
+    if (spec.coresByProcess.containsKey(name)) {
+      timed.addAll(0, List.of("taskset", "--cpu-list", spec.coresByProcess.get(name)));
+    }
     return spec.isolate ? network.enter(name, timed) : timed;
   }
 }

@@ -58,6 +58,28 @@ public sealed interface SwitchTraffic {
     }
   }
 
+  /**
+   * The reports of a recording. Its processes start only with {@link Cluster#restart}, so that the
+   * recording's queries can first be admitted to an idle network.
+   *
+   * @param playlist the file that will say when to play what
+   */
+  record Recorded(Path recording, Path playlist, int switches) implements SwitchTraffic {
+    @Override
+    public List<Integer> switchIds() {
+      return IntStream.range(0, switches).boxed().toList();
+    }
+
+    @Override
+    public List<String> arguments() {
+      return List.of(
+          "--recording",
+          recording.toAbsolutePath().toString(),
+          "--playlist",
+          playlist.toAbsolutePath().toString());
+    }
+  }
+
   /** Generated traffic whose workload is in a file, and can be changed while the lab runs. */
   record Scripted(Path script, int switches) implements SwitchTraffic {
     /** A switch peeks into the next epoch, so a change is only sure to reach the one after. */

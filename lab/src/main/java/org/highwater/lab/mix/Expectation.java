@@ -26,15 +26,17 @@ record Expectation(Workload workload) {
         * perRecord(
             filter,
             service ->
-                measure.equals(Measure.BYTES)
-                    ? Services.bytesPerRecord(workload.profile(), service)
-                    : Services.packetsPerRecord(workload.profile(), service));
+                workload.meanOverRecords(
+                    profile ->
+                        measure.equals(Measure.BYTES)
+                            ? Services.bytesPerRecord(profile, service)
+                            : Services.packetsPerRecord(profile, service)));
   }
 
   /** The address pairs of an epoch that pass a filter without addresses. */
   double pairs(Filter filter) {
     return workload.nominalRecords()
-        / workload.profile().recordsPerPair()
+        * workload.meanOverRecords(profile -> 1.0 / profile.recordsPerPair())
         * perRecord(filter, service -> 1);
   }
 

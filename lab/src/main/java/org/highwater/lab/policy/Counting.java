@@ -3,6 +3,7 @@ package org.highwater.lab.policy;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Plan;
+import org.highwater.traffic.InputQuality;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
@@ -29,5 +30,5 @@ interface Counting {
 
   default void flush() {}
 
-  StatsMessage.Builder seal();
+  StatsMessage.Builder seal(InputQuality quality);
 }

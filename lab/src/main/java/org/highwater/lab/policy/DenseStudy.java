@@ -39,7 +39,7 @@ public final class DenseStudy {
             "counters needed");
     boolean ok = true;
     List<Query> mix = new ArrayList<>(StandardMix.queries(study.workload(), study.queries()));
-    mix.removeAll(List.of(Examples.HEAVY_PREFIXES, Examples.SUPERSPREADERS));
+    mix.removeAll(List.of(Examples.HEAVY_PREFIXES, Examples.SUPERSPREADERS.withEpsilon(0.5)));
     if (tightest != null) {
       simulation.submit(tightest);
       ok = runEpochs(study, simulation, table, "the distinct count at " + tightest.epsilon());

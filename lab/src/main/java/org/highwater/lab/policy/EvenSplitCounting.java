@@ -13,6 +13,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
+import org.highwater.traffic.InputQuality;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
@@ -138,7 +139,7 @@ final class EvenSplitCounting implements Counting {
   }
 
   @Override
-  public StatsMessage.Builder seal() {
+  public StatsMessage.Builder seal(InputQuality quality) {
     int reportBytes = 0;
     int held = 0;
     for (int slot = 0; slot < requireNonNull(tables).length; slot++) {

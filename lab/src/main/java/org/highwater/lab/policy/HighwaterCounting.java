@@ -48,8 +48,8 @@ record HighwaterCounting(Meter meter) implements Counting {
   }
 
   @Override
-  public StatsMessage.Builder seal() {
-    meter.seal(InputQuality.EXACT);
+  public StatsMessage.Builder seal(InputQuality quality) {
+    meter.seal(quality);
     return meter.stats();
   }
 }

@@ -66,7 +66,7 @@ public final class PolicyRun {
     admission = new AdmissionPolicy(AdmissionSettings.withHeadroom(headroom));
     SplittableRandom random = new SplittableRandom(~workload.seed());
     secret = random.nextLong();
-    fleet = new VirtualFleet(workload.switches(), 1, policy, random);
+    fleet = new VirtualFleet(workload, 1, 0, policy, random);
     switches = fleet.switches;
     enrolled = DeviceSet.parse("0-" + (workload.switches() - 1));
     members =

@@ -108,7 +108,7 @@ public final class StormStudy {
     for (Policy policy : policies) {
       Workload calm = study.workload();
       VirtualFleet fleet =
-          new VirtualFleet(calm.switches(), oneIn, policy, new SplittableRandom(calm.seed()));
+          new VirtualFleet(calm, oneIn, 0, policy, new SplittableRandom(calm.seed()));
       fleet.tuner.setMergeCapacity(mergeCapacity);
       long epoch = 0;
       fleet.run(calm, epoch++, plan, program);

@@ -17,9 +17,9 @@ import org.highwater.wire.message.Tuning;
  * The product's meters and tuner in virtual time. A fleet that is too large to run whole can be
  * sampled: the tuner then hears each switch that runs once for every switch that it stands for.
  */
-final class VirtualFleet {
-  final List<VirtualSwitch> switches = new ArrayList<>();
-  final Tuner tuner = new Tuner();
+public final class VirtualFleet {
+  public final List<VirtualSwitch> switches = new ArrayList<>();
+  public final Tuner tuner = new Tuner();
 
   /** While set, the switches hear no tuning. */
   boolean coordinatorsDown;
@@ -29,17 +29,20 @@ final class VirtualFleet {
 
   /**
    * @param oneIn n, if only one switch in n runs
+   * @param firstId of those that run; below {@code oneIn}
    */
-  VirtualFleet(int size, int oneIn, Policy policy, SplittableRandom random) {
+  public VirtualFleet(
+      Workload workload, int oneIn, int firstId, Policy policy, SplittableRandom random) {
     this.policy = policy;
     this.oneIn = oneIn;
-    for (int id = 0; id < size; id += oneIn) {
-      switches.add(new VirtualSwitch(id, policy, random.split()));
+    boolean sampledInput = workload.profile().samplingRate() > 1;
+    for (int id = firstId; id < workload.switches(); id += oneIn) {
+      switches.add(new VirtualSwitch(id, policy, random.split(), sampledInput));
     }
   }
 
   /** Measures and seals one epoch at every switch. */
-  void run(Workload traffic, long epoch, Plan plan, CompiledPlan program) {
+  public void run(Workload traffic, long epoch, Plan plan, CompiledPlan program) {
     atEverySwitch(each -> each.open(traffic, epoch, plan, program));
     tuner.setPlan(plan);
     Tuning heard = null;
@@ -50,7 +53,7 @@ final class VirtualFleet {
       atEverySwitch(each -> each.step(elapsedMs, tuning));
       for (VirtualSwitch each : switches) {
         for (int copy = 0; each.progress != null && copy < oneIn; copy++) {
-          tuner.hearSwitch(each.id + copy, each.progress);
+          tuner.hearSwitch(each.id - each.id % oneIn + copy, each.progress);
         }
       }
       // A step goes by between a switch's telling and the fleet's hearing.

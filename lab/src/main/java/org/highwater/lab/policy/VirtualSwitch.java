@@ -15,17 +15,24 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
+import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
+import org.highwater.wire.message.Upstream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One switch in virtual time. Its uplink loses nothing and drains at the budget's rate, and it
  * keeps the real one's reporting schedule, to the nearest step.
  */
-final class VirtualSwitch {
+public final class VirtualSwitch {
+  /** A message for a coordinator, and when it was made, counted from its epoch's start. */
+  public record Made(int atMs, byte[] message) {}
+
   static final int STEP_MS = 125;
   static final int DRAIN_BYTES_PER_MS = Budgets.REPORT_BYTES_PER_MS;
 
@@ -33,7 +40,13 @@ final class VirtualSwitch {
   private static final int TUNING_MS = 250;
   private static final int QUIET_TUNING_MS = 750;
 
-  final int id;
+  /** A real switch sends its statistics about this long after the close. */
+  private static final int STATS_DELAY_MS = 1_000;
+
+  public final int id;
+
+  /** Every message of the open epoch, in the order of their making. */
+  public final List<Made> messages = new ArrayList<>();
 
   /** The open epoch's. */
   final List<byte[]> frames = new ArrayList<>();
@@ -41,7 +54,8 @@ final class VirtualSwitch {
   /** Of the last step; null if it told nothing. */
   @Nullable Progress progress;
 
-  @Nullable TrafficStats stats;
+  /** Of the last sealed epoch. */
+  public @Nullable TrafficStats stats;
 
   /** Bytes that have yet to leave. */
   long backlog;
@@ -62,13 +76,14 @@ final class VirtualSwitch {
   private long trafficBytes;
 
   private int row;
+  private int nowMs;
 
-  VirtualSwitch(int id, Policy policy, SplittableRandom random) {
+  VirtualSwitch(int id, Policy policy, SplittableRandom random, boolean sampledInput) {
     this.id = id;
     counting =
         policy.splitsMemoryEvenly()
             ? new EvenSplitCounting(this::send)
-            : new HighwaterCounting(new Meter(this::send, random, false));
+            : new HighwaterCounting(new Meter(this::send, random, sampledInput));
     if (policy == Policy.NO_EARLY_FLUSH && counting instanceof HighwaterCounting ours) {
       ours.meter().disableEarlyFlush();
     }
@@ -76,7 +91,12 @@ final class VirtualSwitch {
 
   private void send(long unusedEpoch, byte[] message, boolean unusedSealed) {
     frames.add(message);
+    messages.add(new Made(nowMs, message));
     backlog += message.length;
+  }
+
+  private void tell(int atMs, Upstream.Builder message) {
+    messages.add(new Made(atMs, Messages.control(message.build())));
   }
 
   void limitCounters(int counters) {
@@ -93,7 +113,9 @@ final class VirtualSwitch {
   void open(Workload workload, long newEpoch, Plan plan, CompiledPlan program) {
     epoch = newEpoch;
     frames.clear();
-    source = workload.source(id, epoch, epoch);
+    messages.clear();
+    nowMs = 0;
+    source = workload.input(id, epoch, epoch);
     batch.size = 0;
     row = 0;
     schedule.open(records);
@@ -117,6 +139,7 @@ final class VirtualSwitch {
       pressure.hearNetwork(tuning.getBytesAtLeast(), startMs);
     }
     for (int ms = startMs; ms < elapsedMs; ms += OBSERVE_MS) {
+      nowMs = ms;
       observe(ms);
       measureUntil(Epochs.startMs(epoch) + ms + OBSERVE_MS);
       int drained = DRAIN_BYTES_PER_MS * OBSERVE_MS;
@@ -125,19 +148,23 @@ final class VirtualSwitch {
     }
     boolean due = schedule.isProgressDue(isBusy(), elapsedMs) || counting.hasUrgentProgress();
     progress = due ? counting.progress(elapsedMs) : null;
+    if (progress != null) {
+      tell(nowMs, Upstream.newBuilder().setProgress(progress));
+    }
     if (schedule.isFlushDue(elapsedMs)) {
       counting.flush();
     }
     if (closing) {
+      nowMs = elapsedMs;
       observe(elapsedMs);
-      stats =
-          TrafficStatsCodec.decode(
-              counting
-                  .seal()
-                  .setDevice(id)
-                  .setSamplingRate(1)
-                  .setHelpers(SwitchHost.MAX_HELPERS)
-                  .build());
+      InputQuality quality = source.quality(epoch);
+      StatsMessage sealed =
+          TrafficStatsCodec.put(quality.sampling(), counting.seal(quality))
+              .setDevice(id)
+              .setHelpers(SwitchHost.MAX_HELPERS)
+              .build();
+      stats = TrafficStatsCodec.decode(sealed);
+      tell(elapsedMs + STATS_DELAY_MS, Upstream.newBuilder().setStats(sealed));
     }
   }
 

@@ -12,6 +12,7 @@ import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.process.SwitchProcess;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.live.LiveFeed;
+import org.highwater.lab.recording.Player;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
 import org.highwater.traffic.Traces;
@@ -28,26 +29,47 @@ public final class LabSwitch {
 
   private LabSwitch() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws IOException, InterruptedException {
     Map<String, String> options = new HashMap<>();
     for (int i = 0; i + 1 < args.length; i += 2) {
       options.put(args[i], args[i + 1]);
     }
-    System.exit(
-        SwitchProcess.run(() -> switches(options), Integer.parseInt(options.get("--threads"))));
+    int threads = Integer.parseInt(options.get("--threads"));
+    if (options.containsKey("--recording")) {
+      Player player =
+          new Player(Path.of(options.get("--recording")), coordinators(options), threads);
+      for (int id : ids(options)) {
+        player.add(id, credentials(options, id));
+      }
+      player.follow(Path.of(options.get("--playlist")));
+    } else {
+      System.exit(SwitchProcess.run(() -> switches(options), threads));
+    }
+  }
+
+  private static int[] ids(Map<String, String> options) {
+    return DeviceSet.parse(requireNonNull(options.get("--switches"))).stream().toArray();
+  }
+
+  private static List<String> coordinators(Map<String, String> options) {
+    return List.of(requireNonNull(options.get("--coordinators")).split(","));
+  }
+
+  private static Credentials credentials(Map<String, String> options, int id) {
+    Path tls = Path.of(options.get("--tls"));
+    return new Credentials(
+        tls.resolve("ca.pem"),
+        tls.resolve("switch-" + id + ".pem"),
+        tls.resolve("switch-" + id + ".key"));
   }
 
   private static List<SwitchSettings> switches(Map<String, String> options) throws IOException {
     Path tls = Path.of(options.get("--tls"));
-    List<String> coordinators = List.of(requireNonNull(options.get("--coordinators")).split(","));
+    List<String> coordinators = coordinators(options);
     SourceOpener sources = sources(options);
     List<SwitchSettings> switches = new ArrayList<>();
-    for (int id : DeviceSet.parse(requireNonNull(options.get("--switches"))).stream().toArray()) {
-      Credentials credentials =
-          new Credentials(
-              tls.resolve("ca.pem"),
-              tls.resolve("switch-" + id + ".pem"),
-              tls.resolve("switch-" + id + ".key"));
+    for (int id : ids(options)) {
+      Credentials credentials = credentials(options, id);
       Path revoked = tls.resolve("switch-" + id + ".revoked");
       switches.add(
           new SwitchSettings(id, coordinators, credentials, sources.open(id), List.of(), revoked));

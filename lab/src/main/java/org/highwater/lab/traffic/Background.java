@@ -39,6 +39,7 @@ final class Background {
   private final long sharedSeed;
   private final long keySalt;
   private final int trainMask;
+  private final int trainFactor;
   private final TrafficPhase phase;
   private final int[] blocks;
 
@@ -54,14 +55,16 @@ final class Background {
     records = phase.records(id, epoch);
     startMs = Epochs.startMs(epoch);
     msPerRecord = ((long) Epochs.LENGTH_MS << 48) / records;
-    double slots = slotsFor((double) records / workload.profile().recordsPerPair());
+    Profile profile = phase.profileAt(id);
+    double slots = slotsFor((double) records / profile.recordsPerPair());
     slotsPerRecord = (long) (slots / records * 0x1p32);
     octaves = octavesUpTo(1 + slots / HEAD_SLOTS);
     recordSeed = HashRandom.of(phase.draw(Purpose.RECORDS, id), epoch);
     ownSeed = phase.draw(Purpose.OWN_FLOWS, id);
     sharedSeed = phase.draw(Purpose.SHARED_FLOWS, phase.region(id));
     keySalt = phase.draw(Purpose.KEYS, 0);
-    trainMask = workload.profile().hasSinglePackets() ? 0 : -1;
+    trainMask = profile.hasSinglePackets() ? 0 : -1;
+    trainFactor = profile.trainFactor();
     link =
         workload.profile() == Profile.BACKBONE
             ? new BackboneLink(id, records, recordSeed, ownSeed)
@@ -184,7 +187,7 @@ final class Background {
       long ports = ((flow * HashRandom.GOLDEN) >>> 32) ^ (draw & 1) * 0x1_0001;
       long drawn = (ports | Services.sessionFlags((int) draw >>> 1)) & Services.DRAWN[service];
       int train = Services.EXTRA_PACKETS[(int) (flow >>> 44) & 1023] & Services.BULK[service];
-      long count = 1L + (train & trainMask);
+      long count = (1L + (train & trainMask)) * trainFactor;
       header[row] = Services.HEADER[service] | drawn | (Header.V6 & v6Mask(origin));
       packets[row] = count;
       bytes[row] = count * (Services.PACKET_BYTES[service] - (draw >>> 5 & 15));

@@ -32,7 +32,9 @@ public record Event(Kind kind, long epoch, long epochs) {
     STORM_DOWN,
 
     /** As {@link #STORM_UP}, with ten times the records. */
-    STORM_TENFOLD;
+    STORM_TENFOLD,
+    /** The flood that {@link Botnet} describes. */
+    BOTNET;
 
     @Override
     public String toString() {

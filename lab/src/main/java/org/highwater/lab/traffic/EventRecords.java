@@ -75,6 +75,7 @@ public final class EventRecords {
           scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : 1_470);
         }
       }
+      case BOTNET -> Botnet.addRecords(workload, id, epoch, records);
       case STORM_UP, STORM_DOWN, STORM_TENFOLD -> {}
     }
   }
@@ -134,7 +135,7 @@ public final class EventRecords {
     records.add(new PlantedRecord(src, dst, header, (whole + 1_399) / 1_400, whole));
   }
 
-  private static int address(String text) {
+  static int address(String text) {
     int address = 0;
     for (String octet : text.replace("/24", "").split("\\.")) {
       address = address << 8 | Integer.parseInt(octet);

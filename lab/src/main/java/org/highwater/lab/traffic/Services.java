@@ -135,7 +135,7 @@ public final class Services {
   }
 
   public static double packetsPerRecord(Profile profile, Service service) {
-    return service.bulk() && !profile.hasSinglePackets() ? MEAN_TRAIN : 1;
+    return (service.bulk() && !profile.hasSinglePackets() ? MEAN_TRAIN : 1) * profile.trainFactor();
   }
 
   public static double bytesPerRecord(Profile profile, Service service) {

@@ -9,7 +9,7 @@ import org.highwater.core.time.Epochs;
  * @param volume relative to the profile's
  */
 record TrafficPhase(Workload workload, long seed, double volume) {
-  /** One switch in this many is busy, in the profile {@code wide}. */
+  /** One switch in this many is busy, in the profiles {@code wide} and {@code carrier}. */
   private static final int BUSY_ONE_IN = 100;
 
   private static final double GOLDEN_RATIO = 0.6180339887498949;
@@ -60,11 +60,19 @@ record TrafficPhase(Workload workload, long seed, double volume) {
     Profile profile = workload.profile();
     double rate = profile.meanRecordsPerSecond();
     if (!profile.isFullLink()) {
-      boolean busy = id / BUSY_ONE_IN < busySwitches(workload) && id % BUSY_ONE_IN == firstBusy();
-      rate = busy ? profile.busyRecordsPerSecond() : rate * size(id);
+      rate = isBusy(id) ? profile.busyRecordsPerSecond() : rate * size(id);
       rate *= 0.95 + 0.1 * HashRandom.fraction(HashRandom.of(draw(Purpose.NOISE, id), epoch));
     }
     return Math.max(1, Math.round(rate * workload.load() * volume * Epochs.LENGTH_MS / 1000));
+  }
+
+  /** The profile whose kind of records this switch has. */
+  Profile profileAt(int id) {
+    return isBusy(id) ? workload.profile().ofBusySwitches() : workload.profile();
+  }
+
+  private boolean isBusy(int id) {
+    return id / BUSY_ONE_IN < busySwitches(workload) && id % BUSY_ONE_IN == firstBusy();
   }
 
   /** Three switches in four, of the busy ones too. */

@@ -2,6 +2,7 @@ package org.highwater.lab.traffic;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 
@@ -73,9 +74,20 @@ public record Workload(
     return new Workload(profile, seed, switches, load, startEpoch, more);
   }
 
-  /** A switch's endless traffic, from {@link #startEpoch} until it is told to skip ahead. */
+  /**
+   * What a switch sees of its endless traffic, from {@link #startEpoch} until it is told to skip
+   * ahead.
+   */
   public RecordSource source(int id) {
-    return source(id, startEpoch, Long.MAX_VALUE);
+    return input(id, startEpoch, Long.MAX_VALUE);
+  }
+
+  /** What a switch sees of its traffic in the given epochs: all of it, or its router's samples. */
+  public RecordSource input(int id, long firstEpoch, long lastEpoch) {
+    RecordSource traffic = source(id, firstEpoch, lastEpoch);
+    return profile.samplingRate() == 1
+        ? traffic
+        : new SampledSource(traffic, profile.samplingRate(), HashRandom.of(seed, id, firstEpoch));
   }
 
   /** A switch's traffic in the given epochs, both included. */
@@ -98,7 +110,8 @@ public record Workload(
 
   /** The packets that a switch's {@link #records} hold on average. */
   public double expectedPackets(int id, long epoch) {
-    return records(id, epoch) * Services.packetsPerRecord(profile);
+    return records(id, epoch)
+        * Services.packetsPerRecord(TrafficPhase.at(this, epoch).profileAt(id));
   }
 
   /** The whole network's records in an average epoch without events. */
@@ -112,7 +125,15 @@ public record Workload(
 
   /** The whole network's bytes in an average epoch without events. */
   public double nominalBytes() {
-    return nominalRecords() * Services.bytesPerRecord(profile);
+    return nominalRecords() * meanOverRecords(Services::bytesPerRecord);
+  }
+
+  /** The mean of a figure that differs between the busy switches' records and the others'. */
+  public double meanOverRecords(ToDoubleFunction<Profile> figure) {
+    double busy = (double) TrafficPhase.busySwitches(this) * profile.busyRecordsPerSecond();
+    double busyShare = busy * load * Epochs.LENGTH_MS / 1000 / nominalRecords();
+    double usual = figure.applyAsDouble(profile);
+    return usual + busyShare * (figure.applyAsDouble(profile.ofBusySwitches()) - usual);
   }
 
   /** Has no spaces, so that it can go on a command line. */

@@ -190,6 +190,7 @@ class ScenariosIT {
             DeviceSet.EMPTY,
             Duration.ofSeconds(2),
             false,
+            null,
             line -> {}),
         workload);
   }

@@ -84,6 +84,11 @@ public record EpochTrailer(
     return sampling.rate();
   }
 
+  public EpochTrailer withPlan(long version, long baseVersion) {
+    return new EpochTrailer(
+        version, baseVersion, bytes, packets, sampling, lists, secretVersion, unknownFields, loss);
+  }
+
   public EpochTrailer withSecret(long version) {
     return new EpochTrailer(
         planVersion,

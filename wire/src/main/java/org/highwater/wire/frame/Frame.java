@@ -121,10 +121,16 @@ public final class Frame {
 
   /** An epoch's last frame, with a changed seal. */
   public static byte[] resealed(byte[] message, UnaryOperator<EpochTrailer> change) {
+    FrameHead head = FrameHead.read(message);
+    return withHead(message, head.epoch(), change.apply(requireNonNull(head.seal())));
+  }
+
+  /** The same reports at the same place in the sequence, for this epoch and with this seal. */
+  public static byte[] withHead(byte[] message, long epoch, @Nullable EpochTrailer seal) {
     ByteSource source = new ByteSource(message);
     FrameHead head = FrameHead.read(source);
     ByteSink sink = new ByteSink();
-    writeHead(sink, head.epoch(), head.sequence(), change.apply(requireNonNull(head.seal())));
+    writeHead(sink, epoch, head.sequence(), seal);
     return sink.append(message, source.position(), source.remaining()).toArray();
   }
 

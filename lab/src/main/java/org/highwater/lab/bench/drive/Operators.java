@@ -86,6 +86,11 @@ public final class Operators implements AutoCloseable {
     audience.follow(admitted);
   }
 
+  /** Always through the same coordinator, which therefore knows of every earlier submission. */
+  public Submission submitUnfollowed(Purpose purpose, int operator, Query query) {
+    return offer(clients.getFirst(), purpose, operator, query);
+  }
+
   /** Submits, and follows if it is admitted. */
   public Submission submit(Purpose purpose, int operator, Query query) {
     Submission submission = offer(client(), purpose, operator, query);

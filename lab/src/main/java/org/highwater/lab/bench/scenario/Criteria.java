@@ -12,6 +12,11 @@ final class Criteria {
   /** The target for answers that are {@code ok}, and for contributors (docs/reference/bench.md). */
   static final double NEARLY_ALL = 0.999;
 
+  /**
+   * The target for answers that are {@code ok} under ten times the traffic, or a botnet's flood.
+   */
+  static final double OK_IN_THE_WORST_STORMS = 0.7;
+
   private Criteria() {}
 
   static Check allAdmitted(Figures figures) {
@@ -31,6 +36,24 @@ final class Criteria {
     return Check.of(
         "99.9% of switches, of traffic and of the busiest contributing",
         least >= NEARLY_ALL, "%.3f%% at the least", 100 * least);
+  }
+
+  static Check nearlyAllContributeInEveryEpoch(Figures figures) {
+    double least =
+        figures.leastInAnEpoch(
+            epoch -> Math.min(epoch.contributing().switches(), epoch.contributing().traffic()));
+    return Check.of(
+        "99.9% of switches and of traffic in every epoch",
+        least >= NEARLY_ALL, "%.3f%% at the least", 100 * least);
+  }
+
+  static Check okInEveryEpoch(Figures figures, double share) {
+    double least = figures.leastInAnEpoch(Figures.Epoch::shareOk);
+    return Check.of(
+        Math.round(100 * share) + "% ok in every epoch",
+        least >= share,
+        "%.2f%% at the least",
+        100 * least);
   }
 
   static Check onTime(Figures figures) {

@@ -23,6 +23,7 @@ public interface Scenario {
           "storm-up",
           "storm-down",
           "storm-tenfold",
+          "botnet",
           "churn",
           "dense",
           "dense-distinct",
@@ -47,6 +48,7 @@ public interface Scenario {
       case "storm-up" -> new Storm(Event.Kind.STORM_UP);
       case "storm-down" -> new Storm(Event.Kind.STORM_DOWN);
       case "storm-tenfold" -> new Storm(Event.Kind.STORM_TENFOLD);
+      case "botnet" -> new BotnetAttack();
       case "churn" -> new ChurnThenGreed();
       case "dense" -> new Dense(0.5);
       case "dense-distinct" -> new Dense(Examples.SUPERSPREADERS.epsilon());

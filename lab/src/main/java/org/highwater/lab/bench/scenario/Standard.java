@@ -6,7 +6,7 @@ import org.highwater.lab.bench.score.Figures;
 import org.highwater.lab.bench.score.Outcome;
 
 /** The standard mix with churn, on steady traffic. */
-final class Standard implements Scenario {
+final class Standard implements RecordableScenario {
   @Override
   public Defaults defaults() {
     return Defaults.wide(60);

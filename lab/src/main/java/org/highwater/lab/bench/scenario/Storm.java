@@ -15,7 +15,7 @@ import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 
 /** Hot keys and entry points change on all switches at once, and so does the volume. */
-final class Storm implements Scenario {
+final class Storm implements RecordableScenario {
   private static final int EPOCHS_TO_RECOVER = 2;
   private static final int EPOCHS_WATCHED = 5;
 
@@ -60,6 +60,16 @@ final class Storm implements Scenario {
             "%,.0f MB before, %,.0f MB after",
             before / 0x1p20,
             after / 0x1p20));
+  }
+
+  /** No generator competes for the cores here, so every epoch is held to the full targets. */
+  @Override
+  public List<Check> recordedCriteria(Outcome outcome, Figures figures) {
+    double shareOk = kind == Event.Kind.STORM_TENFOLD ? Criteria.OK_IN_THE_WORST_STORMS : 0.95;
+    return List.of(
+        Criteria.onTime(figures),
+        Criteria.nearlyAllContributeInEveryEpoch(figures),
+        Criteria.okInEveryEpoch(figures, shareOk));
   }
 
   private static Check recovered(Outcome outcome, long storm) {

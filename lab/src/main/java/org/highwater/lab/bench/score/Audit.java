@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -51,6 +52,20 @@ public final class Audit {
       audit.exactly += rounds.get(i).size();
       audit.exactEpochs.add(rounds.get(i).get(0).answer().epoch());
     }
+    return audit;
+  }
+
+  /** With a check that is fast enough to take every answer whole. */
+  public static Audit ofEveryAnswer(
+      Workload workload,
+      Transcript transcript,
+      List<ExpectedAnswer> dues,
+      Function<List<Claim>, List<Wrong>> check) {
+    Audit audit = new Audit(workload);
+    List<Claim> claims = audit.checkForms(transcript, dues);
+    audit.note(check.apply(claims));
+    audit.exactly = claims.size();
+    claims.forEach(claim -> audit.exactEpochs.add(claim.answer().epoch()));
     return audit;
   }
 

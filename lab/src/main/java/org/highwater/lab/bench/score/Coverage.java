@@ -51,7 +51,7 @@ public record Coverage(double switches, double traffic, double busiest) {
 
   private static long[] records(Outcome outcome, long epoch, DeviceSet devices) {
     return devices.stream()
-        .mapToLong(id -> outcome.workload().records(id, epoch))
+        .mapToLong(id -> outcome.workload().records(id, outcome.trafficEpoch().applyAsLong(epoch)))
         .sorted()
         .toArray();
   }

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
@@ -122,6 +123,15 @@ public record Figures(
             .map(due -> requireNonNull(due.submission().saved()).id() + " epoch " + due.epoch())
             .toList(),
         series(outcome));
+  }
+
+  /** The lowest value of a figure in any measured epoch; NaN if there is none. */
+  public double leastInAnEpoch(ToDoubleFunction<Epoch> figure) {
+    return series.stream()
+        .filter(each -> each.epoch() >= firstEpoch)
+        .mapToDouble(figure)
+        .min()
+        .orElse(Double.NaN);
   }
 
   private static Admitted admitted(List<Submission> offered) {

@@ -1,6 +1,7 @@
 package org.highwater.lab.bench.score;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
@@ -9,6 +10,7 @@ import org.highwater.lab.traffic.Workload;
 /**
  * All that a run saw.
  *
+ * @param trafficEpoch from an epoch of the run to the workload's, which differ if it is recorded
  * @param healthy the switches that are expected to contribute
  * @param firstEpoch the first that is measured. Earlier answers must be there and right too
  * @param admitMs how long the mix took to submit
@@ -16,6 +18,7 @@ import org.highwater.lab.traffic.Workload;
  */
 public record Outcome(
     Workload workload,
+    LongUnaryOperator trafficEpoch,
     DeviceSet healthy,
     long firstEpoch,
     long lastEpoch,

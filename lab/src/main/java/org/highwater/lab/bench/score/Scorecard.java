@@ -10,6 +10,7 @@ import java.util.List;
  * The result of a run.
  *
  * @param format rises if a figure's meaning ever changes
+ * @param recorded whether the reports came from a recording, and not from running switches
  * @param machine the one that the benchmark ran on
  * @param promises what every run must show
  * @param criteria what this scenario must show as well
@@ -17,6 +18,7 @@ import java.util.List;
 public record Scorecard(
     int format,
     String scenario,
+    boolean recorded,
     String machine,
     int coordinators,
     List<Check> promises,

@@ -32,7 +32,12 @@ final class ScorecardText {
 
   private void setting(Scorecard report) {
     Figures figures = report.figures();
-    row("run", "%s on %s", report.scenario(), figures.workload());
+    row(
+        "run",
+        "%s on %s%s",
+        report.scenario(),
+        figures.workload(),
+        report.recorded() ? ", recorded" : "");
     row(
         "",
         "%d epochs, %d coordinators, %d healthy switches, %d clients; %s",
@@ -101,7 +106,8 @@ final class ScorecardText {
     line(
         "%s admitted=%d/%d ok=%.3f%% switches=%.3f%% traffic=%.3f%% wrong=%d missing=%d"
             + " wait_p50_ms=%.0f wait_p99_ms=%.0f wait_max_ms=%.0f read_p99_ms=%.0f"
-            + " reply_p99_ms=%.0f cpu_ms=%.0f upstream_bytes=%.0f",
+            + " reply_p99_ms=%.0f cpu_ms=%.0f upstream_bytes=%.0f read_max_ms=%.0f"
+            + " fewest_switches=%.3f%% reports=%s",
         !report.keptPromises() ? "BROKEN" : report.metCriteria() ? "PASSED" : "FAILED",
         figures.mix().admitted(),
         figures.mix().offered(),
@@ -116,7 +122,10 @@ final class ScorecardText {
         figures.readMs().p99(),
         figures.replyMs().p99(),
         figures.usage().coordinatorCpuMsPerEpoch(),
-        figures.usage().upstreamBytesPerEpoch());
+        figures.usage().upstreamBytesPerEpoch(),
+        figures.readMs().max(),
+        100 * figures.leastInAnEpoch(epoch -> epoch.contributing().switches()),
+        report.recorded() ? "recorded" : "live");
   }
 
   private void checks(List<Check> checks) {

@@ -11,10 +11,15 @@ import java.util.stream.IntStream;
 import org.highwater.client.AnswerEvent;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.drive.Subscribers;
 
 /** The answers that clients read, each with the moment at which it was first read. */
 public final class Transcript {
+  /** How long after the last close the run waits for missing answers. Chosen by judgement. */
+  private static final int ANSWER_TIMEOUT_MS = 20_000;
+
   private final Map<Name, Read> reads = new HashMap<>();
   private final List<Answer> changed = new ArrayList<>();
 
@@ -25,6 +30,21 @@ public final class Transcript {
   public void add(List<AnswerEvent> events) {
     List<Answer> answers = events.parallelStream().map(AnswerEvent::answer).toList();
     IntStream.range(0, events.size()).forEach(i -> add(answers.get(i), events.get(i)));
+  }
+
+  /** Adds what the streams have read, until no answer is missing or it is too late for any. */
+  public List<ExpectedAnswer> awaitDues(
+      Subscribers streams, List<Submission> submissions, long lastEpoch)
+      throws InterruptedException {
+    while (true) {
+      boolean lastTry = System.currentTimeMillis() > Epochs.closeMs(lastEpoch) + ANSWER_TIMEOUT_MS;
+      add(streams.drain());
+      List<ExpectedAnswer> dues = dues(submissions, lastEpoch);
+      if (lastTry || dues.stream().noneMatch(ExpectedAnswer::isMissing)) {
+        return dues;
+      }
+      Thread.sleep(1_000);
+    }
   }
 
   /** Every answer that the admitted queries are owed up to an epoch, read or not. */

@@ -72,10 +72,22 @@ class FiguresTest {
     Audit audit = Audit.of(WORKLOAD, transcript, dues, Duration.ofHours(1));
     Outcome outcome =
         new Outcome(
-            WORKLOAD, BOTH, 10, 11, submissions, 1, dues, audit, List.of(), 1, 0, List.of());
+            WORKLOAD,
+            epoch -> epoch,
+            BOTH,
+            10,
+            11,
+            submissions,
+            1,
+            dues,
+            audit,
+            List.of(),
+            1,
+            0,
+            List.of());
     Figures figures = Figures.of(outcome);
     Scorecard report =
-        new Scorecard(1, "", "", 1, Check.promises(outcome, figures), List.of(), figures);
+        new Scorecard(1, "", false, "", 1, Check.promises(outcome, figures), List.of(), figures);
     assertThat(report.json()).contains("\"wait_ms\"");
     assertThat(report.table()).contains("wait_p99_ms=");
     return figures;

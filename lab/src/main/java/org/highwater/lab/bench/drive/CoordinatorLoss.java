@@ -1,0 +1,80 @@
+package org.highwater.lab.bench.drive;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabProcess;
+
+/** A benchmark's fault: coordinators are killed just before a close, and return 6 s later. */
+public enum CoordinatorLoss {
+  /** The log's leader. */
+  KILL_LEADER(true, 0),
+  /** One that does not lead. */
+  KILL_ONE(false, 1),
+  /** The leader and one more. */
+  KILL_TWO(true, 1);
+
+  /** The victims then hold nearly a whole epoch's reports, and the close finds them unsuspected. */
+  private static final int BEFORE_CLOSE_MS = 50;
+
+  private static final int AWAY_MS = 6_000;
+  private static final int EPOCHS_BEFORE = 3;
+
+  /** Long enough for the victims to start, and for their switches to move back to them. */
+  private static final int EPOCHS_AFTER = 8;
+
+  private final boolean killsLeader;
+  private final int followers;
+
+  CoordinatorLoss(boolean killsLeader, int followers) {
+    this.killsLeader = killsLeader;
+    this.followers = followers;
+  }
+
+  /** The fewest voters that keep a majority through it. */
+  public int votersNeeded() {
+    return 2 * (followers + (killsLeader ? 1 : 0)) + 1;
+  }
+
+  /**
+   * Waits for its moment, and returns when the victims have been started again.
+   *
+   * @param fromEpoch the first of the storm, or else of the measurement
+   * @return the last epoch in which its effects must be watched
+   */
+  public long strike(
+      Cluster cluster, HighwaterClient client, long fromEpoch, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    long epoch = Math.max(fromEpoch + EPOCHS_BEFORE, WallClock.epoch() + 1);
+    long killMs = Epochs.closeMs(epoch) - BEFORE_CLOSE_MS;
+    WallClock.until(killMs - 1_000);
+    String leader = client.call(Request.get("/v1/status")).path("leader").asText();
+    List<String> names = cluster.coordinators().stream().map(LabProcess::name).toList();
+    if (!names.contains(leader)) {
+      throw new IOException("the log had no leader when " + this + " was due");
+    }
+    String[] victims =
+        Stream.concat(
+                Stream.of(leader).filter(_ -> killsLeader),
+                names.stream().filter(name -> !name.equals(leader)).limit(followers))
+            .toArray(String[]::new);
+    WallClock.until(killMs);
+    cluster.kill(victims);
+    progress.accept(
+        "killed %s in epoch %d, while %s led".formatted(List.of(victims), epoch, leader));
+    WallClock.until(killMs + AWAY_MS);
+    cluster.restart(victims);
+    return epoch + EPOCHS_AFTER;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,0 +1,59 @@
+package org.highwater.lab.bench.recorded;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.DeviceSet;
+
+/**
+ * Divides this process's cores: three quarters among the coordinators, and the rest for the players
+ * and the clients. Where that leaves a coordinator without one of its own, all share all.
+ */
+record CoreAssignment(List<Integer> cores, int coordinators) {
+  private static final String ALLOWED = "Cpus_allowed_list:";
+
+  static CoreAssignment forThisProcess(int coordinators) throws IOException {
+    String allowed =
+        Files.readAllLines(Path.of("/proc/self/status")).stream()
+            .filter(line -> line.startsWith(ALLOWED))
+            .findAny()
+            .orElseThrow();
+    // Linux writes a set of cores as Highwater writes a set of switches.
+    return new CoreAssignment(
+        DeviceSet.parse(allowed.substring(ALLOWED.length()).strip()).stream().boxed().toList(),
+        coordinators);
+  }
+
+  String ofCoordinator(int index) {
+    return list(
+        index * forCoordinators() / coordinators, (index + 1) * forCoordinators() / coordinators);
+  }
+
+  String ofPlayers() {
+    return list(forCoordinators(), cores.size());
+  }
+
+  String all() {
+    return list(0, cores.size());
+  }
+
+  static void pinThisProcess(String list) throws IOException, InterruptedException {
+    String pid = Long.toString(ProcessHandle.current().pid());
+    new ProcessBuilder("taskset", "--all-tasks", "--cpu-list", "--pid", list, pid)
+        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start()
+        .waitFor();
+  }
+
+  private int forCoordinators() {
+    return cores.size() * 3 / 4;
+  }
+
+  private String list(int from, int to) {
+    List<Integer> chosen = forCoordinators() < coordinators ? cores : cores.subList(from, to);
+    return chosen.stream().map(String::valueOf).collect(Collectors.joining(","));
+  }
+}

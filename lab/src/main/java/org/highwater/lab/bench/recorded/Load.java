@@ -1,0 +1,45 @@
+package org.highwater.lab.bench.recorded;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.query.Query;
+import org.highwater.lab.recording.FleetRecording;
+import org.highwater.lab.traffic.Event;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * All that a recording depends on, apart from the code.
+ *
+ * @param workload in the recording's epochs
+ * @param offered the queries, in the order of their submission
+ */
+record Load(Workload workload, List<Query> offered, double headroom, int voters, int nonVoters) {
+  /** The storm or attack, if there is one. */
+  Optional<Event> event() {
+    return workload.events().stream()
+        .filter(event -> event.epoch() == FleetRecording.EVENT_EPOCH)
+        .findAny();
+  }
+
+  long lastEpoch() {
+    return event().isPresent() ? FleetRecording.LAST_EPOCH : FleetRecording.EVENT_EPOCH - 1;
+  }
+
+  DeviceSet enrolled() {
+    return DeviceSet.parse("0-" + (workload.switches() - 1));
+  }
+
+  Catalog catalog(Plan plan) {
+    List<Member> members =
+        IntStream.range(0, voters + nonVoters)
+            .mapToObj(index -> new Member("coordinator-" + index, "", "", "", "", index < voters))
+            .toList();
+    return new Catalog(plan, enrolled(), members, Set.of());
+  }
+}

@@ -1,0 +1,251 @@
+package org.highwater.lab.bench.recorded;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.Bench;
+import org.highwater.lab.bench.drive.Operators;
+import org.highwater.lab.bench.drive.ResourceMonitor;
+import org.highwater.lab.bench.drive.ResourceUsage;
+import org.highwater.lab.bench.drive.Submission;
+import org.highwater.lab.bench.drive.WallClock;
+import org.highwater.lab.bench.scenario.RecordableScenario;
+import org.highwater.lab.bench.scenario.Scenario;
+import org.highwater.lab.bench.score.Audit;
+import org.highwater.lab.bench.score.Check;
+import org.highwater.lab.bench.score.ExpectedAnswer;
+import org.highwater.lab.bench.score.Figures;
+import org.highwater.lab.bench.score.Outcome;
+import org.highwater.lab.bench.score.Scorecard;
+import org.highwater.lab.bench.score.Transcript;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabProcess;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.recording.FleetRecording;
+import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.traffic.Workload;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a scenario whose reports are recorded. The coordinators, their TLS connections and the
+ * clients are real. The queries are those that were admitted when the load was recorded, and they
+ * do not churn. Use {@link #labSpec}, then {@link #drive}, and {@link #score} once the cluster has
+ * stopped.
+ */
+public final class RecordedBench {
+  /**
+   * Each has a connection to every holder of its reports, and a process has limited descriptors.
+   */
+  private static final int SWITCHES_PER_PLAYER = 2_000;
+
+  private final Bench.Settings settings;
+  private final RecordableScenario scenario;
+  private final Recordings store;
+  private final Load load;
+  private final int watches;
+  private final FleetRecording recording;
+  private final CoreAssignment cores;
+  private final Transcript transcript = new Transcript();
+  private @Nullable Played played;
+
+  private record Played(
+      Playlist playlist,
+      long lastEpoch,
+      List<Submission> submissions,
+      double admitMs,
+      List<ExpectedAnswer> dues,
+      List<ResourceUsage> readings,
+      Operators operators) {}
+
+  /** Makes the recording, unless the store has it. */
+  public RecordedBench(
+      Bench.Settings settings,
+      Workload calm,
+      double headroom,
+      int voters,
+      int nonVoters,
+      Recordings store)
+      throws IOException {
+    if (!(Scenario.named(settings.scenario()) instanceof RecordableScenario recordable)) {
+      throw new IllegalArgumentException(
+          settings.scenario() + " cannot be recorded: choose standard, a storm or botnet");
+    }
+    this.settings = settings;
+    this.store = store;
+    scenario = recordable;
+    List<Query> offered = new ArrayList<>(scenario.watchedQueries(calm));
+    watches = offered.size();
+    offered.addAll(StandardMix.queries(calm, settings.queries()));
+    load =
+        new Load(
+            scenario.plant(calm, FleetRecording.EVENT_EPOCH - 1),
+            offered,
+            headroom,
+            voters,
+            nonVoters);
+    cores = CoreAssignment.forThisProcess(voters + nonVoters);
+    recording = store.of(load, settings.progress());
+    // The coordinators need the memory that recording took.
+    System.gc();
+  }
+
+  public LabSpec labSpec(Path directory) {
+    int switches = load.workload().switches();
+    LabSpec spec =
+        new LabSpec(
+            directory,
+            new SwitchTraffic.Recorded(recording.directory(), playlistFile(directory), switches));
+    for (int index = 0; index < cores.coordinators(); index++) {
+      spec.pin("coordinator-" + index, cores.ofCoordinator(index));
+    }
+    String ofPlayers = cores.ofPlayers();
+    IntStream.range(0, switches).forEach(id -> spec.pin("switch-" + id, ofPlayers));
+    return spec.switchesPerProcess(SWITCHES_PER_PLAYER);
+  }
+
+  public void drive(Cluster cluster) throws IOException, InterruptedException {
+    Files.deleteIfExists(playlistFile(cluster.directory()));
+    CoreAssignment.pinThisProcess(cores.ofPlayers());
+    try (Operators operators = new Operators(cluster.apis(), cluster.token());
+        ResourceMonitor gauges = new ResourceMonitor(cluster, load.workload().switches())) {
+      long startNanos = System.nanoTime();
+      List<Submission> submissions = submit(operators);
+      double admitMs = (System.nanoTime() - startNanos) / 1e6;
+      Playlist playlist = startPlayers(cluster, submissions);
+      operators.follow(submissions);
+      long lastEpoch = playThrough(cluster, operators, playlist);
+      List<ResourceUsage> readings = gauges.stop();
+      List<ExpectedAnswer> dues =
+          transcript.awaitDues(operators.audience(), submissions, lastEpoch).stream()
+              .filter(due -> due.epoch() >= playlist.firstEpoch())
+              .toList();
+      played = new Played(playlist, lastEpoch, submissions, admitMs, dues, readings, operators);
+    }
+  }
+
+  public Scorecard score() throws IOException, InterruptedException {
+    CoreAssignment.pinThisProcess(cores.all());
+    Played run = requireNonNull(played);
+    settings.progress().accept("checking " + run.dues().size() + " answers");
+    var check = new RecordingCheck(store, load, recording, run.playlist(), settings.progress());
+    Outcome outcome =
+        new Outcome(
+            load.workload(),
+            run.playlist()::recordedEpoch,
+            load.enrolled().minus(settings.dead()),
+            run.playlist().firstEpoch() + settings.warmUpEpochs(),
+            run.lastEpoch(),
+            run.submissions(),
+            run.admitMs(),
+            run.dues(),
+            Audit.ofEveryAnswer(load.workload(), transcript, run.dues(), check::check),
+            run.readings(),
+            run.operators().audience().clients(),
+            run.operators().audience().moves(),
+            run.operators().failures());
+    Figures figures = Figures.of(outcome);
+    return new Scorecard(
+        Scorecard.FORMAT,
+        settings.title(),
+        true,
+        cores.cores().size() + " cores, Java " + Runtime.version().feature(),
+        cores.coordinators(),
+        Check.promises(outcome, figures),
+        scenario.recordedCriteria(outcome, figures),
+        figures);
+  }
+
+  /** One at a time, so that the queries get the numbers that they have in the recording. */
+  private List<Submission> submit(Operators operators) throws IOException {
+    JsonNode refusal =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("detail", "It did not fit when the load was recorded.");
+    List<Submission> submissions = new ArrayList<>();
+    for (Query query : load.offered()) {
+      var purpose =
+          submissions.size() < watches ? Submission.Purpose.WATCH : Submission.Purpose.MIX;
+      int operator = submissions.size() % StandardMix.OPERATORS;
+      Submission submission =
+          recording.has(query)
+              ? operators.submitUnfollowed(purpose, operator, query)
+              : new Submission(purpose, operator, query, Double.NaN, null, 422, refusal);
+      if (recording.has(query) && !submission.isAdmitted()) {
+        throw new IOException(
+            "the cluster did not take the recorded query "
+                + query.name()
+                + ": "
+                + submission.problem());
+      }
+      submissions.add(submission);
+    }
+    return submissions;
+  }
+
+  private Playlist startPlayers(Cluster cluster, List<Submission> submissions) throws IOException {
+    settings.progress().accept("connecting " + load.workload().switches() + " switches");
+    cluster.restart(
+        cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new));
+    cluster.awaitHealthy();
+    long firstEpoch =
+        submissions.stream()
+            .filter(Submission::isAdmitted)
+            .mapToLong(each -> requireNonNull(each.saved()).firstEpoch())
+            .reduce(Epochs.at(System.currentTimeMillis() + Epochs.DEADLINE_MS) + 1, Math::max);
+    Playlist playlist =
+        load.event()
+            .map(
+                event ->
+                    new Playlist(
+                        firstEpoch, firstEpoch + settings.warmUpEpochs() + 1, event.epochs()))
+            .orElse(new Playlist(firstEpoch, Playlist.NEVER, 0));
+    playlist.write(playlistFile(cluster.directory()));
+    settings.progress().accept("playing from epoch " + firstEpoch);
+    return playlist;
+  }
+
+  /** Returns the last measured epoch, once its resources have been read. */
+  private long playThrough(Cluster cluster, Operators operators, Playlist playlist)
+      throws IOException, InterruptedException {
+    long firstEpoch = playlist.firstEpoch() + settings.warmUpEpochs();
+    WallClock.until(Epochs.startMs(playlist.firstEpoch()) + Epochs.DEADLINE_MS);
+    for (LabProcess player : cluster.switchProcesses()) {
+      if (cluster.handle(player.name()).isEmpty()) {
+        throw new IOException("a player has stopped: see " + player.log());
+      }
+    }
+    long lastEpoch = firstEpoch + settings.epochs() - 1;
+    if (load.event().isPresent()) {
+      firstEpoch = playlist.eventEpoch();
+      lastEpoch =
+          Math.max(
+              lastEpoch,
+              firstEpoch + scenario.lastEpochNeeded(load.workload()) - FleetRecording.EVENT_EPOCH);
+    }
+    if (settings.fault() != null) {
+      lastEpoch =
+          Math.max(
+              lastEpoch,
+              settings
+                  .fault()
+                  .strike(cluster, operators.client(), firstEpoch, settings.progress()));
+    }
+    WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);
+    return lastEpoch;
+  }
+
+  private static Path playlistFile(Path labDirectory) {
+    return labDirectory.resolve("playlist");
+  }
+}

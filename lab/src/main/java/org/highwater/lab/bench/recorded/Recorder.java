@@ -1,0 +1,161 @@
+package org.highwater.lab.bench.recorded;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.decision.AdmissionPolicy;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
+import org.highwater.lab.policy.Policy;
+import org.highwater.lab.policy.VirtualFleet;
+import org.highwater.lab.policy.VirtualSwitch;
+import org.highwater.lab.recording.FleetRecording;
+import org.highwater.lab.recording.Tape;
+import org.highwater.lab.traffic.Workload;
+
+/**
+ * Makes a {@link FleetRecording} with the product's admission, meters and tuner, in virtual time.
+ * Two epochs without queries show admission the traffic, and a third warms the meters up.
+ */
+final class Recorder {
+  private static final long FIRST_QUERIED_EPOCH = FleetRecording.FIRST_CALM_EPOCH - 1;
+
+  /** More do not fit in memory at once. The tuner hears those of one pass in place of all. */
+  private static final int SWITCHES_PER_PASS = 4_000;
+
+  private final Load load;
+  private final Workload workload;
+  private final Consumer<String> progress;
+  private final SplittableRandom random;
+  private final long secret;
+  private final int passes;
+  private final AdmissionPolicy admission;
+
+  Recorder(Load load, Consumer<String> progress) {
+    this.load = load;
+    this.progress = progress;
+    workload = load.workload();
+    random = new SplittableRandom(~workload.seed());
+    secret = random.nextLong();
+    passes = Math.ceilDiv(workload.switches(), SWITCHES_PER_PASS);
+    admission = new AdmissionPolicy(AdmissionSettings.withHeadroom(load.headroom()));
+  }
+
+  void recordInto(Path directory) throws IOException {
+    admission.refresh(trafficWithoutQueries(), load.catalog(planOf(List.of())));
+    Plan plan = admit();
+    progress.accept(
+        "recording %d of %d queries".formatted(plan.queries().size(), load.offered().size()));
+    long mergeCapacity =
+        admission.capacity(load.catalog(plan)).budgets().get(Budget.MERGE.ordinal()).limit();
+    for (int pass = 0; pass < passes; pass++) {
+      VirtualFleet fleet = fleet(pass);
+      fleet.tuner.setMergeCapacity(mergeCapacity);
+      for (long epoch = FIRST_QUERIED_EPOCH; epoch <= load.lastEpoch(); epoch++) {
+        run(fleet, epoch, plan);
+        if (epoch >= FleetRecording.FIRST_CALM_EPOCH) {
+          append(fleet, FleetRecording.tapeFile(directory, epoch));
+          progress.accept(
+              "recorded epoch %d of %d, in pass %d of %d"
+                  .formatted(epoch, load.lastEpoch(), pass + 1, passes));
+        }
+      }
+    }
+    FleetRecording.writePlan(directory, plan);
+  }
+
+  private List<TrafficStats> trafficWithoutQueries() {
+    List<TrafficStats> stats = new ArrayList<>();
+    for (int pass = 0; pass < passes; pass++) {
+      VirtualFleet fleet = fleet(pass);
+      for (long epoch = 0; epoch < FIRST_QUERIED_EPOCH; epoch++) {
+        run(fleet, epoch, planOf(List.of()));
+        fleet.switches.forEach(each -> stats.add(requireNonNull(each.stats)));
+      }
+    }
+    return stats;
+  }
+
+  /**
+   * Admission under the traffic decides which queries fit, and their envelopes. But the real
+   * cluster will be given those queries while it is idle, and frames name its measurements. So an
+   * idle admission decides which queries share one.
+   */
+  private Plan admit() {
+    AdmissionPolicy idle = new AdmissionPolicy(AdmissionSettings.withHeadroom(load.headroom()));
+    List<PlannedQuery> admitted = new ArrayList<>();
+    List<PlannedQuery> whenIdle = new ArrayList<>();
+    idle.refresh(List.of(), load.catalog(planOf(admitted)));
+    for (Query query : load.offered()) {
+      Catalog catalog = load.catalog(planOf(admitted));
+      if (admission.assess(query, catalog) instanceof Verdict.Admitted underTraffic
+          && idle.assess(query, load.catalog(planOf(whenIdle)))
+              instanceof Verdict.Admitted ifIdle) {
+        long number = admitted.size() + 1L;
+        Measurement measurement =
+            Planner.measurementFor(
+                query, number, ifIdle.ownMeasurement() ? Plan.NONE : catalog.plan());
+        admitted.add(planned(number, query, measurement, underTraffic));
+        whenIdle.add(planned(number, query, measurement, ifIdle));
+      }
+    }
+    return planOf(admitted);
+  }
+
+  private static PlannedQuery planned(
+      long number, Query query, Measurement measurement, Verdict verdict) {
+    return new PlannedQuery(
+        number,
+        query,
+        measurement,
+        verdict.envelope(),
+        FIRST_QUERIED_EPOCH,
+        PlannedQuery.STANDING,
+        number + 1,
+        number + 1);
+  }
+
+  private Plan planOf(List<PlannedQuery> queries) {
+    return new Plan(queries.size() + 1L, 1, 0, secret, workload.switches(), queries);
+  }
+
+  private VirtualFleet fleet(int pass) {
+    return new VirtualFleet(workload, passes, pass, Policy.OURS, random.split());
+  }
+
+  private void run(VirtualFleet fleet, long epoch, Plan plan) {
+    fleet.run(workload, epoch, plan, new PlanCompiler().compile(plan, epoch));
+  }
+
+  private static void append(VirtualFleet fleet, Path file) throws IOException {
+    try (var tape =
+        new DataOutputStream(
+            new BufferedOutputStream(
+                Files.newOutputStream(
+                    file, StandardOpenOption.CREATE, StandardOpenOption.APPEND)))) {
+      for (VirtualSwitch each : fleet.switches) {
+        for (VirtualSwitch.Made made : each.messages) {
+          Tape.append(tape, each.id, made.atMs(), made.message());
+        }
+      }
+    }
+  }
+}

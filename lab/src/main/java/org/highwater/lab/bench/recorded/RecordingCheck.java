@@ -1,0 +1,112 @@
+package org.highwater.lab.bench.recorded;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.highwater.aggregation.merge.LocalMerge;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.query.Query;
+import org.highwater.lab.oracle.Clauses;
+import org.highwater.lab.oracle.Oracle.Claim;
+import org.highwater.lab.oracle.Oracle.Wrong;
+import org.highwater.lab.oracle.Truth;
+import org.highwater.lab.recording.FleetRecording;
+import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.recording.Tape;
+import org.highwater.wire.codec.Messages;
+
+/**
+ * Finds the wrong answers of a recorded run. Each answer must equal what {@link LocalMerge} makes
+ * of its own contributors' recorded reports. That shares code with the coordinators, so its answers
+ * over all switches are held to the oracle's exact counts.
+ */
+record RecordingCheck(
+    Recordings store,
+    Load load,
+    FleetRecording recording,
+    Playlist playlist,
+    Consumer<String> progress) {
+
+  List<Wrong> check(List<Claim> claims) {
+    Map<Long, List<Claim>> byRecordedEpoch =
+        claims.stream()
+            .filter(claim -> !claim.answer().contributors().isEmpty())
+            .collect(
+                Collectors.groupingBy(claim -> playlist.recordedEpoch(claim.answer().epoch())));
+    List<Wrong> wrong = new ArrayList<>();
+    for (long epoch = FleetRecording.FIRST_CALM_EPOCH; epoch <= load.lastEpoch(); epoch++) {
+      List<Answer> ofAllSwitches;
+      try (LocalMerge merge = mergeOf(epoch)) {
+        ofAllSwitches = merge.merge();
+        wrong.addAll(compare(byRecordedEpoch.getOrDefault(epoch, List.of()), merge));
+      }
+      wrong.addAll(checkExactly(epoch, ofAllSwitches));
+    }
+    return wrong;
+  }
+
+  private LocalMerge mergeOf(long epoch) {
+    LocalMerge merge = LocalMerge.onAllCores(epoch, load.catalog(recording.plan()), epoch);
+    for (int id = 0; id < load.workload().switches(); id++) {
+      for (Tape.Entry entry : recording.tape(epoch).entriesOf(id)) {
+        byte[] message = entry.message();
+        if (Messages.isFrame(message)) {
+          merge.add(id, message);
+        }
+      }
+    }
+    return merge;
+  }
+
+  private List<Wrong> compare(List<Claim> claims, LocalMerge merge) {
+    List<Wrong> wrong = new ArrayList<>();
+    claims.stream()
+        .collect(Collectors.groupingBy(claim -> claim.answer().contributors()))
+        .forEach(
+            (contributors, group) -> {
+              merge.forgetAnswers();
+              Map<Long, Answer> references =
+                  merge.merge(contributors).stream()
+                      .collect(Collectors.toMap(Answer::query, answer -> answer));
+              for (Claim claim : group) {
+                long query = claim.answer().query();
+                boolean randomized =
+                    recording.plan().queries().get((int) query - 1).measurement().lossyFilter();
+                List<String> faults =
+                    Differences.between(
+                        claim.answer(), requireNonNull(references.get(query)), randomized);
+                if (!faults.isEmpty()) {
+                  wrong.add(new Wrong(claim, faults));
+                }
+              }
+            });
+    return wrong;
+  }
+
+  private List<Wrong> checkExactly(long epoch, List<Answer> answers) {
+    List<Query> queries = load.offered().stream().filter(recording::has).toList();
+    List<Claim> claims =
+        answers.stream()
+            .map(answer -> new Claim(queries.get((int) answer.query() - 1), answer))
+            .toList();
+    List<Truth> truths;
+    try {
+      truths =
+          new KeptTruths(load, epoch, store.truthFile(load.workload(), epoch))
+              .about(claims, progress);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return IntStream.range(0, claims.size())
+        .mapToObj(i -> new Wrong(claims.get(i), Clauses.faults(answers.get(i), truths.get(i))))
+        .filter(each -> !each.faults().isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,40 @@
+package org.highwater.lab.recording;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
+import org.highwater.core.time.Epochs;
+
+/**
+ * Which recorded epoch is played in each real one.
+ *
+ * @param eventEpoch the real epoch in which the recording's event begins; {@link #NEVER} for none
+ * @param eventEpochs how long it lasts
+ */
+public record Playlist(long firstEpoch, long eventEpoch, long eventEpochs) {
+  /** An epoch that never comes, and whose start is still a {@code long}. */
+  public static final long NEVER = Long.MAX_VALUE / (2 * Epochs.LENGTH_MS);
+
+  static final Playlist SILENCE = new Playlist(NEVER, NEVER, 0);
+
+  public long recordedEpoch(long epoch) {
+    long sinceEvent = epoch - eventEpoch;
+    return sinceEvent < 0 || sinceEvent >= eventEpochs
+        ? FleetRecording.FIRST_CALM_EPOCH + (epoch - firstEpoch) % 2
+        : Math.min(FleetRecording.LAST_EPOCH, FleetRecording.EVENT_EPOCH + sinceEvent);
+  }
+
+  public void write(Path file) throws IOException {
+    Path draft = file.resolveSibling(file.getFileName() + ".new");
+    Files.writeString(draft, firstEpoch + " " + eventEpoch + " " + eventEpochs);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  static Playlist read(Path file) throws IOException {
+    long[] numbers =
+        Stream.of(Files.readString(file).split(" ")).mapToLong(Long::parseLong).toArray();
+    return new Playlist(numbers[0], numbers[1], numbers[2]);
+  }
+}
