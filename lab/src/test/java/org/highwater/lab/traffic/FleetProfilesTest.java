@@ -39,7 +39,10 @@ class FleetProfilesTest {
       traffic.add(sampled.source(id, 1, 1));
     }
 
-    assertThat(samples.records / 55 / 5).isCloseTo(1_000, withinPercentage(15));
+    Workload fleet = Workload.parse("sampled,seed=3");
+    double meanPackets =
+        IntStream.range(0, 1_000).mapToDouble(id -> fleet.expectedPackets(id, 1)).sum() / 1_000;
+    assertThat(meanPackets / 5 / 4_096).isCloseTo(1_000, withinPercentage(3));
     assertThat(samples.packets)
         .isEqualTo(4_096 * samples.records)
         .isCloseTo(traffic.packets, withinPercentage(1));

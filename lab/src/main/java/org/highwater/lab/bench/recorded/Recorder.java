@@ -106,9 +106,11 @@ final class Recorder {
     idle.refresh(List.of(), load.catalog(planOf(admitted)));
     for (Query query : load.offered()) {
       Catalog catalog = load.catalog(planOf(admitted));
-      if (admission.assess(query, catalog) instanceof Verdict.Admitted underTraffic
-          && idle.assess(query, load.catalog(planOf(whenIdle)))
-              instanceof Verdict.Admitted ifIdle) {
+      if (admission.assess(query, catalog) instanceof Verdict.Admitted underTraffic) {
+        if (!(idle.assess(query, load.catalog(planOf(whenIdle)))
+            instanceof Verdict.Admitted ifIdle)) {
+          throw new IllegalStateException("an idle cluster would refuse " + query.name());
+        }
         long number = admitted.size() + 1L;
         Measurement measurement =
             Planner.measurementFor(
