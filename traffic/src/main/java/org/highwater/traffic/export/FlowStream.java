@@ -335,21 +335,14 @@ final class FlowStream implements ExportStream {
     boolean hadPorts =
         (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
     return new ExportedFlow(
+        id,
         durationMs,
         rate,
         start,
         (int) template.value(Element.END_REASON, bytes, at),
         template.absentFields(reverse),
         !hadPorts,
-        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
-        isSoftflowd && Header.proto(one.header[0]) == Header.TCP && !isFromLoopback(one));
-  }
-
-  /** Packets there really have up to 64 kB. */
-  private static boolean isFromLoopback(RecordBatch one) {
-    return Header.isV6(one.header[0])
-        ? one.srcHigh[0] == 0 && one.srcLow[0] == 1
-        : one.srcLow[0] >>> 24 == 127;
+        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds());
   }
 
   /**
