@@ -33,7 +33,7 @@ A client that sends no such header is still stopped: by its suspended token, and
 | only on an order | Thousands of switches would need one, in the middle of a disaster |
 | **its own while that serves; else another that does, after 5 s** | Chosen. A stray cluster gets the switches if the true one is down for 5 s, and keeps them until it is stopped. They are then `missing`, and no answer is wrong |
 
-A switch that moves drops its plan, lists and frames, and takes a new incarnation. The successor of a sealed cluster names its predecessor, and then the switch keeps them, which is why a resize loses no traffic.
+A switch that moves drops its plan, lists and frames, and takes a new incarnation. The successor of a sealed cluster names all its predecessors, and then the switch keeps them, which is why a resize loses no traffic.
 
 On the peer port, a connection counts only after its greeting. Checking the id in heartbeats would have been too late: a stray under a member's name displaces that member's connections as soon as it connects.
 
@@ -62,4 +62,5 @@ A default expiry is checked by the coordinator's own clock while the cluster's t
 ## What failed
 
 - A sealed state's refusal lacked the request's digest, so the API called it a reused idempotency key, a 409 in place of a 503. `RunbookIT` found that.
+- `RunbookIT` failed twice more on a resize. Once the switches never came back, and once an epoch stayed without their traffic. Two faults were then found by reading. A successor looks like a stranger until it has loaded its state, and the switch dropped its answer to a probe and waited for that for ever. And a successor named only the last sealed cluster, so a switch that had missed that one dropped its reports.
 - In one try, 71beb445 admitted no query after its own forced start. The cause was not sought. The recording script now restarts the switches too, and the next try worked.

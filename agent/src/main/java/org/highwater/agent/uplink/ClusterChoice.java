@@ -24,13 +24,13 @@ final class ClusterChoice {
 
   /** Notes a coordinator's message, and returns whether the switch is to act on it. */
   boolean hear(Greeting sender, boolean serving, long nowMs) {
-    if (serving && (cluster.isEmpty() || cluster.equals(sender.getPredecessor()))) {
+    if (serving && (cluster.isEmpty() || sender.getPredecessorsList().contains(cluster))) {
       cluster = sender.getCluster();
     }
     boolean isOwn =
         cluster.isEmpty()
             || cluster.equals(sender.getCluster())
-            || cluster.equals(sender.getPredecessor());
+            || sender.getPredecessorsList().contains(cluster);
     if (serving && isOwn) {
       servedMs = nowMs;
     } else if (serving) {

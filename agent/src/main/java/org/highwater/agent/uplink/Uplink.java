@@ -149,12 +149,18 @@ public final class Uplink implements Connection.Listener {
     restart();
   }
 
-  /** Of another cluster, only the revocations count: the authority is the same. */
+  /**
+   * Of another cluster, only the revocations count: the authority is the same. Its probe is over
+   * too, since it may yet turn out to be a successor.
+   */
   private Downstream heeded(Route route, Downstream said, long now) {
     route.greeting = said.hasGreeting() ? said.getGreeting() : route.greeting;
     return cluster.hear(route.greeting, said.getServing(), now)
         ? said
-        : Downstream.newBuilder().addAllRevokedSerials(said.getRevokedSerialsList()).build();
+        : Downstream.newBuilder()
+            .setProbed(said.getProbed())
+            .addAllRevokedSerials(said.getRevokedSerialsList())
+            .build();
   }
 
   /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */

@@ -48,7 +48,12 @@ class ClusterChoiceTest {
   void itCarriesOnWithTheSuccessorOfASealedCluster() {
     choice.hear(OLD, true, 0);
 
-    assertThat(choice.hear(NEW.toBuilder().setPredecessor("old").build(), true, 60_000)).isTrue();
+    assertThat(
+            choice.hear(
+                NEW.toBuilder().addPredecessors("old").addPredecessors("missed").build(),
+                true,
+                60_000))
+        .isTrue();
     assertThat(choice.moveIfDue(60_000)).as("it keeps its plan and its reports").isEmpty();
     assertThat(choice.hear(OLD, true, 60_000)).isFalse();
   }

@@ -185,9 +185,10 @@ public final class PeerMesh implements Connection.Listener {
   }
 
   /** Call it before the first catalog is set. The arguments are those of a {@link Greeting}. */
-  public void belongTo(String cluster, String predecessor) {
-    if (!cluster.equals(greeting.getCluster()) || !predecessor.equals(greeting.getPredecessor())) {
-      greeting = Greeting.newBuilder().setCluster(cluster).setPredecessor(predecessor).build();
+  public void belongTo(String cluster, List<String> predecessors) {
+    if (!cluster.equals(greeting.getCluster())
+        || !predecessors.equals(greeting.getPredecessorsList())) {
+      greeting = Greeting.newBuilder().setCluster(cluster).addAllPredecessors(predecessors).build();
     }
   }
 

@@ -162,7 +162,7 @@ public final class ReportNode {
     long now = clock.monotonicMs();
     // In this order, so that a node that has caught up greets others with its cluster.
     boolean caughtUp = log.caughtUp();
-    mesh.belongTo(log.cluster(), log.predecessor());
+    mesh.belongTo(log.cluster(), log.predecessors());
     if (caughtUp && !log.catalog().members().isEmpty()) {
       // In this order, so that the catalog is no older than the proof that it is current.
       boolean inTouch = log.inTouch();

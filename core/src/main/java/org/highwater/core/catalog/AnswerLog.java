@@ -57,9 +57,9 @@ public interface AnswerLog {
     return "";
   }
 
-  /** The id of the sealed cluster that this one carries on from; empty if there is none. */
-  default String predecessor() {
-    return "";
+  /** The ids of the sealed clusters that this one carries on from. */
+  default List<String> predecessors() {
+    return List.of();
   }
 
   /** How many keys an epoch the log has room to keep. It binds only while a disk is filling. */

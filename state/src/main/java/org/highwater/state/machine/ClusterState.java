@@ -115,9 +115,9 @@ public final class ClusterState implements ReplicatedState {
     return !parts.lifecycle.getSealedAs().isEmpty();
   }
 
-  /** The id of the sealed cluster that this one carries on from; empty if there is none. */
-  public String predecessor() {
-    return parts.lifecycle.getPredecessor();
+  /** The ids of the sealed clusters that this one carries on from. */
+  public List<String> predecessors() {
+    return parts.lifecycle.getPredecessorsList();
   }
 
   /** Whether this is a member's certificate that the state has yet to record. */

@@ -28,7 +28,11 @@ final class Succession {
     parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
     // A backup that was waiting for Begin goes on waiting.
     parts.lifecycle =
-        parts.lifecycle.toBuilder().setAwaitsBegin(true).clearSealedAs().clearPredecessor().build();
+        parts.lifecycle.toBuilder()
+            .setAwaitsBegin(true)
+            .clearSealedAs()
+            .clearPredecessors()
+            .build();
   }
 
   /** The switches are enrolled at once, since their clocks are needed. */
@@ -43,7 +47,11 @@ final class Succession {
 
   void afterSeal(List<Member> members) {
     parts.cluster.replaceVoters(members.stream().map(MembershipState::saved).toList());
-    parts.lifecycle = Lifecycle.newBuilder().setPredecessor(parts.lifecycle.getSealedAs()).build();
+    parts.lifecycle =
+        parts.lifecycle.toBuilder()
+            .clearSealedAs()
+            .addPredecessors(parts.lifecycle.getSealedAs())
+            .build();
   }
 
   /**

@@ -133,8 +133,8 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
-  public String predecessor() {
-    return state.predecessor();
+  public List<String> predecessors() {
+    return state.predecessors();
   }
 
   @Override

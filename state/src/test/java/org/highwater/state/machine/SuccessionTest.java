@@ -116,7 +116,7 @@ class SuccessionTest {
 
     replica.state.foundFromSeal(List.of(A, member("c", true)));
 
-    assertThat(replica.state.predecessor()).isEqualTo("old");
+    assertThat(replica.state.predecessors()).containsExactly("old");
     assertThat(replica.state.catalog().plan()).isEqualTo(plan);
     assertThat(replica.state.catalog().members())
         .containsExactly(A, B.withVote(false), member("c", true));
