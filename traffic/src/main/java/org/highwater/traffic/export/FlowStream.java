@@ -268,7 +268,7 @@ final class FlowStream implements ExportStream {
     long input = template.value(Element.INGRESS_INTERFACE, bytes, at);
     facts.sawInterfaces(input, template.value(Element.EGRESS_INTERFACE, bytes, at));
     boolean leaving =
-        edges.isAll() && !facts.forwardsBetweenInterfaces()
+        (edges.isAll() && !facts.forwardsBetweenInterfaces())
             ? wasSeenLeaving(template, bytes, at)
             : template.value(Element.DIRECTION, bytes, at) == EGRESS;
     if (leaving && !template.has(Element.INGRESS_INTERFACE)) {
