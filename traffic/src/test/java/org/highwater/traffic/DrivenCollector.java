@@ -38,6 +38,14 @@ abstract class DrivenCollector {
   List<Integer> givenInterfaces;
   long nowMs;
 
+  void expectSflow() {
+    protocol = Protocol.SFLOW;
+    byArrival = true;
+    delayMs = 0;
+    longestDelayMs = 0;
+    samplingRate = 0;
+  }
+
   void start() {
     start(new KnownStreams());
   }

@@ -10,11 +10,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.EdgeInterfaces;
-import org.highwater.traffic.export.Protocol;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SflowCollectorTest extends DrivenCollector {
   private static final byte[] RAW_ARP =
@@ -29,10 +28,7 @@ class SflowCollectorTest extends DrivenCollector {
   }
 
   private void startSflow(byte[]... others) {
-    protocol = Protocol.SFLOW;
-    byArrival = true;
-    delayMs = 0;
-    samplingRate = 0;
+    expectSflow();
     start();
     send(100, Sflow.datagram(0, Sflow.sample(7, 7, 100, 0, RAW_TCP_V4)));
     for (byte[] other : others) {
@@ -163,14 +159,15 @@ class SflowCollectorTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({
     "7, 7, true",
-    "9, 7, false",
+    "9, 7, true",
+    "9, 5, false",
     "9, 0, false",
     "9, 9, true",
     "8, 6, true",
     "8, 7, false",
     "9, 0x3FFFFFFF, true"
   })
-  void aSampleFromEgressSpoilsItsEpochUnlessTheEdgeIsNamed(
+  void aSampleFromEgressSpoilsItsEpochUnlessItsInputIsKnownToBeSampled(
       int sampler, int input, boolean complete) {
     startSflow();
     send(6_000, Sflow.datagram(2, Sflow.sample(sampler, input, 100, 0, RAW_TCP_V4)));
@@ -264,30 +261,21 @@ class SflowCollectorTest extends DrivenCollector {
     assertThat(timesCounted()).isEqualTo(times);
   }
 
-  @Test
-  @ExpectedToFail("I-28: a packet that leaves by the port it came in by gives two equal samples")
-  void aPacketThatLeavesByItsInputPortIsNotCountedTwice() {
-    assertThat(timesCounted("1", "1/1/1 1/1/1")).isIn(1, -1);
-  }
-
-  /** Two packets that enter by two members of one bundle give the same samples. */
-  @Test
-  @ExpectedToFail("I-28: between two bundles, a sample from egress looks like one from ingress")
-  void aPacketBetweenTwoBundlesIsNotCountedTwice() {
-    assertThat(timesCounted("", "1/1000/2000 2/1000/2000")).isIn(1, -1);
-  }
-
-  /** A host that receives one packet and sends another gives the same samples. */
-  @Test
-  @ExpectedToFail("I-28: a sample from egress with no input looks like the device's own packet")
-  void aPacketWhoseInputIsNotKnownOnEgressIsNotCountedTwice() {
-    assertThat(timesCounted("", "1/1/0x3FFFFFFF 2/0x3FFFFFFF/2")).isIn(1, -1);
+  @ParameterizedTest
+  @ValueSource(strings = {"", "1 2"})
+  void aPacketThatTurnsRoundAtAPortWhichSamplesBothWaysIsInTheBound(String edgePorts) {
+    assertThat(timesCounted(edgePorts, "2/2/1 1/2/1 1/1/1 1/1/1")).isEqualTo(1);
+    assertThat(collector.sampling(1).lostPackets()).isEqualTo(200);
   }
 
   @Test
-  @ExpectedToFail("I-28: before its input's first sample, a listed port may be a member of that")
   void aPacketThatLeavesByAListedMemberOfAnUnlistedBundleIsNotCountedTwice() {
     assertThat(timesCounted("1 2", "2/1/2000 1/1/2000")).isIn(1, -1);
+  }
+
+  @Test
+  void samplingThatHasLeftAPortsIngressIsSoonNoticed() {
+    assertThat(timesCounted("1", "1/1/2" + " 2/1/2".repeat(31))).isEqualTo(-1);
   }
 
   @Test
@@ -309,16 +297,14 @@ class SflowCollectorTest extends DrivenCollector {
     assertThat(timesCounted(edgePorts, samples)).isEqualTo(times);
   }
 
+  /**
+   * One packet enters by port 2, a member of the bundle 1, and is sampled both ways. Or two packets
+   * enter by the ports 1 and 2, and are sampled only as they leave, one by the member 2 of the
+   * bundle 2000. No count is right for both.
+   */
   @Test
-  @ExpectedToFail("I-28: a sample that names the bundle does not show that its member samples")
-  void aRouterThatNamesTheBundleOnIngressAndItsMemberOnEgressIsCounted() {
-    assertThat(timesCounted("1 1000", "1/1000/9 9/1/9")).isEqualTo(1);
-  }
-
-  /** Both samples are from egress, and port 2 is a member of the bundle 2000. */
-  @Test
-  void aSampleThatNamesAnotherInputDoesNotShowThatItsPortSamplesIngress() {
-    assertThat(timesCounted("1 2", "2/1/2000 9/2/9")).isIn(2, -1);
+  void samplesThatFitTwoDifferentCountsSpoilTheirEpoch() {
+    assertThat(timesCounted("1 2", "2/1/2000 9/2/9")).isEqualTo(-1);
   }
 
   /** The bundle 1000 gives one sample of its own, and then its member 1 gives so many. */
@@ -329,19 +315,6 @@ class SflowCollectorTest extends DrivenCollector {
   @Test
   void samplingThatHasMovedToABundlesMembersIsNoticed() {
     assertThat(timesCountedAfterAMove(1_001)).isEqualTo(-1);
-  }
-
-  @Test
-  @ExpectedToFail("I-28: the first samples after a move look like those of one flooded packet")
-  void samplingThatHasMovedIsNoticedAtOnce() {
-    assertThat(timesCountedAfterAMove(10)).isIn(11, -1);
-  }
-
-  /** No sampler sees the second packet, which enters by the edge port 3. */
-  @Test
-  @ExpectedToFail("I-28: an edge port whose packets no sampler sees looks like a quiet one")
-  void anEdgePortThatIsNotSampledAtAllIsNotLeftOutUnseen() {
-    assertThat(timesCounted("1 3", "1/1/2")).isIn(2, -1);
   }
 
   /** Each packet of port 1 is flooded to 48 ports, and all ports sample both ways at random. */

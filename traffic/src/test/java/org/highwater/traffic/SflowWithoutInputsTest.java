@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.Protocol;
@@ -69,6 +70,16 @@ class SflowWithoutInputsTest extends DrivenCollector {
     assertThat(counted(0, 1_612_239_669)).isEqualTo(5);
     edges = new EdgeInterfaces(List.of("" + (NONE - 1)));
     assertThat(counted(0, NONE - 1)).isEqualTo(5);
+  }
+
+  @Test
+  void aPacketThatMayHaveEnteredAtTheEdgeIsInTheBound() {
+    for (int sampler : new int[] {0, EDGE}) {
+      for (int input : new int[] {0, NONE}) {
+        assertThat(counted(sampler, input, EDGE)).isEqualTo(5);
+        assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.dropped(5, 5 * 40));
+      }
+    }
   }
 
   @Test

@@ -251,7 +251,9 @@ public final class Collector {
   }
 
   public synchronized InputLoss countedLoss(long epoch) {
-    return epochs.countedLoss(epoch);
+    return epochs
+        .countedLoss(epoch)
+        .plus(epochs.losses().unsampledLoss(epoch, settings.largestPacketBytes()));
   }
 
   public synchronized int unknownFields(long epoch) {

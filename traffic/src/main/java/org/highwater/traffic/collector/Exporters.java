@@ -91,7 +91,7 @@ final class Exporters {
     byId.values().forEach(each -> id.join(stream, each.id, each.stream));
     StreamIntake intake =
         protocol == Protocol.SFLOW
-            ? new SampleIntake(router, id)
+            ? new SampleIntake(router, id, stream)
             : new FlowIntake(router, id, stream);
     return new Exporter(id, stream, intake);
   }

@@ -67,7 +67,7 @@ final class FlowIntake extends StreamIntake {
   FlowIntake(Router router, StreamId id, ExportStream stream) {
     super(router, id);
     this.stream = stream;
-    samples = new SampleIntake(router, id);
+    samples = new SampleIntake(router, id, stream);
     timeouts = new FlowTimeouts(router, id, stalls);
   }
 

@@ -52,8 +52,23 @@ public interface ExportSink {
   /** An unknown amount of traffic may have been missed, up to now. */
   void lose(Counter why);
 
+  /** The same, with figures for the operator. */
+  default void lose(Counter why, String details) {
+    lose(why);
+  }
+
   /** At most so many packet samples were lost since the stream's previous datagram. */
   void loseSamples(Counter why, long samples);
+
+  /** The same since an earlier time. */
+  default void loseSamplesSince(long sinceMs, Counter why, long samples) {
+    loseSamples(why, samples);
+  }
+
+  /** In place of {@link #packet}, for one that may or may not be due to be counted. */
+  default void doubtfulPacket(RecordBatch one, int samplingRate, Counter why) {
+    loseSamples(why, 1);
+  }
 
   /**
    * The exporter says that it holds a flow for up to this long, or with 0 that it states no

@@ -27,6 +27,16 @@ public interface ExportStream {
    */
   default void join(ExportStream sibling) {}
 
+  /** Whether the exporter's port counters have risen by far more than its samples so far. */
+  default boolean countersAwaitSamples() {
+    return false;
+  }
+
+  /** Whether the exporter's port counters show that no sample of this time is lacking. */
+  default boolean countersAccountFor(long fromMs, long untilMs) {
+    return false;
+  }
+
   /** The same with each stream from the same address, whatever its port, version and domain. */
   default void joinSender(ExportStream sibling) {}
 

@@ -1,45 +1,29 @@
 package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.decode.Bytes;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
-import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.FrameParser.Outcome;
-import org.highwater.traffic.packet.LinkType;
+import org.highwater.traffic.sflow.FlowSample;
+import org.highwater.traffic.sflow.PacketRecords;
+import org.highwater.traffic.sflow.PortBalances;
+import org.highwater.traffic.sflow.PortCounters;
+import org.highwater.traffic.sflow.SampleDirections;
+import org.highwater.traffic.sflow.SampleDirections.Direction;
+import org.highwater.traffic.sflow.Samplers;
+import org.highwater.traffic.sflow.UptimeLag;
+import org.highwater.traffic.sflow.Xdr;
 
 /** sFlow version 5 from one sub-agent. Each flow sample is one packet, and has no time. */
 final class SflowStream implements ExportStream {
   private static final int FLOW_SAMPLE = 1;
+  private static final int COUNTER_SAMPLE = 2;
   private static final int EXPANDED_FLOW_SAMPLE = 3;
-  private static final int RAW_HEADER = 1;
-  private static final int SAMPLED_IPV4 = 3;
-  private static final int SAMPLED_IPV6 = 4;
-
-  // Of Linux's cooked header.
-  private static final int COOKED_BYTES = 16;
-  private static final int LAST_COOKED_PACKET_TYPE = 4;
-  private static final int LONGEST_LINK_ADDRESS = 32;
-
-  /** sFlow's value for a packet that entered by no interface. pmacct gives it to every packet. */
-  private static final long NO_INTERFACE = 0x3FFF_FFFF;
-
-  /** Chosen, not measured: more ports than one sub-agent has. */
-  private static final int MAX_SAMPLERS = 4_096;
-
-  /**
-   * An edge port's ingress is taken to be sampled until so many samples' worth of its packets have
-   * been seen only as they left. If each is flooded to 48 ports, chance gives that once in a
-   * billion.
-   */
-  private static final int MAX_SAMPLES_ONLY_LEAVING = 1_000;
+  private static final int EXPANDED_COUNTER_SAMPLE = 4;
 
   /** Agents keep to 1,400 bytes by default, and a sample with an IP packet takes at least 80. */
   private static final int USUAL_DATAGRAM_BYTES = 1_500;
@@ -52,37 +36,34 @@ final class SflowStream implements ExportStream {
    */
   private static final int MAX_OVERTAKEN = 16;
 
-  private final EdgeInterfaces edges;
   private final Counters counters;
-  private final Map<Long, Long> dropsBySampler = new HashMap<>();
-
-  /** The one that has been silent for longest is first. */
-  private final Map<Long, SamplePool> poolsBySampler = new LinkedHashMap<>(16, 0.75f, true);
-
-  /**
-   * The ports that have sampled what came in by them, each with the sub-agent that said so, until
-   * that restarts. An agent's sub-agents share it, since they share one numbering of ports.
-   */
-  private Map<Long, Long> ingressPorts = new HashMap<>();
-
-  /**
-   * For each edge port that has given a sample from ingress, how many more of its packets may be
-   * seen leaving before the next. An agent's sub-agents share this too.
-   */
-  private Map<Long, Long> packetsThatMayLeave = new HashMap<>();
-
+  private final Samplers samplers = new Samplers();
+  private final PacketRecords packets;
   private final UptimeLag lag = new UptimeLag();
   private final RecordBatch one;
+
+  // An agent's sub-agents share these two.
+  private SampleDirections directions;
+  private PortBalances balances;
+
+  /**
+   * Of the samples that lost datagrams have put in an epoch's bound, those not yet seen skipped.
+   */
+  private long declaredSamples;
+
+  private long declaredEpoch;
   private long subAgent;
   private long sequenceBreaks;
   private boolean heard;
-  private boolean namedAnInterface;
+
   private int lastSequence;
   private int largestDatagramBytes = USUAL_DATAGRAM_BYTES;
 
   SflowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
     this.one = one;
-    this.edges = edges;
+    packets = new PacketRecords(one, ExportSink.NO_TIME);
+    directions = new SampleDirections(edges);
+    balances = new PortBalances(edges);
     this.counters = counters;
   }
 
@@ -106,9 +87,19 @@ final class SflowStream implements ExportStream {
   @Override
   public void join(ExportStream sibling) {
     if (sibling instanceof SflowStream other) {
-      ingressPorts = other.ingressPorts;
-      packetsThatMayLeave = other.packetsThatMayLeave;
+      directions = other.directions;
+      balances = other.balances;
     }
+  }
+
+  @Override
+  public boolean countersAwaitSamples() {
+    return balances.lacksSamples();
+  }
+
+  @Override
+  public boolean countersAccountFor(long fromMs, long untilMs) {
+    return balances.accountFor(fromMs, untilMs);
   }
 
   @Override
@@ -117,6 +108,7 @@ final class SflowStream implements ExportStream {
     readAgent(xdr);
     subAgent = xdr.u32();
     largestDatagramBytes = Math.max(largestDatagramBytes, length);
+    balances.arrived(sink.earliestArrivalMs(), sink.latestArrivalMs());
     if (!checkSequence((int) xdr.u32(), sink)) {
       return false;
     }
@@ -129,9 +121,18 @@ final class SflowStream implements ExportStream {
       int outer = xdr.enter();
       if (type == FLOW_SAMPLE || type == EXPANDED_FLOW_SAMPLE) {
         traffic = true;
-        readSample(xdr, type == EXPANDED_FLOW_SAMPLE, sink);
+        readSample(FlowSample.read(xdr, type == EXPANDED_FLOW_SAMPLE), xdr, sink);
+      } else if (type == COUNTER_SAMPLE || type == EXPANDED_COUNTER_SAMPLE) {
+        PortCounters port = PortCounters.read(xdr, type == EXPANDED_COUNTER_SAMPLE);
+        if (port != null) {
+          balances.counted(port);
+        }
       }
       xdr.leave(outer);
+    }
+    String fault = balances.fault();
+    if (fault != null) {
+      sink.lose(Counter.PORTS_UNBALANCED, fault);
     }
     return traffic;
   }
@@ -147,79 +148,81 @@ final class SflowStream implements ExportStream {
       return false;
     }
     if (missing < 0) {
-      ingressPorts.values().removeIf(owner -> owner == subAgent);
+      directions.restarted(subAgent);
+      balances.restart();
       sink.lose(Counter.SEQUENCE_GAPS);
     } else if (missing > 0) {
       sink.loseSamples(Counter.SEQUENCE_GAPS, missing * samplesEach);
+      balances.lost(missing * samplesEach);
+      declaredSamples = declaredSamples(sink) + missing * samplesEach;
+      declaredEpoch = Epochs.at(sink.latestArrivalMs());
     }
     lastSequence = sequence;
     return true;
   }
 
-  private void readSample(Xdr xdr, boolean expanded, ExportSink sink) {
-    xdr.skip(4); // sequence
-    long sampler = expanded ? xdr.i64() : split(xdr.u32(), 24);
-    long stated = xdr.u32();
-    int rate = stated > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) stated;
-    int pool = (int) xdr.u32();
-    checkPool(sampler, pool, rate, checkDrops(sampler, xdr.u32(), sink), sink);
-    long input = expanded ? xdr.i64() : split(xdr.u32(), 30);
-    long output = expanded ? xdr.i64() : split(xdr.u32(), 30);
-    if (isOnOnePort(sampler) && sampler == input && ingressPorts.size() < MAX_SAMPLERS) {
-      ingressPorts.put(sampler, subAgent);
+  private long declaredSamples(ExportSink sink) {
+    return Epochs.at(sink.latestArrivalMs()) == declaredEpoch ? declaredSamples : 0;
+  }
+
+  private void readSample(FlowSample sample, Xdr records, ExportSink sink) {
+    int rate = sample.rate() > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate();
+    Samplers.Gap gap = samplers.follow(sample, sequenceBreaks, sink.earliestArrivalMs());
+    declare(gap, sink);
+    Outcome outcome = packets.read(records);
+    one.inIf[0] = (int) sample.inputPort();
+    Direction direction = directions.of(sample, subAgent, packets.wasUnicast());
+    if (direction == Direction.TURNING) {
+      balances.lost(1);
+    } else if (!directions.wasSeenLeaving(sample)) {
+      balances.sampled(sample);
     }
-    boolean leaving = wasSeenLeaving(sampler, input, output);
-    namedAnInterface |= isOnOnePort(input) && input != NO_INTERFACE;
-    if (edges.isAll()) {
-      if (leaving) {
+    if (outcome == Outcome.NOT_IP) {
+      // It is counted in neither direction.
+      pass(outcome, one, rate, counters, sink);
+      return;
+    }
+    switch (direction) {
+      case ENTERING -> {
+        if (gap.mayBeRepeated()) {
+          doubt(Counter.SEQUENCE_GAPS, outcome, rate, sink);
+        } else {
+          pass(outcome, one, rate, counters, sink);
+        }
+      }
+      case ELSEWHERE -> {
+        counters.add(Counter.RECORDS_NOT_EDGE);
+        sink.skipped(rate);
+      }
+      case PERHAPS_ENTERING, ONLY_LEAVING -> {
         sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
+        pass(outcome, one, rate, counters, sink);
       }
-      passPacket(readPacket(xdr), input, rate, sink);
-    } else if (!isOnOnePort(input) || (input == NO_INTERFACE && mayHideAnEdge(sampler, output))) {
-      sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
-    } else if (leaving || !edges.contains(input)) {
-      if (edges.contains(input) && !isSampledOnIngress(input, rate)) {
-        doubtDirection(readPacket(xdr), sink);
-      }
-      counters.add(Counter.RECORDS_NOT_EDGE);
-      sink.skipped(rate);
+      case TURNING -> doubt(Counter.RECORDS_UNKNOWN_DIRECTION, outcome, rate, sink);
+      case NO_INPUT -> doubt(Counter.RECORDS_UNKNOWN_INTERFACE, outcome, rate, sink);
+      case UNUSABLE_INPUT -> sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
+    }
+  }
+
+  private void declare(Samplers.Gap gap, ExportSink sink) {
+    long inLostDatagrams = Math.min(gap.skipped(), declaredSamples(sink));
+    declaredSamples -= inLostDatagrams;
+    long lost = gap.skipped() - inLostDatagrams + gap.dropped();
+    if (lost > 0) {
+      sink.loseSamplesSince(gap.sinceMs(), Counter.EXPORTER_DROPS, lost);
+      balances.lost(lost);
+    }
+    if (gap.unbounded() != null) {
+      sink.lose(gap.unbounded());
+    }
+  }
+
+  private void doubt(Counter why, Outcome outcome, int rate, ExportSink sink) {
+    if (outcome.hasRecord() && outcome != Outcome.OFFLOADED) {
+      sink.doubtfulPacket(one, rate, why);
     } else {
-      Outcome outcome = readPacket(xdr);
-      if (wasSeenEntering(sampler, input, output)) {
-        packetsThatMayLeave.put(input, (long) MAX_SAMPLES_ONLY_LEAVING * rate);
-      } else {
-        doubtDirection(outcome, sink);
-      }
-      passPacket(outcome, input, rate, sink);
+      pass(outcome, one, rate, counters, sink);
     }
-  }
-
-  /**
-   * Whether a sample without an input may be more than the device's own packet. A router samples
-   * those as they leave, and names the inputs of others.
-   */
-  private boolean mayHideAnEdge(long sampler, long output) {
-    return !namedAnInterface
-        && !edges.contains(NO_INTERFACE)
-        && !(isOnOnePort(sampler) && sampler == output);
-  }
-
-  /** Takes a sample from egress, and says whether its input port has had its turn at the packet. */
-  private boolean isSampledOnIngress(long input, int rate) {
-    return packetsThatMayLeave.merge(input, (long) -Math.max(1, rate), Long::sum) >= 0;
-  }
-
-  /** A frame without IP is counted in neither direction. */
-  private static void doubtDirection(Outcome outcome, ExportSink sink) {
-    if (outcome != Outcome.NOT_IP) {
-      sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
-    }
-  }
-
-  private void passPacket(Outcome outcome, long input, int rate, ExportSink sink) {
-    // Other formats than 0 are not an interface index.
-    one.inIf[0] = input >>> 32 == 0 && input != NO_INTERFACE ? (int) input : 0;
-    pass(outcome, one, rate, counters, sink);
   }
 
   /** Tells the sink what became of a sampled packet. */
@@ -233,139 +236,9 @@ final class SflowStream implements ExportStream {
         sink.skipped(rate);
       }
       case CUT_SHORT, DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
+      case AMBIGUOUS -> sink.loseSamples(Counter.FRAMES_AMBIGUOUS, 1);
+      case OFFLOADED -> sink.lose(Counter.RECORDS_OVERSIZED);
       case UNKNOWN_LINK -> sink.loseSamples(Counter.FRAMES_UNKNOWN_LINK, 1);
     }
-  }
-
-  /** Gives a compact (type, index) word its expanded form. Type 0 means an ifIndex. */
-  private static long split(long word, int indexBits) {
-    return word >>> indexBits << 32 | (word & (1L << indexBits) - 1);
-  }
-
-  /**
-   * A sampler on another port may be on a member of the input's bundle, or of the output's. If it
-   * is at the edge and the output is not, it is on the input's.
-   */
-  private boolean wasSeenEntering(long sampler, long input, long output) {
-    return !isOnOnePort(sampler)
-        || sampler == input
-        || (edges.contains(sampler) && isOnOnePort(output) && !edges.contains(output));
-  }
-
-  /**
-   * A packet that the device itself sent came in by no port, so is seen only as it leaves. An input
-   * port that samples for itself has had its turn at the packet, whatever the output is.
-   */
-  private boolean wasSeenLeaving(long sampler, long input, long output) {
-    return isOnOnePort(sampler)
-        && sampler != input
-        && input != NO_INTERFACE
-        && (sampler == output || ingressPorts.containsKey(input));
-  }
-
-  private static boolean isOnOnePort(long sampler) {
-    return sampler != 0 && sampler >>> 32 == 0;
-  }
-
-  /** The agent counts the samples that it took but had no room to send. Returns the new ones. */
-  private long checkDrops(long sampler, long drops, ExportSink sink) {
-    Long before = dropsBySampler.get(sampler);
-    if (before != null && drops > before) {
-      sink.loseSamples(Counter.EXPORTER_DROPS, drops - before);
-    } else if (drops != (before == null ? 0 : before)) {
-      sink.lose(Counter.EXPORTER_DROPS);
-    }
-    if (before != null || dropsBySampler.size() < MAX_SAMPLERS) {
-      dropsBySampler.put(sampler, drops);
-    }
-    return before == null ? 0 : Math.max(0, drops - before);
-  }
-
-  private void checkPool(long sampler, int pool, int rate, long dropped, ExportSink sink) {
-    SamplePool samples = poolsBySampler.computeIfAbsent(sampler, unused -> new SamplePool());
-    if (samples.isShort(pool, rate, dropped, sequenceBreaks)) {
-      sink.lose(Counter.EXPORTER_DROPS);
-    }
-    if (poolsBySampler.size() > MAX_SAMPLERS) {
-      // What the forgotten sampler loses goes unseen.
-      poolsBySampler.remove(poolsBySampler.keySet().iterator().next());
-      sink.lose(Counter.SAMPLERS_TOO_MANY);
-    }
-  }
-
-  /**
-   * A sample may describe its packet in several ways. The first that gives a whole record counts,
-   * or else one whose fields were cut off.
-   */
-  private Outcome readPacket(Xdr xdr) {
-    one.size = 0;
-    Outcome outcome = Outcome.UNKNOWN_LINK;
-    for (long records = xdr.u32(); records > 0 && outcome != Outcome.RECORD; records--) {
-      long format = xdr.u32();
-      int outer = xdr.enter();
-      if (format == RAW_HEADER && !outcome.hasRecord()) {
-        outcome = readRawHeader(xdr);
-      } else if (format == SAMPLED_IPV4 || format == SAMPLED_IPV6) {
-        one.size = 0;
-        outcome = readFields(xdr, format == SAMPLED_IPV6);
-      }
-      xdr.leave(outer);
-    }
-    return outcome;
-  }
-
-  private Outcome readRawHeader(Xdr xdr) {
-    LinkType link =
-        switch ((int) xdr.u32()) {
-          case 1 -> LinkType.ETHERNET;
-          case 7, 14 -> LinkType.PPP;
-          case 11, 12 -> LinkType.RAW_IP;
-          case 13 -> LinkType.MPLS;
-          default -> LinkType.UNKNOWN;
-        };
-    xdr.skip(8); // frame length, bytes stripped
-    long length = xdr.u32();
-    int at = xdr.skip(length);
-    int end = at + (int) length;
-    Outcome outcome = FrameParser.parse(link, xdr.bytes, at, end, ExportSink.NO_TIME, one);
-    return outcome == Outcome.NOT_IP && link == LinkType.ETHERNET && isCookedIp(xdr.bytes, at, end)
-        ? Outcome.UNKNOWN_LINK
-        : outcome;
-  }
-
-  /**
-   * On Linux's "any" device, pmacct calls the cooked header Ethernet. Such a sample is lost, and
-   * not read: it names no card, and that device sees a packet again at each bond, bridge and VLAN.
-   */
-  private boolean isCookedIp(byte[] bytes, int at, int end) {
-    if (at + COOKED_BYTES > end
-        || Bytes.u16(bytes, at) > LAST_COOKED_PACKET_TYPE
-        || Bytes.u16(bytes, at + 4) > LONGEST_LINK_ADDRESS) {
-      return false;
-    }
-    Outcome cooked =
-        FrameParser.parse(LinkType.LINUX_COOKED, bytes, at, end, ExportSink.NO_TIME, one);
-    one.size = 0;
-    return cooked.hasRecord();
-  }
-
-  private Outcome readFields(Xdr xdr, boolean v6) {
-    long length = xdr.u32();
-    int proto = (int) xdr.u32();
-    long srcHigh = v6 ? xdr.i64() : 0;
-    long srcLow = v6 ? xdr.i64() : xdr.u32();
-    long dstHigh = v6 ? xdr.i64() : 0;
-    long dstLow = v6 ? xdr.i64() : xdr.u32();
-    long header = Header.of(v6, (int) xdr.u32(), (int) xdr.u32(), proto, (int) xdr.u32());
-    one.add(
-        ExportSink.NO_TIME,
-        srcHigh,
-        srcLow,
-        dstHigh,
-        dstLow,
-        Header.withoutFalsePorts(header),
-        1,
-        length);
-    return Outcome.RECORD;
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.traffic.live;
 
 import java.util.Arrays;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.Counter;
 import org.jspecify.annotations.Nullable;
@@ -104,12 +105,6 @@ public final class EpochLossTracker {
     }
   }
 
-  /** Whether so many samples are over three standard deviations of the epoch's number. */
-  public boolean exceedsChance(long epoch, double samples) {
-    Entry entry = find(epoch);
-    return samples > 3 * Math.sqrt(entry.samples * (1 - 1.0 / Math.max(1, entry.rate)));
-  }
-
   public long lostSamples(long epoch) {
     return find(epoch).lostSamples;
   }
@@ -125,8 +120,7 @@ public final class EpochLossTracker {
     }
     // A wide gap in the bound would cost the other switches' traffic its accuracy too.
     boolean unbounded =
-        entry.lostSamples > 0
-            && (samplingRate(epoch) == 1 || (lostMuch(entry) && entry.lostSamples > FEW_SAMPLES));
+        lostMuch(entry) && (samplingRate(epoch) == 1 || entry.lostSamples > FEW_SAMPLES);
     return unbounded ? entry.lossCause : null;
   }
 
@@ -141,6 +135,14 @@ public final class EpochLossTracker {
         lostMuch(entry) ? (long) Math.min(0x1p61, (double) lostPackets * largestPacketBytes) : 0;
     return new InputSampling(
         rate, largestPacketBytes, entry.jumboBytes + lostJumboBytes, lostPackets);
+  }
+
+  /** Where every packet is a sample, lost samples are lost packets. */
+  public InputLoss unsampledLoss(long epoch, int largestPacketBytes) {
+    long lost = lostSamples(epoch);
+    return lost > 0 && samplingRate(epoch) == 1
+        ? InputLoss.dropped(lost, lost * largestPacketBytes)
+        : InputLoss.NONE;
   }
 
   private static boolean lostMuch(Entry entry) {

@@ -82,6 +82,8 @@ public final class LossLog {
               + " and end in milliseconds, or send packet samples";
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
+      case PORTS_UNBALANCED ->
+          "sample that port on ingress only, at the rate that its samples state. If it is not at the edge, or its samples name its bundle or its members, leave it out of edge_interfaces and restart the switch";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
       case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
       case EXPORTER_SILENCES ->
@@ -91,8 +93,7 @@ public final class LossLog {
           "cannot be written, so a restart would hide a silent line card. Set STATE_DIRECTORY to a"
               + " folder that this switch may write, or give the number of the router's observation"
               + " domains or sFlow agents as streams";
-      case EXPORTER_STALLS ->
-          "the exporter was held up, so it may have lost or delayed traffic, or its batches gave an epoch too many or too few samples";
+      case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
       case EXPORTER_CLOCK_WRONG ->
           "its datagrams' times are too far from their arrival; set its clock and this"
               + " host's, or set stamp_by_arrival";

@@ -1,4 +1,4 @@
-package org.highwater.traffic.export;
+package org.highwater.traffic.sflow;
 
 /**
  * Finds changes in how long an sFlow agent's datagrams take to arrive, by the uptime that each
@@ -9,7 +9,7 @@ package org.highwater.traffic.export;
  * before the last without it, since pmacct reads its clock only after each burst. The promptest of
  * those moments in each second shows a lasting change much more finely.
  */
-final class UptimeLag {
+public final class UptimeLag {
   /** Some agents count whole seconds, and some stamp a datagram a second before they send it. */
   private static final int JITTER_MS = 1_500;
 
@@ -50,7 +50,7 @@ final class UptimeLag {
   private double windowLeastMs;
 
   /** Takes a datagram that arrived between these times, and says whether the lag has changed. */
-  boolean changed(int statedMs, long afterMs, long nowMs) {
+  public boolean changed(int statedMs, long afterMs, long nowMs) {
     boolean ticked = heard && statedMs != lastUptimeMs;
     uptimeMs += statedMs - lastUptimeMs;
     lastUptimeMs = statedMs;

@@ -1,36 +1,36 @@
-package org.highwater.traffic.export;
+package org.highwater.traffic.sflow;
 
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.MalformedInputException;
 
 /** A cursor over nested XDR structures, which cannot read past the end of the one it is in. */
-final class Xdr {
+public final class Xdr {
   final byte[] bytes;
   private int at;
   private int end;
 
-  Xdr(byte[] bytes, int length) {
+  public Xdr(byte[] bytes, int length) {
     this.bytes = bytes;
     this.end = length;
   }
 
-  long u32() {
+  public long u32() {
     return Bytes.u32(bytes, skip(4));
   }
 
-  long i64() {
+  public long i64() {
     return Bytes.i64(bytes, skip(8));
   }
 
   /** Returns where the skipped bytes begin. */
-  int skip(long count) {
+  public int skip(long count) {
     require(count);
     at += (int) count;
     return at - (int) count;
   }
 
   /** Reads a length and keeps to that many bytes. Returns what {@link #leave} needs. */
-  int enter() {
+  public int enter() {
     long length = u32();
     require(length);
     int outerEnd = end;
@@ -38,9 +38,13 @@ final class Xdr {
     return outerEnd;
   }
 
-  void leave(int outerEnd) {
+  public void leave(int outerEnd) {
     at = end;
     end = outerEnd;
+  }
+
+  int remaining() {
+    return end - at;
   }
 
   private void require(long count) {

@@ -1,4 +1,4 @@
-package org.highwater.traffic.export;
+package org.highwater.traffic.sflow;
 
 /**
  * Finds samples that an sFlow agent lost without counting them, as behind a policer. Each sample

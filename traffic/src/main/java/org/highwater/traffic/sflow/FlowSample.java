@@ -1,0 +1,43 @@
+package org.highwater.traffic.sflow;
+
+/**
+ * What a flow sample says before its packet. The sampler and both interfaces have a type in their
+ * upper 32 bits, which is 0 for an ifIndex.
+ *
+ * @param number counts the samples of its sampler
+ * @param pool counts the packets that the sampler could have picked
+ * @param drops counts the samples that the agent took, but had no room to send
+ */
+public record FlowSample(
+    int number, long sampler, long rate, int pool, long drops, long input, long output) {
+  /** The input of a packet that the device itself sent. pmacct gives it to every packet. */
+  static final long NO_INTERFACE = 0x3FFF_FFFF;
+
+  public static FlowSample read(Xdr xdr, boolean expanded) {
+    return new FlowSample(
+        (int) xdr.u32(),
+        expanded ? xdr.i64() : expand(xdr.u32(), 24),
+        xdr.u32(),
+        (int) xdr.u32(),
+        xdr.u32(),
+        expanded ? xdr.i64() : expand(xdr.u32(), 30),
+        expanded ? xdr.i64() : expand(xdr.u32(), 30));
+  }
+
+  private static long expand(long word, int indexBits) {
+    return word >>> indexBits << 32 | (word & (1L << indexBits) - 1);
+  }
+
+  static boolean isIndex(long source) {
+    return source != 0 && source >>> 32 == 0;
+  }
+
+  /** The ifIndex by which the packet came in; 0 if the sample names none. */
+  public long inputPort() {
+    return isIndex(input) && input != NO_INTERFACE ? input : 0;
+  }
+
+  boolean wasTakenAtItsOutput() {
+    return isIndex(sampler) && sampler == output;
+  }
+}

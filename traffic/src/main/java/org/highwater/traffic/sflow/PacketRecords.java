@@ -1,0 +1,109 @@
+package org.highwater.traffic.sflow;
+
+import org.highwater.core.flow.Header;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Bytes;
+import org.highwater.traffic.packet.FrameParser;
+import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.packet.LinkType;
+
+/** Reads the packet that a flow sample's records describe, into a batch of one. */
+public final class PacketRecords {
+  private static final int RAW_HEADER = 1;
+  private static final int SAMPLED_IPV4 = 3;
+  private static final int SAMPLED_IPV6 = 4;
+
+  // Of Linux's cooked header.
+  private static final int COOKED_BYTES = 16;
+  private static final int LAST_COOKED_PACKET_TYPE = 4;
+  private static final int LONGEST_LINK_ADDRESS = 32;
+
+  private final RecordBatch one;
+  private final long timeMs;
+
+  /**
+   * @param timeMs is given to every record, since samples have no time
+   */
+  public PacketRecords(RecordBatch one, long timeMs) {
+    this.one = one;
+    this.timeMs = timeMs;
+  }
+
+  /** Whether the last packet was for one IP address, and not multicast or broadcast. */
+  public boolean wasUnicast() {
+    return one.size > 0
+        && (Header.isV6(one.header[0])
+            ? one.dstHigh[0] >>> 56 != 0xff
+            : one.dstLow[0] >>> 28 < 0xe);
+  }
+
+  /**
+   * A sample may describe its packet in several ways. The first that gives a whole record counts,
+   * or else one whose fields were cut off.
+   */
+  public Outcome read(Xdr xdr) {
+    one.size = 0;
+    Outcome outcome = Outcome.UNKNOWN_LINK;
+    for (long records = xdr.u32(); records > 0 && outcome != Outcome.RECORD; records--) {
+      long format = xdr.u32();
+      int outer = xdr.enter();
+      if (format == RAW_HEADER && !outcome.hasRecord()) {
+        outcome = readRawHeader(xdr);
+      } else if (format == SAMPLED_IPV4 || format == SAMPLED_IPV6) {
+        one.size = 0;
+        outcome = readFields(xdr, format == SAMPLED_IPV6);
+      }
+      xdr.leave(outer);
+    }
+    return outcome;
+  }
+
+  private Outcome readRawHeader(Xdr xdr) {
+    LinkType link =
+        switch ((int) xdr.u32()) {
+          case 1 -> LinkType.ETHERNET;
+          case 7, 14 -> LinkType.PPP;
+          case 11, 12 -> LinkType.RAW_IP;
+          case 13 -> LinkType.MPLS;
+          default -> LinkType.UNKNOWN;
+        };
+    long frameBytes = xdr.u32() - xdr.u32(); // less those that the agent stripped
+    long length = xdr.u32();
+    int at = xdr.skip(length);
+    int end = at + (int) length;
+    Outcome outcome =
+        frameBytes > 0
+            ? FrameParser.parse(link, xdr.bytes, at, end, at + frameBytes, timeMs, one)
+            : FrameParser.parse(link, xdr.bytes, at, end, timeMs, one);
+    return outcome == Outcome.NOT_IP && link == LinkType.ETHERNET && isCookedIp(xdr.bytes, at, end)
+        ? Outcome.UNKNOWN_LINK
+        : outcome;
+  }
+
+  /**
+   * On Linux's "any" device, pmacct calls the cooked header Ethernet. Such a sample is lost, and
+   * not read: it names no card, and that device sees a packet again at each bond, bridge and VLAN.
+   */
+  private boolean isCookedIp(byte[] bytes, int at, int end) {
+    if (at + COOKED_BYTES > end
+        || Bytes.u16(bytes, at) > LAST_COOKED_PACKET_TYPE
+        || Bytes.u16(bytes, at + 4) > LONGEST_LINK_ADDRESS) {
+      return false;
+    }
+    Outcome cooked = FrameParser.parse(LinkType.LINUX_COOKED, bytes, at, end, timeMs, one);
+    one.size = 0;
+    return cooked.hasRecord();
+  }
+
+  private Outcome readFields(Xdr xdr, boolean v6) {
+    long length = xdr.u32();
+    int proto = (int) xdr.u32();
+    long srcHigh = v6 ? xdr.i64() : 0;
+    long srcLow = v6 ? xdr.i64() : xdr.u32();
+    long dstHigh = v6 ? xdr.i64() : 0;
+    long dstLow = v6 ? xdr.i64() : xdr.u32();
+    long header = Header.of(v6, (int) xdr.u32(), (int) xdr.u32(), proto, (int) xdr.u32());
+    one.add(timeMs, srcHigh, srcLow, dstHigh, dstLow, Header.withoutFalsePorts(header), 1, length);
+    return Outcome.RECORD;
+  }
+}

@@ -1,0 +1,227 @@
+package org.highwater.traffic.sflow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares the packets that one port has counted with those that its samples stand for, between
+ * each reading of its counters and every earlier one of the last minute.
+ *
+ * <p>Neither side has exact times: samples and readings are held for up to a second, and counters
+ * come from a cache. So a shortfall must remain with every sample that may belong to the window,
+ * and a surplus with only those that must. Either has to pass a tenth of the traffic, and
+ * Chernoff's bound for the sampling.
+ */
+final class PortBalance {
+  /** The second for which sFlow lets an agent hold anything, and the error allowed to clocks. */
+  static final int HOLD_MS = 1_250;
+
+  /** Chosen, not measured: a router refreshes its cache of counters at least so often. */
+  private static final int STALE_MS = 10_000;
+
+  private static final int WINDOW_MS = 60_000;
+  private static final int FEWEST_READINGS = 3;
+  private static final int MOST_READINGS = 128;
+
+  /** Samples' times are remembered to within this. */
+  private static final int STEP_MS = 250;
+
+  /** Chosen, not measured: for frames that only the counter or only the sampler sees. */
+  private static final double TOLERANCE = 0.1;
+
+  /** Chance fails a window once in e²⁵, which is 70 billion. */
+  private static final double LOG_ODDS = 25;
+
+  /**
+   * Running totals when the counters arrived. All are in packets.
+   *
+   * <p>The counters were read no earlier than {@code freshMs}. By then the port's samples stood for
+   * at least {@code sampledBefore}, and for at most {@code sampledAfter}. Samples that arrived
+   * before then are {@code sampledByFresh}.
+   */
+  static final class Reading {
+    long arrivalMs;
+    private long freshMs;
+    private long accepted;
+    private long received;
+    private long sampledBefore;
+    private long sampledByFresh;
+    private long sampled;
+    private long sampledAfter;
+
+    /** The agent's lost samples, at the reading before. */
+    private long lostBefore;
+
+    private long lost;
+  }
+
+  private final Deque<Reading> readings = new ArrayDeque<>();
+
+  /** By step of time, {@link #sampled} before that step's first sample. */
+  private final NavigableMap<Long, Long> sampledByStep = new TreeMap<>();
+
+  private final long watchedFromMs;
+  private long lastStep = Long.MIN_VALUE;
+  private long sampled;
+  private long rate;
+  private @Nullable PortCounters last;
+  private @Nullable String fault;
+
+  /**
+   * @param watchedFromMs no sample that arrived since then has been missed
+   */
+  PortBalance(long watchedFromMs) {
+    this.watchedFromMs = watchedFromMs;
+  }
+
+  /** Takes a sample of a packet that came in by this port. */
+  void sampled(long samplingRate, long nowMs) {
+    if (nowMs / STEP_MS != lastStep) {
+      lastStep = nowMs / STEP_MS;
+      sampledByStep.putIfAbsent(lastStep, sampled);
+      sampledByStep.headMap(lastStep - 2 * STALE_MS / STEP_MS).clear();
+    }
+    sampled += samplingRate;
+    rate = Math.max(rate, samplingRate);
+  }
+
+  boolean hasSamples() {
+    return rate > 0;
+  }
+
+  /** The figures of the last window that failed; null if one has balanced since. */
+  @Nullable String fault() {
+    return fault;
+  }
+
+  /** Takes counters, which {@link #judge} must be given once {@link #HOLD_MS} have passed. */
+  Reading read(PortCounters counters, long lostSamples, long nowMs) {
+    Reading reading = new Reading();
+    reading.arrivalMs = nowMs;
+    reading.freshMs = nowMs - STALE_MS;
+    reading.sampled = sampled;
+    reading.lost = lostSamples;
+    Reading before = readings.peekLast();
+    if (before != null && last != null && counters.octets() >= last.octets()) {
+      long accepted = rise(counters.packets() - last.packets(), sampled - before.sampled);
+      // Counters that have changed were refreshed after the last poll.
+      reading.freshMs =
+          Math.max(reading.freshMs, accepted == 0 ? before.freshMs : before.arrivalMs);
+      reading.accepted = before.accepted + accepted;
+      reading.received =
+          before.received + accepted + Math.max(0, counters.rejected() - last.rejected());
+      reading.lostBefore = before.lost;
+      if (accepted < 0) {
+        readings.clear();
+      }
+    } else {
+      // The counters are new, or were cleared.
+      readings.clear();
+    }
+    reading.sampledBefore = sampledBefore(reading.freshMs - HOLD_MS);
+    reading.sampledByFresh = sampledBefore(reading.freshMs);
+    last = counters;
+    readings.add(reading);
+    while (readings.size() > MOST_READINGS
+        || (readings.size() > FEWEST_READINGS
+            && readings.getFirst().arrivalMs < nowMs - WINDOW_MS)) {
+      readings.removeFirst();
+    }
+    return reading;
+  }
+
+  private long sampledBefore(long timeMs) {
+    Map.Entry<Long, Long> step = sampledByStep.ceilingEntry(Math.floorDiv(timeMs, STEP_MS));
+    return step == null ? sampled : step.getValue();
+  }
+
+  /** A fast port's counter of 32 bits wraps between two polls. The samples say how often. */
+  private static long rise(int modulo, long estimate) {
+    return modulo + (Math.round((estimate - modulo) / 0x1p32) << 32);
+  }
+
+  /**
+   * Judges the windows that end with this reading.
+   *
+   * @param agentsRate stands in for the rate of a port that has given no sample
+   */
+  void judge(Reading end, long lostSamples, long agentsRate) {
+    end.sampledAfter = sampled;
+    double unit = unit(agentsRate);
+    for (Reading start : readings) {
+      if (start.arrivalMs >= end.arrivalMs) {
+        return;
+      }
+
+      double least = (end.sampledBefore - start.sampledAfter) / unit;
+
+      double mostDue = (end.received - start.received) * (1 + TOLERANCE) / unit;
+
+      // Counters that stand still are not kept up, and prove nothing.
+      if (isShort(start, end, lostSamples, unit)
+          || (end.accepted > start.accepted && least > mostDue && isBeyondChance(least, mostDue))) {
+        fault =
+            "counted %s packets in %s ms, and its samples stand for %s"
+                .formatted(
+                    end.accepted - start.accepted,
+                    end.arrivalMs - start.arrivalMs,
+                    end.sampled - start.sampled);
+        readings.removeIf(each -> each.arrivalMs < end.arrivalMs);
+        return;
+      }
+      if (fault != null && end.arrivalMs - start.arrivalMs >= Epochs.LENGTH_MS) {
+        double due = (end.accepted - start.accepted) / unit;
+        boolean agrees =
+            Math.abs((end.sampled - start.sampled) / unit - due) <= TOLERANCE * due + 1;
+        fault = agrees ? null : fault;
+      }
+    }
+  }
+
+  /** Whether this reading will be judged short, unless more samples come first. */
+  boolean lacksSamples(Reading end, long lostSamples, long agentsRate) {
+    return readings.stream()
+        .anyMatch(
+            start ->
+                start.arrivalMs < end.arrivalMs
+                    && isShort(start, end, lostSamples, unit(agentsRate)));
+  }
+
+  private double unit(long agentsRate) {
+    return (double) (hasSamples() ? rate : agentsRate);
+  }
+
+  private boolean isShort(Reading start, Reading end, long lostSamples, double unit) {
+    double most = (sampled - start.sampledByFresh) / unit + (lostSamples - start.lostBefore);
+    double due = (end.accepted - start.accepted) * (1 - TOLERANCE) / unit;
+    return start.freshMs >= watchedFromMs && most < due && isBeyondChance(most, due);
+  }
+
+  private static boolean isBeyondChance(double samples, double mean) {
+    return mean - samples + (samples > 0 ? samples * Math.log(samples / mean) : 0) > LOG_ODDS;
+  }
+
+  /**
+   * Whether readings within an epoch of both ends of this time show that no sample is lacking, to
+   * within four standard deviations and with no other allowance.
+   */
+  boolean accountsFor(long fromMs, long untilMs) {
+    Reading start = null;
+    for (Reading each : readings) {
+      if (each.arrivalMs <= fromMs) {
+        start = each.arrivalMs >= fromMs - Epochs.LENGTH_MS ? each : null;
+      } else if (start != null && each.arrivalMs >= untilMs) {
+        double counted = (double) (each.accepted - start.accepted);
+        double deviation = Math.sqrt((counted + rate) * (rate - 1));
+        return each.arrivalMs <= untilMs + Epochs.LENGTH_MS
+            && Math.abs(counted - (each.sampled - start.sampled)) <= 4 * deviation;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,175 @@
+package org.highwater.traffic.sflow;
+
+import static org.highwater.traffic.sflow.FlowSample.NO_INTERFACE;
+import static org.highwater.traffic.sflow.FlowSample.isIndex;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.highwater.traffic.decode.EdgeInterfaces;
+
+/**
+ * Decides whether a sample was taken as its packet entered the network. sFlow states no direction,
+ * so that follows from a sample's ports, and from what those ports have sampled before. An agent's
+ * sub-agents share one of these, since they share one numbering of ports.
+ */
+public final class SampleDirections {
+  /** Chosen, not measured: more ports and subinterfaces than one agent samples. */
+  static final int MAX_PORTS = 65_536;
+
+  /**
+   * An edge port's ingress is taken to be sampled until so many of its packets in a row have been
+   * seen only as they left. If each is flooded to 48 ports, chance gives that once in a billion.
+   */
+  private static final int MAX_FLOODED_ONLY_LEAVING = 1_000;
+
+  /** The same for packets that leave by one port. */
+  private static final int MAX_UNICAST_ONLY_LEAVING = 30;
+
+  private static final long NO_SUB_AGENT = -1;
+
+  /** Where a sample was taken. */
+  public enum Direction {
+    /** As it came in by an edge port. */
+    ENTERING,
+    /** At an edge port's bundle, but it may have been leaving. */
+    PERHAPS_ENTERING,
+    /** It came from the core or the device itself, or its edge port has had its turn at it. */
+    ELSEWHERE,
+    /** It was leaving, and nothing shows that its edge port is sampled. */
+    ONLY_LEAVING,
+    /** It left by the port that it came in by, and that port samples both ways. */
+    TURNING,
+    /** It names no input, though the agent's other samples do. */
+    NO_INPUT,
+    /** The agent names no usable inputs, so the edge cannot be told from the core. */
+    UNUSABLE_INPUT
+  }
+
+  private static final class Port {
+    /** The sub-agent in which the port has sampled its own ingress, until that restarts. */
+    long ingressSubAgent = NO_SUB_AGENT;
+
+    long ingressRate;
+
+    /** Is 1 after each sample from ingress, and falls with each from egress. */
+    double ingressCredit;
+
+    boolean samplesEgress;
+
+    /** Whether other ports' samples have been counted, as if those were this one's members. */
+    boolean takenForBundle;
+  }
+
+  private final EdgeInterfaces edges;
+  private final Map<Long, Port> ports = new HashMap<>();
+  private boolean namedAnInput;
+
+  public SampleDirections(EdgeInterfaces edges) {
+    this.edges = edges;
+  }
+
+  /** The sub-agent may sample other ports from now on. */
+  public void restarted(long subAgent) {
+    ports.values().stream()
+        .filter(port -> port.ingressSubAgent == subAgent)
+        .forEach(port -> port.ingressSubAgent = NO_SUB_AGENT);
+  }
+
+  /**
+   * Takes the next sample.
+   *
+   * @param unicast whether its packet is for one IP address
+   */
+  public Direction of(FlowSample sample, long subAgent, boolean unicast) {
+    long input = sample.input();
+    namedAnInput |= sample.inputPort() != 0;
+    if (isIndex(input) && sample.sampler() == input) {
+      port(input).ingressSubAgent = subAgent;
+    } else if (sample.wasTakenAtItsOutput()) {
+      port(sample.sampler()).samplesEgress = true;
+    }
+    if (!edges.isAll()
+        && sample.inputPort() == 0
+        && !(input == NO_INTERFACE && edges.contains(input))) {
+      return withoutInput(sample);
+    }
+    if (!edges.contains(input)) {
+      return Direction.ELSEWHERE;
+    }
+    if (wasSeenLeaving(sample)) {
+      boolean certain = !edges.isAll() || sample.wasTakenAtItsOutput();
+      return certain && isSampledOnIngress(sample, unicast)
+          ? Direction.ELSEWHERE
+          : Direction.ONLY_LEAVING;
+    }
+    if (!edges.isAll() && !wasSeenEntering(sample)) {
+      return Direction.PERHAPS_ENTERING;
+    }
+    Port port = port(input);
+    port.ingressRate = sample.rate();
+    port.ingressCredit = 1;
+    if (isIndex(sample.sampler()) && sample.sampler() != input) {
+      port.takenForBundle = true;
+
+    } else if (sample.sampler() == input && port.takenForBundle) {
+      // It samples for itself after all, so those samples were from egress.
+      port.takenForBundle = false;
+      return Direction.PERHAPS_ENTERING;
+    }
+    return sample.wasTakenAtItsOutput() && port.samplesEgress
+        ? Direction.TURNING
+        : Direction.ENTERING;
+  }
+
+  /** A device's own packets come in by no port, so a port's sampler sees them only leaving. */
+  private Direction withoutInput(FlowSample sample) {
+    if (sample.input() == NO_INTERFACE && sample.wasTakenAtItsOutput()) {
+      return Direction.ELSEWHERE;
+    }
+    return namedAnInput && sample.input() >>> 32 == 0
+        ? Direction.NO_INPUT
+        : Direction.UNUSABLE_INPUT;
+  }
+
+  /**
+   * An input port that samples for itself has had its turn at the packet, whatever the output is.
+   */
+  public boolean wasSeenLeaving(FlowSample sample) {
+    return isIndex(sample.sampler())
+        && sample.sampler() != sample.input()
+        && sample.input() != NO_INTERFACE
+        && (sample.wasTakenAtItsOutput() || port(sample.input()).ingressSubAgent != NO_SUB_AGENT);
+  }
+
+  /**
+   * A sampler on another port may be on a member of the input's bundle, or of the output's. If it
+   * is at the edge and the output is not, it is on the input's.
+   */
+  private boolean wasSeenEntering(FlowSample sample) {
+    return !isIndex(sample.sampler())
+        || sample.sampler() == sample.input()
+        || (edges.contains(sample.sampler())
+            && isIndex(sample.output())
+            && !edges.contains(sample.output()));
+  }
+
+  /** Takes a sample from egress, and says whether its input port has had its turn at the packet. */
+  private boolean isSampledOnIngress(FlowSample sample, boolean unicast) {
+    Port port = port(sample.input());
+    int limit =
+        unicast && sample.wasTakenAtItsOutput()
+            ? MAX_UNICAST_ONLY_LEAVING
+            : MAX_FLOODED_ONLY_LEAVING;
+    // A finer sampler on egress takes more samples for each one from ingress.
+    port.ingressCredit -=
+        Math.min(1, (double) sample.rate() / Math.max(1, port.ingressRate)) / limit;
+    return port.ingressCredit > 0;
+  }
+
+  /** Beyond the limit nothing is remembered, so samples from egress spoil their epochs. */
+  private Port port(long index) {
+    return ports.size() < MAX_PORTS
+        ? ports.computeIfAbsent(index, unused -> new Port())
+        : ports.getOrDefault(index, new Port());
+  }
+}

@@ -1,0 +1,56 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.collector.KnownStreams;
+
+/** Judges each epoch when it is finalized, as a switch does, and not with hindsight. */
+abstract class JudgedCollector extends DrivenCollector {
+  final Map<Long, Long> flowed = new HashMap<>();
+  final Map<Long, Long> complete = new TreeMap<>();
+  KnownStreams known = new KnownStreams();
+  long unjudged = 1;
+
+  @Override
+  void runUntil(long untilMs) {
+    do {
+      // The disk takes no time on this clock.
+      known.flush();
+      super.runUntil(Math.min(untilMs, nowMs + 100));
+      for (; Epochs.closeMs(unjudged) <= collector.completeUntilMs(); unjudged++) {
+        if (collector.isComplete(unjudged)) {
+          complete.put(
+              unjudged,
+              given.stream()
+                  .filter(row -> Epochs.at(row.timeMs()) == unjudged)
+                  .mapToLong(Row::bytes)
+                  .sum());
+        }
+      }
+    } while (nowMs < untilMs);
+  }
+
+  /** Notes that the bytes flowed evenly over this time. */
+  void flows(long startMs, long endMs, long bytes) {
+    for (long epoch = Epochs.at(startMs); Epochs.startMs(epoch) < endMs; epoch++) {
+      long ms = Math.min(endMs, Epochs.closeMs(epoch)) - Math.max(startMs, Epochs.startMs(epoch));
+      flowed.merge(epoch, bytes * ms / (endMs - startMs), Long::sum);
+    }
+  }
+
+  void assertCompleteEpochsAreTrue() {
+    Map<Long, String> wrong = new TreeMap<>();
+    complete.forEach(
+        (epoch, bytes) -> {
+          long truth = flowed.getOrDefault(epoch, 0L);
+          if (Math.abs(bytes - truth) > truth / 100) {
+            wrong.put(epoch, bytes + " of " + truth);
+          }
+        });
+    assertThat(wrong).as("complete epochs whose bytes are wrong").isEmpty();
+  }
+}

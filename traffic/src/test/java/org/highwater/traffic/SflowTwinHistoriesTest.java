@@ -1,0 +1,172 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.traffic.ScriptedSflowAgent.NO_INTERFACE;
+
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * What no receiver of sFlow can know. In each test a faulty agent and a sound one, on different
+ * traffic, send the same bytes at the same times. The sound one must be in every epoch.
+ */
+class SflowTwinHistoriesTest extends DrivenSflowCollector {
+  /**
+   * The physical ports by which a packet enters and leaves, and the names that samples give them.
+   */
+  private record Route(int in, int out, int inName, int outName) {}
+
+  private void assertTwins(String edgePorts, LongConsumer faulty, LongConsumer sound) {
+    List<String> heard = run(edgePorts, 1, 8, faulty);
+    assertThat(run(edgePorts, 1, 8, sound)).isEqualTo(heard);
+    assertThat(missing(8)).isEmpty();
+  }
+
+  @Test
+  void aLongPathOrAnAgentThatStartedLater() {
+    pathMs = 2_000;
+    List<String> heard = run("", 1, 8, ms -> agent.enter(1, ms < 20_000 ? 1 : 5));
+    pathMs = 0;
+    bootedMs = 2_000;
+
+    assertThat(run("", 1, 8, ms -> agent.enter(1, ms < 2_000 ? 0 : ms < 22_000 ? 1 : 5)))
+        .isEqualTo(heard);
+    assertThat(missing(8)).isEmpty();
+    assertThat(packetsIn(4)).isEqualTo(40 + 60 * 5);
+  }
+
+  static Stream<Named<LongPredicate>> batchTimes() {
+    return Stream.of(
+        Named.of("every 600 ms", ms -> ms % 600 == 100),
+        Named.of("every 900 ms", ms -> ms % 900 == 100),
+        Named.of("drifting over a close", ms -> ms % 1_050 == 700),
+        Named.of("irregular", ms -> ms % 1_400 == 950 || ms % 1_400 == 1_250),
+        Named.of(
+            "one slips over a close", ms -> ms == 25_050 || (ms % 1_000 == 850 && ms != 24_850)),
+        Named.of(
+            "one comes before a close", ms -> ms == 29_950 || (ms % 1_000 == 0 && ms != 30_000)),
+        Named.of("a close falls inside one", ms -> ms == 25_000 || ms % 1_000 == 950));
+  }
+
+  @ParameterizedTest
+  @MethodSource("batchTimes")
+  void steadyTrafficInBatchesOrTrafficInBursts(LongPredicate due) {
+    int[] waiting = {0};
+    long[] flowed = new long[10];
+    assertTwins(
+        "",
+        ms -> {
+          agent.enter(1, 5);
+          holding = !due.test(ms);
+        },
+        ms -> {
+          waiting[0] += 5;
+          if (due.test(ms)) {
+            agent.enter(1, waiting[0]);
+            flowed[(int) ms / 5_000] += waiting[0];
+            waiting[0] = 0;
+          }
+        });
+    for (int epoch = 1; epoch <= 8; epoch++) {
+      assertThat(packetsIn(epoch)).isEqualTo(flowed[epoch]);
+    }
+  }
+
+  @Test
+  void packetsLostBeforeASamplerThatSendsNoCountersOrFewerPackets() {
+    assertTwins(
+        "",
+        ms -> {
+          agent.count(1, 5);
+          agent.sample(1, 1, 9, 3);
+        },
+        ms -> agent.enter(1, 3));
+  }
+
+  @Test
+  void aPauseOfASecondThatLosesEverythingOrAnIdleSecond() {
+    assertTwins(
+        "",
+        ms -> {
+          holding = ms / 1_000 == 22;
+          agent.count(1, 5);
+          agent.sample(1, 1, 9, holding ? 0 : 5);
+        },
+        ms -> agent.enter(1, ms / 1_000 == 22 ? 0 : 5));
+  }
+
+  @Test
+  void anEdgePortWithNeitherSamplerNorPollingOrAQuietOne() {
+    assertTwins(
+        "1 3",
+        ms -> {
+          agent.enter(1, 5);
+          agent.count(3, 5);
+        },
+        ms -> agent.enter(1, 5));
+  }
+
+  /** The first router samples one packet both ways. The second samples two packets once each. */
+  @ParameterizedTest
+  @CsvSource({"1, 1, 1, 1", "'', 2, 1000, 2000"})
+  void aPacketThatTurnsRoundOrCrossesBundlesOrTwoThatEnter(
+      String edgePorts, int other, int inName, int outName) {
+    Route through = new Route(1, other, inName, outName);
+    assertTwins(
+        edgePorts,
+        ms -> {
+          sampleEntering(through);
+          sampleLeaving(through);
+        },
+        ms -> {
+          sampleEntering(new Route(1, 9, inName, outName));
+          sampleEntering(new Route(other, 9, inName, outName));
+        });
+    assertThat(packetsIn(4)).isEqualTo(200);
+  }
+
+  @Test
+  void anInputThatIsForgottenOnEgressOrTheDevicesOwnPacket() {
+    assertTwins(
+        "",
+        ms -> {
+          sampleEntering(new Route(1, 2, 1, NO_INTERFACE));
+          sampleLeaving(new Route(1, 2, NO_INTERFACE, 2));
+        },
+        ms -> {
+          sampleEntering(new Route(1, NO_INTERFACE, 1, NO_INTERFACE));
+          sampleLeaving(new Route(NO_INTERFACE, 2, NO_INTERFACE, 2));
+        });
+  }
+
+  /** Port 1 is a member of the input's bundle in the first, and of the output's in the second. */
+  @Test
+  void samplingThatHasJustMovedToAMemberOrAPacketThatIsCopied() {
+    Route toMember = new Route(1_000, 1, 1_000, 2);
+    assertTwins(
+        "1 1000",
+        ms -> sampleEntering(ms / 500 == 44 ? new Route(1, 2, 1_000, 2) : toMember),
+        ms -> {
+          if (ms / 500 == 44) {
+            sampleLeaving(toMember);
+          } else {
+            sampleEntering(toMember);
+          }
+        });
+  }
+
+  private void sampleEntering(Route route) {
+    agent.sample(route.in(), route.inName(), route.outName(), 1);
+  }
+
+  private void sampleLeaving(Route route) {
+    agent.sample(route.out(), route.inName(), route.outName(), 1);
+  }
+}
