@@ -30,6 +30,7 @@ Taking one stream as the default was rejected too: it has the same hole after a 
 | take any other domain's rate when the own has none | the same wrong scaling, for as long as options are apart |
 | **take it only from a domain without traffic, or one that speaks for the system** | chosen. Any other domain's rate can only contradict `sampling_rate` |
 
+The first form also lent a rate whose scope was one line card, and lent a sampler to records that named none although another domain's did. Both would have scaled an unsampled monitor, and now have tests.
 An idle line card that has sent no template of flows still looks like a domain of options. A card that has its own template of rates takes nothing from others.
 
 Systematic sampling (1 in every n) is still counted, though the bound assumes chance: it is the ordinary setting of Nokia's routers and of softflowd. It is listed as a limit.

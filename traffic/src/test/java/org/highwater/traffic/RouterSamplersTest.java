@@ -16,6 +16,7 @@ class RouterSamplersTest extends ScriptedRouter {
   private static final int INTERFACE = 10;
   private static final int RATE = 34;
   private static final int SAMPLER = 48;
+  private static final int LINE_CARD = 141;
   private static final int DOMAIN = 149;
 
   @BeforeEach
@@ -55,11 +56,35 @@ class RouterSamplersTest extends ScriptedRouter {
         40,
         ms -> {
           router = new InetSocketAddress(ROUTER.getAddress(), 998);
-          export(0, OPTIONS, about(scope, 7).with(RATE, 1_000));
+          export(0, OPTIONS, about(scope, 256).with(RATE, 1_000));
           router = ROUTER;
-          export(256, FLOWS, flow(VICTIM, 1).with(INTERFACE, 7));
+          export(256, FLOWS, flow(VICTIM, 1).with(INTERFACE, 256));
         });
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {DOMAIN, LINE_CARD})
+  void anIdleLineCardsOwnRateIsNotAnothers(int scope) {
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, about(scope, 1).with(RATE, 1_000));
+          export(2, FLOWS, flow(VICTIM, 1));
+        });
+    assertMissing(EPOCH, "records_unknown_rate");
+  }
+
+  @Test
+  void aMonitorThatNamesNoSamplerIsSetApartByOneInAnotherDomainThatDoes() {
+    run(
+        40,
+        ms -> {
+          export(6, OPTIONS, sampler(1, 1_000));
+          export(256, FLOWS, flow(OTHER, 1).with(SAMPLER, 1));
+          export(512, FLOWS, flow(VICTIM, 1));
+        });
+    assertMissing(EPOCH, "records_unknown_rate");
   }
 
   @Test

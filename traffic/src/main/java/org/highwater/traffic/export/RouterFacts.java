@@ -27,6 +27,9 @@ final class RouterFacts {
   /** The scopes that pick whole flows, which they may do on top of any sampling of packets. */
   final Set<Long> flowSelectors = new HashSet<>();
 
+  /** Whether a template of records in any domain has had a place for a sampler. */
+  boolean samplersAreNamed;
+
   boolean exportsIpv6;
 
   private boolean namesInterfaces;

@@ -86,6 +86,11 @@ final class SamplingRates {
   private boolean describesDevice;
   private boolean hasTemplateOfRates;
 
+  /** Whether {@link #ofDomain} is expressly about one line card or domain, and which domain. */
+  private boolean describesOnePart;
+
+  private long describedDomain;
+
   /** Whether the exporter cannot change its rate without announcing a new run. */
   private boolean fixed;
 
@@ -104,6 +109,7 @@ final class SamplingRates {
   /** Takes the templates in force, after a change. */
   void learn(Templates templates) {
     samplersAreNamed |= templates.any(each -> !each.isOptions() && samplerElement(each) != null);
+    router.samplersAreNamed |= samplersAreNamed;
     carriesTraffic |= templates.any(each -> each.describesTraffic() || each.describesPackets());
     hasTemplateOfRates =
         templates.any(each -> each.isOptions() && RATES.stream().anyMatch(each::has));
@@ -135,6 +141,10 @@ final class SamplingRates {
     } else if (options.has(Element.TEMPLATE_ID)) {
       put(byTemplate, options.value(Element.TEMPLATE_ID, bytes, at), rate, null, sink);
     } else {
+      describesOnePart =
+          options.has(Element.LINE_CARD) || options.value(Element.DOMAIN, bytes, at) != 0;
+      describedDomain =
+          options.has(Element.DOMAIN) ? options.value(Element.DOMAIN, bytes, at) : domain;
       put(byOtherScope, fixed ? 0 : options.scope(bytes, at), rate, ofDomain, sink);
     }
     return rate;
@@ -204,7 +214,7 @@ final class SamplingRates {
       }
       Statement found = other.named(template, bytes, at);
       found = found == null ? other.general(template, bytes, at) : found;
-      if (found != null && !(samplersAreNamed && found.equals(other.unanimous))) {
+      if (found != null && mayTake(found, other)) {
         int offered = fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }
@@ -214,6 +224,13 @@ final class SamplingRates {
     }
     router.usedUnstatedRate = true;
     return promisedRate != UNSTATED_RATE && contradicted ? UNUSABLE_RATE : UNSTATED_RATE;
+  }
+
+  private boolean mayTake(Statement statement, SamplingRates owner) {
+    if (statement.equals(owner.ofDomain)) {
+      return !owner.describesOnePart || owner.describedDomain == domain;
+    }
+    return !(router.samplersAreNamed && statement.equals(owner.unanimous));
   }
 
   private boolean contradicts(int promisedRate) {

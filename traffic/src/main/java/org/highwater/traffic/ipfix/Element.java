@@ -27,8 +27,10 @@ public enum Element {
   DIRECTION(61),
   EXPORTER(130),
   END_REASON(136),
+  LINE_CARD(141),
   METERING_PROCESS(143),
   TEMPLATE_ID(145),
+  DOMAIN(149),
   START_SECONDS(150),
   END_SECONDS(151),
   START_MS(152),
@@ -118,7 +120,14 @@ public enum Element {
   /** Whether a field of variable length is read as this element, and not skipped. */
   boolean mayVary() {
     return switch (this) {
-      case EGRESS_INTERFACE, END_REASON, METERING_PROCESS, TEMPLATE_ID -> false;
+      case EGRESS_INTERFACE,
+          END_REASON,
+          METERING_PROCESS,
+          TEMPLATE_ID,
+          EXPORTER,
+          LINE_CARD,
+          DOMAIN ->
+          false;
       default -> number < REVERSE;
     };
   }

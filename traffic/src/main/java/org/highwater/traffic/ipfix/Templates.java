@@ -19,6 +19,7 @@ public final class Templates {
   private static final int REVERSE_ENTERPRISE = 29_305;
   private static final int SYSTEM_SCOPE = 1;
   private static final int INTERFACE_SCOPE = 2;
+  private static final int LINE_CARD_SCOPE = 3;
   private static final int TEMPLATE_SCOPE = 5;
 
   private final int maxWeight;
@@ -171,6 +172,7 @@ public final class Templates {
     return switch (netflowScope) {
       case SYSTEM_SCOPE -> Element.EXPORTER;
       case INTERFACE_SCOPE -> Element.INGRESS_INTERFACE;
+      case LINE_CARD_SCOPE -> Element.LINE_CARD;
       case TEMPLATE_SCOPE -> Element.TEMPLATE_ID;
       default -> null;
     };
