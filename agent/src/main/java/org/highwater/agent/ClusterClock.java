@@ -5,10 +5,10 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.Downstream;
 
 /**
- * Tells how far a switch's clock is from the cluster's. A message from its home shows the least
- * that cluster time can be, and the arrival of its own status shows the most. As NTP does (RFC
- * 5905), it takes the middle between the promptest recent ones, and so errs by half of the
- * difference between the two ways.
+ * Tells how far a switch's clock is from the voters'. A message from its home shows the least that
+ * cluster time can be, and the arrival of its own status shows the most. The promptest recent ones
+ * give an interval as wide as one round trip, as in NTP (RFC 5905). Nothing shows where in it the
+ * truth lies, so the clock must be near enough to both ends.
  */
 final class ClusterClock {
   /** The error that clocks are allowed, and 5 ms for the rounding and jitter of the readings. */
@@ -61,19 +61,18 @@ final class ClusterClock {
     }
   }
 
-  /** Whether the switch's clock is known to be too far off to put live traffic in its epochs. */
+  /** Whether the switch's clock may be too far off to put live traffic in its epochs. */
   boolean disagrees() {
     Bounds all = present.and(earlier);
     if (all.equals(Bounds.NONE)) {
       return false;
     }
-    // Until a status has been answered, the way here may be up to half the longest round trip.
+    // Until a status has been answered there is one end, which may be half a round trip old.
     boolean oneWay = all.mostMs == Long.MAX_VALUE;
-    long aheadMs = oneWay ? all.leastMs : all.leastMs + (all.mostMs - all.leastMs) / 2;
-    long wayMs = oneWay ? TimeBudget.MAX_ROUND_TRIP_MS / 2 : 0;
+    long mostMs = oneWay ? all.leastMs + TimeBudget.MAX_ROUND_TRIP_MS / 2 : all.mostMs;
     long beforeMs = clock.monotonicMs();
     long unixMs = clock.unixMs();
-    return unixMs < beforeMs + aheadMs - MAX_ERROR_MS
-        || unixMs > clock.monotonicMs() + aheadMs + wayMs + MAX_ERROR_MS;
+    return unixMs < beforeMs + Math.max(all.leastMs, mostMs) - MAX_ERROR_MS
+        || unixMs > clock.monotonicMs() + Math.min(all.leastMs, mostMs) + MAX_ERROR_MS;
   }
 }

@@ -60,7 +60,6 @@ final class Peer implements Connection.Listener {
   /** Only its vote changes. */
   Member member;
 
-  final ClockOffset offset = new ClockOffset();
   final Replication replication = new Replication();
   final CopyRate copyRate = new CopyRate();
   QueueDelay delay = new QueueDelay();
@@ -191,11 +190,6 @@ final class Peer implements Connection.Listener {
     return now - Math.max(acknowledgedMs, silenceIgnoredUntilMs) <= TimeBudget.SILENCE_MS;
   }
 
-  /** Whether a heartbeat has lately come from it. This node's own stalls are no excuse here. */
-  boolean isHeard(long now) {
-    return now - heardMs <= TimeBudget.SILENCE_MS;
-  }
-
   private long waitingSinceMs() {
     long stalledMs = Math.min(merges.waitingSinceMs(), spares.waitingSinceMs());
     return Math.max(Math.min(acknowledgedMs, stalledMs), silenceIgnoredUntilMs);
@@ -263,7 +257,6 @@ final class Peer implements Connection.Listener {
     delay.onHeartbeat(heardSentMs, now);
     replication.limitTo(
         heartbeat.hasCopyBytesPerSecond() ? heartbeat.getCopyBytesPerSecond() : CopyRate.UNLIMITED);
-    offset.sample(heartbeat.getUnixMs(), now);
     // If this node was put back, the peer may still be acknowledging the life that was undone.
     if (heartbeat.getHears() == ownIncarnation && heartbeat.getHeardSentMs() <= now && isOpen()) {
       acknowledgedMs = Math.max(acknowledgedMs, heartbeat.getHeardSentMs());

@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.time.ClusterTime;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One coordinator's links to all the others, apart from the log's. It keeps the {@link
- * MembershipView} and the cluster's time, and replicates frames.
+ * MembershipView}, carries the clocks for {@link ClusterTime}, and replicates frames.
  */
 public final class PeerMesh implements Connection.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerMesh.class);
@@ -88,6 +89,7 @@ public final class PeerMesh implements Connection.Listener {
   private final ReportStore store;
   private final Listener listener;
   private final MajorityTracker majority;
+  private final ClusterTime time;
   private final InboundLink link;
   private final Counter peersLost;
   private final Counter stalls;
@@ -179,6 +181,7 @@ public final class PeerMesh implements Connection.Listener {
             .register(metrics);
     tickedMs = clock.monotonicMs();
     majority = new MajorityTracker(clock);
+    time = new ClusterTime(name, clock);
   }
 
   public void setCatalog(Catalog next) {
@@ -235,6 +238,7 @@ public final class PeerMesh implements Connection.Listener {
       replicate(peer, closing ? 1 : Replication.KINDS);
     }
     majority.count(self, peers.values(), now);
+    time.update(catalog, majority.steadyForMs());
     if (awaitsRepairs && majority.isReached()) {
       awaitsRepairs =
           majority.steadyForMs() < REPAIR_WAIT_MS
@@ -522,7 +526,7 @@ public final class PeerMesh implements Connection.Listener {
   /** Adds what the mesh itself has to say, and sends it to every peer. */
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
-    common.setIncarnation(incarnation).setUnixMs(clock.unixMs());
+    time.describe(common.setIncarnation(incarnation));
     LinkState own = ownLinks.toBuilder().setSentMs(now).build();
     List<LinkState> relayed = new ArrayList<>();
     // Two coordinators that have lost only each other learn each other's state from a third.
@@ -694,14 +698,8 @@ public final class PeerMesh implements Connection.Listener {
             .reduce(ownMs, Math::max);
   }
 
-  /** Safe for any thread. */
-  public long clusterTimeMs() {
-    return majority.clusterTimeMs();
-  }
-
-  /** Safe for any thread. */
-  public boolean knowsClusterTime() {
-    return majority.knowsTime();
+  public ClusterTime time() {
+    return time;
   }
 
   /** Whether a majority of the voters can merge, with this node or without. Safe for any thread. */
@@ -721,24 +719,8 @@ public final class PeerMesh implements Connection.Listener {
   /** For each other coordinator that it reaches, its Unix time less this one's monotonic time. */
   public Stream<Long> clocksMs() {
     return peers.values().stream()
-        .filter(peer -> peer.reachable && peer.offset.isKnown())
-        .map(peer -> peer.offset.get());
-  }
-
-  /** Takes the switches' clocks, in the same form. They are read only if they could count. */
-  public void hearSwitches(Stream<Long> clocksMs, int enrolled) {
-    if (majority.lacksClocks()) {
-      majority.hearSwitches(clocksMs, enrolled);
-    }
-  }
-
-  /** That member's clock less the cluster's; 0 if it has never been heard. */
-  public long clockOffsetMs(String member) {
-    Peer peer = peers.get(member);
-    if (peer == null) {
-      return clock.unixMs() - clusterTimeMs();
-    }
-    return peer.offset.isKnown() ? peer.offset.get() + clock.monotonicMs() - clusterTimeMs() : 0;
+        .filter(peer -> peer.reachable)
+        .flatMap(peer -> time.offsetOf(peer.member.name()).stream());
   }
 
   @Override
@@ -791,6 +773,7 @@ public final class PeerMesh implements Connection.Listener {
       throw new BadFrameException("a heartbeat without its sender's links");
     }
     long now = clock.monotonicMs();
+    time.hear(peer.member.name(), heartbeat);
     if (peer.onHeartbeat(heartbeat, incarnation, now)) {
       peer.replication.onRestart(store, firstOpenEpoch);
       listener.onRestart(peer.member.name());

@@ -1,5 +1,5 @@
 /**
- * The coordinators' links to each other: heartbeats, the view of who is working, the cluster's
- * time, and the replication of frames to their other holders.
+ * The coordinators' links to each other: heartbeats, the view of who is working, and the
+ * replication of frames to their other holders.
  */
 package org.highwater.aggregation.cluster;

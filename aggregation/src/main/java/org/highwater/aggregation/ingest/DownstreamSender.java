@@ -85,7 +85,7 @@ final class DownstreamSender {
 
   /** Tells that the plan is the log's latest. */
   void advancePlanWatermark() {
-    plan.advanceWatermark(mesh.clusterTimeMs());
+    plan.advanceWatermark(mesh.time().nowMs());
   }
 
   /**
@@ -160,9 +160,9 @@ final class DownstreamSender {
 
   private void tellTime(SwitchSession session, Downstream.Builder news) {
     SwitchStatus status = requireNonNull(session.status);
-    news.setClusterTimeMs(mesh.knowsClusterTime() ? mesh.clusterTimeMs() : 0);
-    if (status.hasMonotonicMs() && session.clockOffsetKnown) {
-      news.setClusterAheadMs(status.getUnixMs() - session.clockOffsetMs - status.getMonotonicMs());
+    news.setClusterTimeMs(mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0);
+    if (status.hasMonotonicMs() && session.statusVotersMs != 0) {
+      news.setClusterAheadMs(session.statusVotersMs - status.getMonotonicMs());
     }
   }
 
@@ -230,7 +230,7 @@ final class DownstreamSender {
         Math.min(
             requireNonNull(session.status).getBehindMs() - session.clockOffsetMs,
             2L * Epochs.LATE_REPORT_MS);
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
       return tuning;
     }
@@ -241,6 +241,6 @@ final class DownstreamSender {
 
   /** The last tuning before the close sets the quanta of most reports. */
   private boolean closeIsNear() {
-    return Math.floorMod(mesh.clusterTimeMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
+    return Math.floorMod(mesh.time().nowMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
   }
 }

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
@@ -154,7 +155,7 @@ public final class Ingest implements Connection.Listener {
    */
   public void tick(boolean merging, int cutoffMs) {
     long now = clock.monotonicMs();
-    credits.grant(inOrder, merging, cutoffMs, mesh.clusterTimeMs(), now);
+    credits.grant(inOrder, merging, cutoffMs, mesh.time().nowMs(), now);
     boolean news = downstream.takeNews();
     for (int place = 0; place < inOrder.size(); place++) {
       if (news || now >= lookAtMs.getLong(place)) {
@@ -179,6 +180,14 @@ public final class Ingest implements Connection.Listener {
     return inOrder.stream()
         .filter(session -> session.status != null && now - session.heardMs < TimeBudget.EXPIRY_MS)
         .map(session -> session.unixLessMonotonicMs);
+  }
+
+  /** For each switch that has its home here, its Unix time less this node's monotonic time. */
+  public LongStream homeClocksMs() {
+    long now = clock.monotonicMs();
+    return inOrder.stream()
+        .filter(session -> session.isHome() && now - session.heardMs < TimeBudget.EXPIRY_MS)
+        .mapToLong(session -> session.unixLessMonotonicMs);
   }
 
   public PlanDelivery delivery() {
@@ -392,14 +401,14 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
-    EpochReports due = store.epochs().get(Epochs.at(mesh.clusterTimeMs() - Epochs.DEADLINE_MS));
+    EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && due != null) {
       due.adopt(session.device);
     }
     lookAtMs.set(session.place, Long.MIN_VALUE);
     session.lateBytes = status.getBackfillBytes();
-    session.clockOffsetMs = status.getUnixMs() - mesh.clusterTimeMs();
-    session.clockOffsetKnown = mesh.knowsClusterTime();
+    session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
+    session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getHome()) {
       tellWrongClock(session);

@@ -23,8 +23,8 @@ final class SwitchSession {
   long heardMs;
   long clockOffsetMs;
 
-  /** Whether cluster time was known when its last status arrived. */
-  boolean clockOffsetKnown;
+  /** The voters' time when its last status arrived; 0 if that was not known. */
+  long statusVotersMs;
 
   /** Its clock less this node's monotonic one, which holds though the cluster's time steps. */
   long unixLessMonotonicMs;

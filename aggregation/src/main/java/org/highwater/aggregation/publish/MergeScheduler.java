@@ -190,7 +190,7 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
-    long lastClosed = Epochs.at(mesh.clusterTimeMs()) - 1;
+    long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
     times.judge(lastClosed, mesh.commitAllowanceMs());
     if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
       times.onUsualCutoff(
@@ -247,7 +247,7 @@ public final class MergeScheduler {
    * Stalls alone are no reason for that, since revisions have a deadline too.
    */
   public boolean suspendsOlderEpochs() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     return leavesFirstAnswersToLastResort()
         && now - Epochs.startMs(Epochs.at(now)) < Epochs.DEADLINE_MS;
   }
@@ -264,7 +264,7 @@ public final class MergeScheduler {
   }
 
   public void hear(PeerHeartbeat heartbeat) {
-    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.clusterTimeMs());
+    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.time().nowMs());
     if (heartbeat.getMergeMs() > 0 && closed && !isFirst()) {
       times.onFirstMerge(heartbeat.getMergedEpoch(), heartbeat.getMergeMs());
     }
@@ -293,7 +293,7 @@ public final class MergeScheduler {
    * the last one. One may start between any two closes, so that slow revisions are still made.
    */
   private boolean hasTimeForRevision() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     long leftMs = Epochs.closeMs(Epochs.at(now)) - now - TimeBudget.PAUSE_TOLERANCE_MS;
     return isQuiet()
         && (!mesh.isShortOfProcessors() || hasRoom())
@@ -302,7 +302,7 @@ public final class MergeScheduler {
 
   /** Whether the links are not needed for an epoch's last reports or its first answers. */
   private boolean isQuiet() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     return !watermark.isClosing(now)
         && Epochs.closeMs(Epochs.at(now)) - now > TimeBudget.UPLINK_WINDOW_MS;
   }
@@ -323,7 +323,7 @@ public final class MergeScheduler {
   }
 
   private long sinceCloseMs(long epoch) {
-    return mesh.clusterTimeMs() - Epochs.closeMs(epoch);
+    return mesh.time().nowMs() - Epochs.closeMs(epoch);
   }
 
   private void consider(long epoch, Catalog catalog, long now) {
@@ -353,7 +353,7 @@ public final class MergeScheduler {
         && now - state.revisableSinceMs >= REVISION_DELAY_MS
         && (now >= state.thriftyUntilMs || host.log().keysOnDisk() == Long.MAX_VALUE)
         && hasTimeForRevision()) {
-      revisedInEpoch = Epochs.at(mesh.clusterTimeMs());
+      revisedInEpoch = Epochs.at(mesh.time().nowMs());
       state.thriftyUntilMs = now + THRIFTY_REVISION_GAP_MS;
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
@@ -536,7 +536,7 @@ public final class MergeScheduler {
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
     if (attempt.isRevision) {
       lastRevisionMs = now - attempt.startedMs;
-      revisionEndedInEpoch = Epochs.at(mesh.clusterTimeMs());
+      revisionEndedInEpoch = Epochs.at(mesh.time().nowMs());
     }
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0;

@@ -140,7 +140,7 @@ final class FleetRegistry implements Fleet {
                     new Peer(
                         name,
                         mesh.reaches(name),
-                        mesh.clockOffsetMs(name),
+                        mesh.time().errorOf(name),
                         switchesAt(name).cardinality()))
             .toList();
   }
@@ -202,12 +202,17 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public long clusterTimeMs() {
-    return mesh.clusterTimeMs();
+    return mesh.time().nowMs();
   }
 
   @Override
   public boolean knowsClusterTime() {
-    return mesh.knowsClusterTime();
+    return mesh.time().isKnown();
+  }
+
+  @Override
+  public long clockDisagreementMs() {
+    return mesh.time().disagreementMs();
   }
 
   void setOtherClocks(List<Long> offsetsMs) {

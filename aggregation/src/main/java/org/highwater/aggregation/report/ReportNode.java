@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
@@ -18,6 +19,7 @@ import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.SavedReports;
+import org.highwater.aggregation.time.ClusterTime;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
@@ -77,6 +79,7 @@ public final class ReportNode {
   private final ReportStore store;
   private final SavedReports saved;
   private final PeerMesh mesh;
+  private final ClusterTime time;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
   private final ReportLocations locations;
@@ -104,12 +107,13 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
+    time = mesh.time();
     watermark = new EpochWatermark(log, store);
     locations = new ReportLocations(store);
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
-    decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
+    decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
             name,
@@ -119,7 +123,7 @@ public final class ReportNode {
             this::send,
             owner,
             clock,
-            mesh::clusterTimeMs,
+            time::nowMs,
             new MergeDispatcher.Meters(metrics));
     merges = new MergeDispatcher(host);
     scheduler =
@@ -170,15 +174,16 @@ public final class ReportNode {
       }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        mesh.hearSwitches(ingest.clocksMs(), catalog.enrolled().size());
+        // Statuses that have waited for this thread would pass for slow clocks.
+        time.hearSwitches(mesh.isBehindSwitches() ? LongStream.empty() : ingest.homeClocksMs());
       }
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
-          watermark.isClosing(mesh.clusterTimeMs()),
+          watermark.isClosing(time.nowMs()),
           inTouch,
           workers.isStarved(now));
-      if (mesh.knowsClusterTime()) {
+      if (time.isWitnessed()) {
         saved.restoreUpTo(Long.MAX_VALUE);
         ingest.onCaughtUp();
       }
@@ -188,7 +193,7 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
-      if (!log.awaitsClocks()) {
+      if (time.isWitnessed() && !log.awaitsClocks()) {
         scheduler.tick(catalog);
         lastResort.tick(catalog, inTouch, scheduler.leavesFirstAnswersToLastResort());
       }
@@ -196,7 +201,7 @@ public final class ReportNode {
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;
       ingest.tick(
-          watermark.isClosing(mesh.clusterTimeMs())
+          watermark.isClosing(time.nowMs())
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
           scheduler.pacedCutoffMs());
     }
@@ -206,7 +211,7 @@ public final class ReportNode {
     if (scheduler.suspendsOlderEpochs()) {
       return 0;
     }
-    boolean closing = watermark.isClosing(mesh.clusterTimeMs());
+    boolean closing = watermark.isClosing(time.nowMs());
     return mesh.isBehindSwitches() || closing ? 1 : Integer.MAX_VALUE;
   }
 
@@ -215,7 +220,7 @@ public final class ReportNode {
     for (Member member : catalog.members()) {
       lastLeader = log.isLeader(member.name()) ? member.name() : lastLeader;
     }
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     boolean urgent =
         watermark.isClosing(now)
             && now - Epochs.startMs(Epochs.at(now)) >= scheduler.pacedCutoffMs();
@@ -226,7 +231,7 @@ public final class ReportNode {
   }
 
   private long currentEpoch() {
-    return Epochs.at(mesh.clusterTimeMs());
+    return Epochs.at(time.nowMs());
   }
 
   private void followCatalog() {
@@ -289,7 +294,7 @@ public final class ReportNode {
 
   /** The disk is left to the log from a little before a close until the answers are out. */
   private boolean isDiskFree() {
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     return !watermark.isClosing(now)
         && Epochs.closeMs(Epochs.at(now)) - now > TimeBudget.UPLINK_WINDOW_MS;
   }
@@ -300,7 +305,7 @@ public final class ReportNode {
   }
 
   private void addGossip(PeerHeartbeat.Builder heartbeat) {
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
     scheduler.describe(heartbeat);

@@ -29,7 +29,7 @@ class LongAbsenceTest implements AnswerLog {
 
   private final Catalog catalog = oneCoordinatorWithAStandingQuery();
   private final Set<Long> lookedAt = new HashSet<>();
-  private long nowMs = Epochs.startMs(LEFT) + 2_000;
+  private long nowMs = Epochs.startMs(LEFT) - 3_000;
   private long firstUnpublished = LEFT;
 
   /** Each look costs as much again for every other epoch, on the thread that sends heartbeats. */
@@ -49,7 +49,10 @@ class LongAbsenceTest implements AnswerLog {
             ReportDisk.NONE,
             TimeBudget.DEFAULT);
     ReportNode node = new ReportNode("a", this, on, new CompositeMeterRegistry());
-    tickForHalfASecond(node);
+    // It first waits 5 s for the switches' clocks.
+    for (int half = 0; half < 11; half++) {
+      tickForHalfASecond(node);
+    }
     nowMs = Epochs.startMs(BACK) + 2_000;
     tickForHalfASecond(node);
     firstUnpublished = BACK;

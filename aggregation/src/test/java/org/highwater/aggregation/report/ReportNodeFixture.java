@@ -65,7 +65,7 @@ final class ReportNodeFixture implements AnswerLog {
   private final Queue<Runnable> work = new ArrayDeque<>();
   private final List<Link> peerLinks = new ArrayList<>();
   private final Map<String, List<Link>> linksOf = new HashMap<>();
-  private long nowMs = CLOSE_MS - 1_500;
+  private long nowMs = CLOSE_MS - 6_500;
 
   /** One end of a connection, which treats a bad frame as a socket does. */
   final class Link implements Connection {
@@ -119,7 +119,8 @@ final class ReportNodeFixture implements AnswerLog {
     List<Member> members = names.stream().map(ReportNodeFixture::member).toList();
     catalog = new Catalog(CATALOG.plan(), CATALOG.enrolled(), members, Set.of());
     names.forEach(this::start);
-    run(600);
+    // Long enough that they no longer wait for the switches' clocks.
+    run(5_600);
     Connection.Listener home = nodes.get("a").switches();
     honest = new Link(home, Identity.Role.SWITCH, "switch-0", toHonest::add);
     hostile = new Link(home, Identity.Role.SWITCH, "switch-1", toHostile::add);

@@ -90,6 +90,12 @@ public final class StatusCommand extends RemoteCommand {
     if (status.path("unpublished_epochs").asLong() > 1) {
       concerns.add(status.path("unpublished_epochs") + " closed epochs lack answers");
     }
+    long aheadMs = status.path("clock_disagreement_ms").asLong();
+    if (aheadMs != 0) {
+      concerns.add(
+          "changes are refused: most voters' clocks are %d ms %s the switches'"
+              .formatted(Math.abs(aheadMs), aheadMs > 0 ? "ahead of" : "behind"));
+    }
     for (JsonNode coordinator : status.path("coordinators")) {
       String name = coordinator.path("name").asText();
       long offsetMs = coordinator.path("clock_offset_ms").asLong();

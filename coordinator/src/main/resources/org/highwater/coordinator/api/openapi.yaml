@@ -1033,7 +1033,8 @@ components:
         ready: {type: boolean}
         waiting_for: {type: [string, "null"]}
         leader: {type: [string, "null"]}
-        time_ms: {type: integer, description: By the median of the coordinators' clocks.}
+        time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
+        clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
         epoch: {type: integer}
         oldest_epoch: {type: integer}
         newest_published_epoch: {type: [integer, "null"]}

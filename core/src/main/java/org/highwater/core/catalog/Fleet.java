@@ -61,13 +61,16 @@ public interface Fleet {
   /** Each switch's last few statistics messages, however old, in no order. */
   List<TrafficStats> recentStats();
 
-  /**
-   * Unix milliseconds by the median of the coordinators' clocks, which one bad clock can't move.
-   */
+  /** Unix milliseconds that both the voters' and the switches' clocks have passed. */
   long clusterTimeMs();
 
-  /** False from the start until a majority's clocks have been heard, while only its own counts. */
+  /** Whether those clocks have been heard, and agree. Only then may a reply name an epoch. */
   boolean knowsClusterTime();
+
+  /** How far most voters' clocks are ahead of most switches'; 0 while they agree. */
+  default long clockDisagreementMs() {
+    return 0;
+  }
 
   /**
    * While {@link AnswerLog#awaitsClocks}: for each switch and other coordinator that it hears now,

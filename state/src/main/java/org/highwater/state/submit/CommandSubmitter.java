@@ -219,7 +219,7 @@ public final class CommandSubmitter {
     String otherwise =
         knowsTime.getAsBoolean()
             ? "the log did not reply in time"
-            : "waiting to hear the clocks of a majority of the voters, on their peer ports, and most switches' if those disagree."
+            : "waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them."
                 + " After a forced start or a restore, this coordinator's clock may seem fast: see its output";
     return new NoQuorumException(consequence + ": " + log.waitingFor().orElse(otherwise));
   }

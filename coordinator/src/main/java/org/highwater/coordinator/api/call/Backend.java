@@ -86,6 +86,9 @@ public record Backend(
     if (!fleet.hasMajority()) {
       return Optional.of("waiting for a majority of the voters to answer on their peer ports");
     }
+    if (!fleet.knowsClusterTime() && fleet.clockDisagreementMs() == 0) {
+      return Optional.of("waiting a few seconds to hear the switches' clocks");
+    }
     // Or the next restart of a rolling one could take the last copy.
     return fleet.awaitsReports()
         ? Optional.of("taking back the reports that revisions may need")
@@ -97,7 +100,7 @@ public record Backend(
     if (!fleet.knowsClusterTime()) {
       throw new Problem(
           Problem.Kind.UNAVAILABLE,
-          "a token's expiry needs the time: waiting to hear the clocks of a majority of the voters, on their peer ports");
+          "a token's expiry needs the time: waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them");
     }
     return fleet.clusterTimeMs();
   }

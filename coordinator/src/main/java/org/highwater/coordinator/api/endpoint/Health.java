@@ -89,6 +89,7 @@ public final class Health {
             .put("waiting_for", backend.unfitBecause().orElse(null))
             .put("leader", backend.log().leader().orElse(null))
             .put("time_ms", nowMs)
+            .put("clock_disagreement_ms", backend.fleet().clockDisagreementMs())
             .put("epoch", Epochs.at(nowMs))
             .put("oldest_epoch", answers.oldestEpoch())
             .put(

@@ -529,7 +529,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("L-46: a majority of running voters is believed, and the switches are not asked")
   void twoFastVotersThatBothRunDoNotMoveTheTime() {
     start(Scenario.STANDARD);
     cluster.coordinatorHosts().subList(1, 3).forEach(host -> host.stepClock(60_000));

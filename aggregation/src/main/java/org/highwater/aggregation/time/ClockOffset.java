@@ -1,28 +1,35 @@
-package org.highwater.aggregation.cluster;
-
-import org.highwater.core.time.TimeBudget;
+package org.highwater.aggregation.time;
 
 /**
  * Another node's Unix time less this one's monotonic time. Delay only ever makes a sample too low,
- * so the highest of the last few seconds is the best.
+ * so the highest of the last one or two windows is the best.
  */
 final class ClockOffset {
 
+  private final int windowMs;
   private long current = Long.MIN_VALUE;
   private long previous = Long.MIN_VALUE;
   private long windowStartMs;
 
-  void sample(long theirUnixMs, long nowMs) {
-    if (current == Long.MIN_VALUE || nowMs - windowStartMs > TimeBudget.EXPIRY_MS) {
+  ClockOffset(int windowMs) {
+    this.windowMs = windowMs;
+  }
+
+  void sample(long offsetMs, long nowMs) {
+    if (current == Long.MIN_VALUE || nowMs - windowStartMs > windowMs) {
       previous = current;
       current = Long.MIN_VALUE;
       windowStartMs = nowMs;
     }
-    current = Math.max(current, theirUnixMs - nowMs);
+    current = Math.max(current, offsetMs);
   }
 
   boolean isKnown() {
     return current != Long.MIN_VALUE;
+  }
+
+  long orElse(long unknownMs) {
+    return isKnown() ? get() : unknownMs;
   }
 
   long get() {

@@ -1,0 +1,258 @@
+package org.highwater.aggregation.time;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The cluster's time, which needs two witnesses: the time that most voters' clocks have reached,
+ * and the median of the switches' clocks. While they agree, the time is the voters'. Otherwise
+ * nobody can tell which is right, so epochs close by the earlier, and the time is not known well
+ * enough to name an epoch in a reply. Until any switch has been heard, the slowest voter is the
+ * second witness.
+ *
+ * <p>Every clock is kept as an offset: its Unix time less this node's monotonic time. It therefore
+ * runs on between readings, and no step of this node's clock moves it. One thread owns this class,
+ * but for the methods that say otherwise. journal/cluster-time.md has the designs that lost.
+ */
+public final class ClusterTime {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterTime.class);
+
+  /** Two right clocks differ by no more than this, with the delay of a message. */
+  private static final int AGREEMENT_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
+
+  /** How long absent switches are waited for: over twice their longest pause between dials. */
+  private static final int SWITCH_WAIT_MS = 5_000;
+
+  /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
+  private static final int SWITCH_WINDOW_MS = 30_000;
+
+  /** What another coordinator has said of its clock and its switches'. */
+  private static final class Reading {
+    final ClockOffset own = new ClockOffset(TimeBudget.EXPIRY_MS);
+    SwitchClocks switches = new SwitchClocks();
+    long heardMs;
+
+    boolean isFresh(long now) {
+      return now - heardMs <= TimeBudget.SILENCE_MS;
+    }
+  }
+
+  private final String name;
+  private final Clock clock;
+  private final Map<String, Reading> peers = new HashMap<>();
+
+  /** The time that the switches have passed. It runs on while they are away. */
+  private final ClockOffset switchesPassed = new ClockOffset(SWITCH_WINDOW_MS);
+
+  private SwitchClocks ownSwitches = new SwitchClocks();
+  private boolean areOwnSwitchesTold;
+  private long fewSwitchesSinceMs = Long.MAX_VALUE;
+
+  /** Whether most voters' own clocks have agreed with the switches', since this node started. */
+  private boolean wasConfirmed;
+
+  private volatile long offsetMs;
+  private volatile long votersOffsetMs;
+  private volatile long disagreementMs;
+  private volatile boolean isWitnessed;
+
+  public ClusterTime(String name, Clock clock) {
+    this.name = name;
+    this.clock = clock;
+    offsetMs = ownOffsetMs();
+    votersOffsetMs = offsetMs;
+  }
+
+  /** Unix milliseconds. Safe for any thread. */
+  public long nowMs() {
+    return clock.monotonicMs() + offsetMs;
+  }
+
+  /** What a live switch checks its clock against, so that switches never vouch for themselves. */
+  public long votersNowMs() {
+    return clock.monotonicMs() + votersOffsetMs;
+  }
+
+  /** Whether both witnesses have passed {@link #nowMs}, so that epochs may close by it. */
+  public boolean isWitnessed() {
+    return isWitnessed;
+  }
+
+  /** Whether the two witnesses also agree. Safe for any thread. */
+  public boolean isKnown() {
+    return isWitnessed && disagreementMs == 0;
+  }
+
+  /** How far the voters are ahead of the second witness; 0 if they agree. Safe for any thread. */
+  public long disagreementMs() {
+    return disagreementMs;
+  }
+
+  /** That coordinator's Unix time less this one's monotonic time, if it was ever heard. */
+  public Optional<Long> offsetOf(String member) {
+    return member.equals(name)
+        ? Optional.of(ownOffsetMs())
+        : Optional.ofNullable(peers.get(member)).map(reading -> reading.own.get());
+  }
+
+  /** That coordinator's clock less the cluster's; 0 if it has never been heard. */
+  public long errorOf(String member) {
+    return offsetOf(member).map(ms -> ms - offsetMs).orElse(0L);
+  }
+
+  /** Takes the offsets of the switches whose home this node is. */
+  public void hearSwitches(LongStream offsetsMs) {
+    ownSwitches = SwitchClocks.of(offsetsMs);
+    areOwnSwitchesTold = false;
+  }
+
+  public void hear(String peer, PeerHeartbeat heartbeat) {
+    long now = clock.monotonicMs();
+    Reading reading = peers.computeIfAbsent(peer, unused -> new Reading());
+    reading.heardMs = now;
+    reading.own.sample(heartbeat.getUnixMs() - now, now);
+    if (heartbeat.hasSwitchClocks()) {
+      reading.switches = SwitchClocks.read(heartbeat.getSwitchClocks(), now);
+    }
+    if (heartbeat.hasSwitchesPassedMs() && !switchesPassed.isKnown()) {
+      switchesPassed.sample(heartbeat.getUnixMs() + heartbeat.getSwitchesPassedMs() - now, now);
+    }
+  }
+
+  /** Adds what {@link #hear} takes to a heartbeat for all peers. */
+  public void describe(PeerHeartbeat.Builder heartbeat) {
+    long now = clock.monotonicMs();
+    heartbeat.setUnixMs(clock.unixMs());
+    if (switchesPassed.isKnown()) {
+      heartbeat.setSwitchesPassedMs(now + switchesPassed.get() - heartbeat.getUnixMs());
+    }
+    if (!areOwnSwitchesTold) {
+      areOwnSwitchesTold = true;
+      heartbeat.setSwitchClocks(ownSwitches.write(now));
+    }
+  }
+
+  /**
+   * Sets the time by what has been heard. Without a majority of the voters it runs on as it did.
+   *
+   * @param steadyMs how long this node has reached such a majority
+   */
+  public void update(Catalog catalog, long steadyMs) {
+    long now = clock.monotonicMs();
+    Voters voters = votersHeard(catalog, now);
+    if (!voters.areMajority()) {
+      return;
+    }
+    // A silent voter's last clock may have been wrong, so the switches' time takes its place.
+    long byVoters = voters.reached(switchesPassed.orElse(voters.slowest()));
+    long switchesAheadMs = 0;
+
+    SwitchClocks switches = switchesHeard(now);
+    int heard = switches.size();
+    boolean areMost = heard > catalog.enrolled().size() / 2;
+    fewSwitchesSinceMs = areMost || heard == 0 ? Long.MAX_VALUE : Math.min(fewSwitchesSinceMs, now);
+    boolean hasWaited = steadyMs >= SWITCH_WAIT_MS;
+    if (areMost || (hasWaited && fewSwitchesSinceMs <= now - SWITCH_WAIT_MS)) {
+      long median = switches.medianNearest(byVoters);
+      // Once the time has been confirmed, only a majority of voters can move it far ahead.
+      byVoters = wasConfirmed ? byVoters : Math.max(byVoters, voters.reached(median));
+      long passed = median - byVoters > AGREEMENT_MS ? byVoters : median;
+      // A few switches can vouch for the voters, but cannot undo what most have shown.
+      switchesPassed.sample(
+          areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
+      switchesAheadMs = areMost ? median - passed : 0;
+      wasConfirmed |= Math.abs(voters.reached(voters.slowest()) - median) <= AGREEMENT_MS;
+    } else if (!switchesPassed.isKnown()) {
+      // No switch can break a tie, so all the voters that are heard must agree.
+      byVoters = voters.reached(voters.fastest());
+    }
+
+    long witness = switchesPassed.orElse(voters.slowest());
+    boolean areVotersAhead = byVoters - witness > AGREEMENT_MS;
+    votersOffsetMs = byVoters;
+    set(
+        areVotersAhead ? witness : byVoters,
+        areVotersAhead ? byVoters - witness : -switchesAheadMs);
+    if (switchesPassed.isKnown() || catalog.enrolled().isEmpty() || (hasWaited && heard == 0)) {
+      isWitnessed = true;
+    }
+  }
+
+  /** Writes in such an order that a disputed time is never there while the time counts as known. */
+  private void set(long nextOffsetMs, long nextDisagreementMs) {
+    if (nextDisagreementMs != 0) {
+      if (disagreementMs == 0) {
+        LOG.warn("Clocks disagree: most voters' are {} ms ahead of the others", nextDisagreementMs);
+      }
+      disagreementMs = nextDisagreementMs;
+    }
+    offsetMs = nextOffsetMs;
+    disagreementMs = nextDisagreementMs;
+  }
+
+  private Voters votersHeard(Catalog catalog, long now) {
+    List<Long> heard = new ArrayList<>();
+    int seats = 0;
+    for (Member member : catalog.members()) {
+      if (member.voter()) {
+        seats++;
+        Reading reading = peers.get(member.name());
+        if (reading == null || reading.isFresh(now)) {
+          offsetOf(member.name()).ifPresent(heard::add);
+        }
+      }
+    }
+    return new Voters(heard, seats);
+  }
+
+  private SwitchClocks switchesHeard(long now) {
+    SwitchClocks all = new SwitchClocks();
+    all.addAll(ownSwitches);
+    for (Reading reading : peers.values()) {
+      if (reading.isFresh(now)) {
+        all.addAll(reading.switches);
+      }
+    }
+    return all;
+  }
+
+  private long ownOffsetMs() {
+    return clock.unixMs() - clock.monotonicMs();
+  }
+
+  /** The offsets of the voters that are heard now, out of so many. */
+  private record Voters(List<Long> heard, int seats) {
+    boolean areMajority() {
+      return heard.size() > seats / 2;
+    }
+
+    long slowest() {
+      return Collections.min(heard);
+    }
+
+    long fastest() {
+      return Collections.max(heard);
+    }
+
+    /** What most have reached, with that offset for each silent one, and to break a tie. */
+    long reached(long standInMs) {
+      List<Long> all = new ArrayList<>(heard);
+      all.addAll(Collections.nCopies((seats | 1) - heard.size(), standInMs));
+      all.sort(Comparator.reverseOrder());
+      return all.get(seats / 2);
+    }
+  }
+}

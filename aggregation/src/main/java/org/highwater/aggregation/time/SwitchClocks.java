@@ -1,0 +1,65 @@
+package org.highwater.aggregation.time;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.highwater.wire.message.ClockReadings;
+
+/**
+ * A histogram of switches' clocks, each as its Unix time less this node's monotonic time. The
+ * histograms of all homes add up to the fleet's, and each takes a few bytes while clocks agree.
+ */
+final class SwitchClocks {
+  /** A clock is rounded down to a multiple of this, which is small beside the error allowed. */
+  private static final int BUCKET_MS = 20;
+
+  private final NavigableMap<Long, Integer> counts = new TreeMap<>();
+
+  static SwitchClocks of(LongStream offsetsMs) {
+    SwitchClocks clocks = new SwitchClocks();
+    offsetsMs.forEach(ms -> clocks.add(ms - Math.floorMod(ms, BUCKET_MS), 1));
+    return clocks;
+  }
+
+  static SwitchClocks read(ClockReadings readings, long nowMs) {
+    SwitchClocks clocks = new SwitchClocks();
+    readings.getSwitchesByUnixMsMap().forEach((ms, count) -> clocks.add(ms - nowMs, count));
+    return clocks;
+  }
+
+  ClockReadings write(long nowMs) {
+    ClockReadings.Builder readings = ClockReadings.newBuilder();
+    counts.forEach((ms, count) -> readings.putSwitchesByUnixMs(nowMs + ms, count));
+    return readings.build();
+  }
+
+  void addAll(SwitchClocks others) {
+    others.counts.forEach(this::add);
+  }
+
+  private void add(long offsetMs, int count) {
+    counts.merge(offsetMs, count, Integer::sum);
+  }
+
+  int size() {
+    return counts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** Any time between the two middle clocks is a median. This is the one nearest to that given. */
+  long medianNearest(long offsetMs) {
+    int size = size();
+    return Math.max(atRank((size - 1) / 2), Math.min(offsetMs, atRank(size / 2)));
+  }
+
+  private long atRank(int rank) {
+    int passed = 0;
+    for (Map.Entry<Long, Integer> bucket : counts.entrySet()) {
+      passed += bucket.getValue();
+      if (passed > rank) {
+        return bucket.getKey();
+      }
+    }
+    throw new IndexOutOfBoundsException(rank);
+  }
+}

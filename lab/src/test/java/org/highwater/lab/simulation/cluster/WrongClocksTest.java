@@ -1,0 +1,136 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cluster's time while many clocks are wrong at once. */
+@Tag("slow")
+class WrongClocksTest {
+  private static final int WRONG_MS = 600_000;
+
+  private Timeline timeline;
+  private SimulatedCluster cluster;
+  private List<Host> mostVoters;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void mostVotersAndAFewSwitchesThatAreFastOnlyHoldUpChanges(int voters) {
+    start(voters);
+    step(cluster.switches.subList(0, (cluster.switches.size() - 1) / 2), WRONG_MS);
+    step(mostVoters, WRONG_MS);
+    assertRightTimeFor(70_000);
+    assertThat(cluster.coordinators).noneMatch(CoordinatorProcess::knowsTime);
+
+    step(mostVoters, -WRONG_MS);
+    assertRightTimeFor(4_000);
+    assertThat(cluster.coordinators).allMatch(CoordinatorProcess::knowsTime);
+  }
+
+  @Test
+  void smallStepsDoNotAddUp() {
+    start(3);
+    for (int second = 0; second < 100; second++) {
+      step(mostVoters, 100);
+      timeline.runUntil(timeline.nowMs() + 1_000);
+      assertThat(errorMs()).isLessThan(550);
+    }
+  }
+
+  @Test
+  void theSwitchesTimeOutlastsThemAndARestart() {
+    start(3);
+    cluster.switches.forEach(host -> cluster.network.crash(host, false));
+    step(cluster.coordinatorHosts(), WRONG_MS);
+    for (Host host : cluster.coordinatorHosts()) {
+      cluster.network.crash(host, false);
+      host.start();
+      timeline.runUntil(timeline.nowMs() + 10_000);
+    }
+    assertRightTimeFor(70_000);
+  }
+
+  @Test
+  void fastVotersThatStartWithoutTheRightOneNeverTrustTheirClocks() {
+    start(3);
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+    step(mostVoters, WRONG_MS);
+    mostVoters.forEach(Host::start);
+    for (int ms = 0; ms < 20_000; ms += 4) {
+      timeline.runUntil(timeline.nowMs() + 4);
+      assertThat(cluster.coordinators.get(2).knowsTime()).isFalse();
+    }
+    assertThat(cluster.coordinators.get(2).timeMs() - timeline.nowMs()).isBetween(-250L, 250L);
+  }
+
+  @Test
+  void aFastVoterThatDiesWhileTheRightOneIsPausedMovesNothing() {
+    start(3);
+    mostVoters.get(1).stepClock(WRONG_MS);
+    cluster.coordinatorHosts().get(0).pause(4_000);
+    timeline.after(500, () -> cluster.network.crash(mostVoters.get(1), false));
+    timeline.after(2_000, () -> mostVoters.get(0).stepClock(WRONG_MS));
+    assertRightTimeFor(15_000);
+    assertThat(cluster.coordinators.get(0).knowsTime()).isTrue();
+  }
+
+  /** By their time, a new query would begin before it was asked for. */
+  @Test
+  void mostVotersThatAreSlowNameNoEpoch() {
+    start(3);
+    step(mostVoters, -WRONG_MS);
+    for (int ms = 0; ms < 70_000; ms += 10) {
+      timeline.runUntil(timeline.nowMs() + 10);
+      assertThat(cluster.coordinators.get(0).knowsTime()).isEqualTo(errorMs() > -250);
+    }
+    step(mostVoters, WRONG_MS);
+    timeline.runUntil(timeline.nowMs() + 1_000);
+    assertRightTimeFor(1_000);
+    assertThat(cluster.coordinators).allMatch(CoordinatorProcess::knowsTime);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-WRONG_MS, WRONG_MS})
+  void oneVoterAndHalfOfTheSwitchesCostNothingBesideADeadVoter(int wrongMs) {
+    start(3);
+    cluster.network.crash(mostVoters.get(1), false);
+    timeline.runUntil(timeline.nowMs() + 5_000);
+    step(cluster.switches.subList(0, cluster.switches.size() / 2), wrongMs);
+    mostVoters.get(0).stepClock(wrongMs);
+    assertRightTimeFor(70_000);
+    assertThat(cluster.coordinators.get(0).knowsTime()).isTrue();
+  }
+
+  private void assertRightTimeFor(int forMs) {
+    for (int ms = 0; ms < forMs; ms += 4) {
+      timeline.runUntil(timeline.nowMs() + 4);
+      assertThat(errorMs()).isBetween(-250L, 250L);
+    }
+  }
+
+  private long errorMs() {
+    return cluster.coordinators.get(0).timeMs() - timeline.nowMs();
+  }
+
+  private static void step(List<Host> hosts, int byMs) {
+    hosts.forEach(host -> host.stepClock(byMs));
+  }
+
+  private void start(int voters) {
+    long seed = 0;
+    do {
+      timeline = new Timeline(null);
+      cluster = new SimulatedCluster(Scenario.STANDARD, timeline, new SplittableRandom(++seed));
+    } while (cluster.coordinators.size() != voters
+        || cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy));
+    mostVoters = cluster.coordinatorHosts().subList(voters / 2, voters);
+    timeline.runUntil(Timeline.START_MS + 5_000);
+  }
+}
