@@ -182,11 +182,16 @@ public final class Ingest implements Connection.Listener {
         .map(session -> session.unixLessMonotonicMs);
   }
 
-  /** For each switch that has its home here, its Unix time less this node's monotonic time. */
-  public LongStream homeClocksMs() {
+  /** For each switch that is heard here, its Unix time less this node's monotonic time. */
+  public LongStream clockOffsetsMs(boolean onlyAtHome) {
     long now = clock.monotonicMs();
+    // Statuses that have waited for this thread would pass for slow clocks.
+    if (mesh.isBehindSwitches()) {
+      return LongStream.empty();
+    }
     return inOrder.stream()
-        .filter(session -> session.isHome() && now - session.heardMs < TimeBudget.EXPIRY_MS)
+        .filter(session -> onlyAtHome ? session.isHome() : session.status != null)
+        .filter(session -> now - session.heardMs < TimeBudget.EXPIRY_MS)
         .mapToLong(session -> session.unixLessMonotonicMs);
   }
 

@@ -5,7 +5,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
@@ -93,6 +92,7 @@ public final class ReportNode {
   private long heartbeatMs;
   private long ingestMs;
   private long clocksMs;
+  private long witnessedMs = Long.MAX_VALUE;
   private long heartbeats;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
@@ -174,8 +174,7 @@ public final class ReportNode {
       }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        // Statuses that have waited for this thread would pass for slow clocks.
-        time.hearSwitches(mesh.isBehindSwitches() ? LongStream.empty() : ingest.homeClocksMs());
+        time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true));
       }
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
@@ -184,6 +183,7 @@ public final class ReportNode {
           inTouch,
           workers.isStarved(now));
       if (time.isWitnessed()) {
+        witnessedMs = Math.min(witnessedMs, now);
         saved.restoreUpTo(Long.MAX_VALUE);
         ingest.onCaughtUp();
       }
@@ -193,7 +193,8 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
-      if (time.isWitnessed() && !log.awaitsClocks()) {
+      // The peers get the time at about the same moment, and only then tell what they hold.
+      if (witnessedMs <= now - TimeBudget.SILENCE_MS && !log.awaitsClocks()) {
         scheduler.tick(catalog);
         lastResort.tick(catalog, inTouch, scheduler.leavesFirstAnswersToLastResort());
       }

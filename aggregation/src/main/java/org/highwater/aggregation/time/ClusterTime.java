@@ -12,7 +12,9 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.ClockReadings;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +24,9 @@ import org.slf4j.LoggerFactory;
  * nobody can tell which is right, so epochs close by the earlier, and the time is not known well
  * enough to name an epoch in a reply. Until any switch has been heard, the slowest voter is the
  * second witness.
+ *
+ * <p>A node usually hears most switches itself, as their home or standby, and finds that they agree
+ * with the voters. Only when it does not do the homes pool their readings.
  *
  * <p>Every clock is kept as an offset: its Unix time less this node's monotonic time. It therefore
  * runs on between readings, and no step of this node's clock moves it. One thread owns this class,
@@ -42,7 +47,8 @@ public final class ClusterTime {
   /** What another coordinator has said of its clock and its switches'. */
   private static final class Reading {
     final ClockOffset own = new ClockOffset(TimeBudget.EXPIRY_MS);
-    SwitchClocks switches = new SwitchClocks();
+    @Nullable SwitchClocks switches;
+    long switchesMs;
     long heardMs;
 
     boolean isFresh(long now) {
@@ -57,8 +63,11 @@ public final class ClusterTime {
   /** The time that the switches have passed. It runs on while they are away. */
   private final ClockOffset switchesPassed = new ClockOffset(SWITCH_WINDOW_MS);
 
-  private SwitchClocks ownSwitches = new SwitchClocks();
-  private boolean areOwnSwitchesTold;
+  private SwitchClocks connectedSwitches = new SwitchClocks();
+  private SwitchClocks homeSwitches = new SwitchClocks();
+  private long agreedHereMs = Long.MIN_VALUE / 2;
+  private boolean isTimeToAsk;
+  private boolean wasAsked;
   private long fewSwitchesSinceMs = Long.MAX_VALUE;
 
   /** Whether most voters' own clocks have agreed with the switches', since this node started. */
@@ -113,10 +122,11 @@ public final class ClusterTime {
     return offsetOf(member).map(ms -> ms - offsetMs).orElse(0L);
   }
 
-  /** Takes the offsets of the switches whose home this node is. */
-  public void hearSwitches(LongStream offsetsMs) {
-    ownSwitches = SwitchClocks.of(offsetsMs);
-    areOwnSwitchesTold = false;
+  /** Takes the offsets of all the switches that are heard here, and of those whose home this is. */
+  public void hearSwitches(LongStream connectedMs, LongStream atHomeMs) {
+    connectedSwitches = SwitchClocks.of(connectedMs);
+    homeSwitches = SwitchClocks.of(atHomeMs);
+    isTimeToAsk = !isKnown() || clock.monotonicMs() - agreedHereMs > SWITCH_WAIT_MS;
   }
 
   public void hear(String peer, PeerHeartbeat heartbeat) {
@@ -125,10 +135,13 @@ public final class ClusterTime {
     reading.heardMs = now;
     reading.own.sample(heartbeat.getUnixMs() - now, now);
     if (heartbeat.hasSwitchClocks()) {
-      reading.switches = SwitchClocks.read(heartbeat.getSwitchClocks(), now);
-    }
-    if (heartbeat.hasSwitchesPassedMs() && !switchesPassed.isKnown()) {
-      switchesPassed.sample(heartbeat.getUnixMs() + heartbeat.getSwitchesPassedMs() - now, now);
+      ClockReadings told = heartbeat.getSwitchClocks();
+      reading.switches = SwitchClocks.read(told, now);
+      reading.switchesMs = now;
+      wasAsked |= told.getAsks();
+      if (told.hasPassedUnixMs() && !switchesPassed.isKnown()) {
+        switchesPassed.sample(told.getPassedUnixMs() - now, now);
+      }
     }
   }
 
@@ -136,12 +149,14 @@ public final class ClusterTime {
   public void describe(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
     heartbeat.setUnixMs(clock.unixMs());
-    if (switchesPassed.isKnown()) {
-      heartbeat.setSwitchesPassedMs(now + switchesPassed.get() - heartbeat.getUnixMs());
-    }
-    if (!areOwnSwitchesTold) {
-      areOwnSwitchesTold = true;
-      heartbeat.setSwitchClocks(ownSwitches.write(now));
+    if (isTimeToAsk || wasAsked) {
+      ClockReadings.Builder readings = homeSwitches.write(now).setAsks(isTimeToAsk);
+      if (switchesPassed.isKnown()) {
+        readings.setPassedUnixMs(now + switchesPassed.get());
+      }
+      heartbeat.setSwitchClocks(readings);
+      isTimeToAsk = false;
+      wasAsked = false;
     }
   }
 
@@ -156,17 +171,19 @@ public final class ClusterTime {
     if (!voters.areMajority()) {
       return;
     }
-    // A silent voter's last clock may have been wrong, so the switches' time takes its place.
     long byVoters = voters.reached(switchesPassed.orElse(voters.slowest()));
     long switchesAheadMs = 0;
 
-    SwitchClocks switches = switchesHeard(now);
-    int heard = switches.size();
-    boolean areMost = heard > catalog.enrolled().size() / 2;
+    int half = catalog.enrolled().size() / 2;
+    boolean agreeHere = connectedSwitches.countNear(byVoters, AGREEMENT_MS) > half;
+    agreedHereMs = agreeHere ? now : agreedHereMs;
+    Optional<SwitchClocks> switches = agreeHere ? Optional.of(connectedSwitches) : pooled(now);
+    int heard = switches.map(SwitchClocks::size).orElse(0);
+    boolean areMost = heard > half;
     fewSwitchesSinceMs = areMost || heard == 0 ? Long.MAX_VALUE : Math.min(fewSwitchesSinceMs, now);
     boolean hasWaited = steadyMs >= SWITCH_WAIT_MS;
     if (areMost || (hasWaited && fewSwitchesSinceMs <= now - SWITCH_WAIT_MS)) {
-      long median = switches.medianNearest(byVoters);
+      long median = switches.orElseThrow().medianNearest(byVoters);
       // Once the time has been confirmed, only a majority of voters can move it far ahead.
       byVoters = wasConfirmed ? byVoters : Math.max(byVoters, voters.reached(median));
       long passed = median - byVoters > AGREEMENT_MS ? byVoters : median;
@@ -178,6 +195,8 @@ public final class ClusterTime {
     } else if (!switchesPassed.isKnown()) {
       // No switch can break a tie, so all the voters that are heard must agree.
       byVoters = voters.reached(voters.fastest());
+    } else if (switches.isEmpty() && switchesPassed.get() - byVoters > AGREEMENT_MS) {
+      switchesAheadMs = switchesPassed.get() - byVoters;
     }
 
     long witness = switchesPassed.orElse(voters.slowest());
@@ -186,7 +205,9 @@ public final class ClusterTime {
     set(
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
-    if (switchesPassed.isKnown() || catalog.enrolled().isEmpty() || (hasWaited && heard == 0)) {
+    if (switchesPassed.isKnown()
+        || catalog.enrolled().isEmpty()
+        || (hasWaited && switches.isPresent() && heard == 0)) {
       isWitnessed = true;
     }
   }
@@ -205,36 +226,39 @@ public final class ClusterTime {
 
   private Voters votersHeard(Catalog catalog, long now) {
     List<Long> heard = new ArrayList<>();
+    List<Long> silent = new ArrayList<>();
     int seats = 0;
     for (Member member : catalog.members()) {
       if (member.voter()) {
         seats++;
         Reading reading = peers.get(member.name());
-        if (reading == null || reading.isFresh(now)) {
-          offsetOf(member.name()).ifPresent(heard::add);
-        }
+        boolean isSilent = reading != null && !reading.isFresh(now);
+        offsetOf(member.name()).ifPresent(isSilent ? silent::add : heard::add);
       }
     }
-    return new Voters(heard, seats);
+    return new Voters(heard, silent, seats);
   }
 
-  private SwitchClocks switchesHeard(long now) {
+  /** The switches of every home that is heard; empty until all of those have told of them. */
+  private Optional<SwitchClocks> pooled(long now) {
     SwitchClocks all = new SwitchClocks();
-    all.addAll(ownSwitches);
+    all.addAll(homeSwitches);
     for (Reading reading : peers.values()) {
-      if (reading.isFresh(now)) {
+      if (reading.switches != null && now - reading.switchesMs <= TimeBudget.SILENCE_MS) {
         all.addAll(reading.switches);
+      } else if (reading.isFresh(now)) {
+        return Optional.empty();
       }
     }
-    return all;
+    return Optional.of(all);
   }
 
   private long ownOffsetMs() {
     return clock.unixMs() - clock.monotonicMs();
   }
 
-  /** The offsets of the voters that are heard now, out of so many. */
-  private record Voters(List<Long> heard, int seats) {
+  /** The offsets of the voters that are heard now, and the last of those that were. */
+  private record Voters(List<Long> heard, List<Long> silent, int seats) {
     boolean areMajority() {
       return heard.size() > seats / 2;
     }
@@ -247,10 +271,14 @@ public final class ClusterTime {
       return Collections.max(heard);
     }
 
-    /** What most have reached, with that offset for each silent one, and to break a tie. */
+    /**
+     * What most have reached, with a stand-in for each silent one whose last clock was far from it,
+     * for each that was never heard, and to break a tie.
+     */
     long reached(long standInMs) {
       List<Long> all = new ArrayList<>(heard);
-      all.addAll(Collections.nCopies((seats | 1) - heard.size(), standInMs));
+      silent.stream().filter(ms -> Math.abs(ms - standInMs) <= AGREEMENT_MS).forEach(all::add);
+      all.addAll(Collections.nCopies((seats | 1) - all.size(), standInMs));
       all.sort(Comparator.reverseOrder());
       return all.get(seats / 2);
     }

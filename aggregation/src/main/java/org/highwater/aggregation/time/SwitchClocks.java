@@ -28,10 +28,10 @@ final class SwitchClocks {
     return clocks;
   }
 
-  ClockReadings write(long nowMs) {
+  ClockReadings.Builder write(long nowMs) {
     ClockReadings.Builder readings = ClockReadings.newBuilder();
     counts.forEach((ms, count) -> readings.putSwitchesByUnixMs(nowMs + ms, count));
-    return readings.build();
+    return readings;
   }
 
   void addAll(SwitchClocks others) {
@@ -44,6 +44,12 @@ final class SwitchClocks {
 
   int size() {
     return counts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  int countNear(long offsetMs, int withinMs) {
+    return counts.subMap(offsetMs - withinMs, offsetMs + withinMs).values().stream()
+        .mapToInt(Integer::intValue)
+        .sum();
   }
 
   /** Any time between the two middle clocks is a median. This is the one nearest to that given. */

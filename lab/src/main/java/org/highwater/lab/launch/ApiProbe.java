@@ -13,8 +13,17 @@ record ApiProbe(String api, String token) {
   private static final int TIMEOUT_MS = 5_000;
 
   boolean isReady() {
+    return serves("/readyz");
+  }
+
+  /** It may still be waiting to hear the switches' clocks. */
+  boolean hasCaughtUp() {
+    return serves("/v1/queries");
+  }
+
+  private boolean serves(String path) {
     try {
-      get("/readyz");
+      get(path);
       return true;
     } catch (IOException notYet) {
       return false;

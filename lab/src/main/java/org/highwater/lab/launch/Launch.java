@@ -57,13 +57,15 @@ final class Launch {
     for (LabProcess coordinator : processes.subList(0, coordinators)) {
       startup.start(coordinator);
     }
-    startup.awaitCoordinators();
+    startup.awaitCoordinators(ApiProbe::hasCaughtUp);
     List<LabProcess> switches = processes.subList(coordinators, processes.size());
     if (spec.traffic instanceof SwitchTraffic.Recorded) {
+      startup.awaitCoordinators();
       List<LabProcess> all = Stream.concat(startup.started().stream(), switches.stream()).toList();
       return new ClusterFile(blueprint.token(), null, all);
     }
     startup.startSwitches(switches);
+    startup.awaitCoordinators();
     String workload =
         spec.traffic instanceof SwitchTraffic.Generated generated ? generated.workload() : null;
     return new ClusterFile(blueprint.token(), workload, startup.started());

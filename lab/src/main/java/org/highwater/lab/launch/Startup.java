@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Starts processes and waits until they serve. It gives up when one ends, or when nothing has
@@ -73,10 +74,13 @@ final class Startup {
   }
 
   void awaitCoordinators() throws IOException {
+    awaitCoordinators(ApiProbe::isReady);
+  }
+
+  void awaitCoordinators(Predicate<ApiProbe> isReady) throws IOException {
     fewestAwaited = Integer.MAX_VALUE;
     while (true) {
-      List<String> unready =
-          probes.stream().filter(probe -> !probe.isReady()).map(ApiProbe::api).toList();
+      List<String> unready = probes.stream().filter(isReady.negate()).map(ApiProbe::api).toList();
       if (unready.isEmpty()) {
         return;
       }
