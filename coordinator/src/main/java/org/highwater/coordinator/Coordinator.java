@@ -11,7 +11,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,6 +38,7 @@ import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.coordinator.maintenance.StartNotes;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
@@ -154,18 +154,18 @@ public final class Coordinator implements AutoCloseable {
     StartNotes.monotonicClockId().ifPresent(id -> StartNotes.keep(state, config.dataDir(), id));
     RatisLog log = owned(RatisLog.start(logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
+    File disk = config.dataDir().toFile();
+    Runnable readDisk =
+        () -> proposals.setDiskRoom(DiskRoom.of(disk.getUsableSpace(), disk.getTotalSpace()));
+    var reading = timer.scheduleWithFixedDelay(readDisk, 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
+    parts.push(() -> reading.cancel(false));
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     long retentionMs = config.retentionSeconds() * 1000L;
-    File disk = config.dataDir().toFile();
     Retention retention =
         config.retentionMegabytes() > 0
             ? new Retention(
                 retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
-            : Retention.onDisk(
-                retentionMs,
-                Files.getFileStore(config.dataDir()).getTotalSpace(),
-                disk::getUsableSpace,
-                store::sizeOnDisk);
+            : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
     AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
     Admission admission = owned(Admission.start(settings, fleet, state::catalog));
     PeriodicCommands periodicCommands =

@@ -90,6 +90,7 @@ public final class PeerMesh implements Connection.Listener {
   private final Listener listener;
   private final MajorityTracker majority;
   private final ClusterTime time;
+  private final VotersDisks disks;
   private final InboundLink link;
   private final Counter peersLost;
   private final Counter stalls;
@@ -182,6 +183,7 @@ public final class PeerMesh implements Connection.Listener {
     tickedMs = clock.monotonicMs();
     majority = new MajorityTracker(clock);
     time = new ClusterTime(name, clock);
+    disks = new VotersDisks(name);
   }
 
   public void setCatalog(Catalog next) {
@@ -238,6 +240,7 @@ public final class PeerMesh implements Connection.Listener {
       replicate(peer, closing ? 1 : Replication.KINDS);
     }
     majority.count(self, peers.values(), now);
+    disks.count(catalog.members(), this::reaches);
     time.update(catalog, majority.steadyForMs());
     if (awaitsRepairs && majority.isReached()) {
       awaitsRepairs =
@@ -526,6 +529,7 @@ public final class PeerMesh implements Connection.Listener {
   /** Adds what the mesh itself has to say, and sends it to every peer. */
   public void sendHeartbeats(PeerHeartbeat.Builder common) {
     long now = clock.monotonicMs();
+    disks.describe(common);
     time.describe(common.setIncarnation(incarnation));
     LinkState own = ownLinks.toBuilder().setSentMs(now).build();
     List<LinkState> relayed = new ArrayList<>();
@@ -698,6 +702,10 @@ public final class PeerMesh implements Connection.Listener {
             .reduce(ownMs, Math::max);
   }
 
+  public VotersDisks disks() {
+    return disks;
+  }
+
   public ClusterTime time() {
     return time;
   }
@@ -773,6 +781,7 @@ public final class PeerMesh implements Connection.Listener {
       throw new BadFrameException("a heartbeat without its sender's links");
     }
     long now = clock.monotonicMs();
+    disks.hear(peer.member.name(), heartbeat);
     time.hear(peer.member.name(), heartbeat);
     if (peer.onHeartbeat(heartbeat, incarnation, now)) {
       peer.replication.onRestart(store, firstOpenEpoch);

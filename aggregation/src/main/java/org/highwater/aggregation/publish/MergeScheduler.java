@@ -18,6 +18,7 @@ import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
@@ -60,9 +61,6 @@ public final class MergeScheduler {
    * judgement, as a tenth of the 10 s in which it is due.
    */
   private static final int REVISION_DELAY_MS = 1_000;
-
-  /** While the disk is filling, an epoch's revisions begin at least so far apart. */
-  private static final int THRIFTY_REVISION_GAP_MS = 4_500;
 
   /**
    * The most epochs that are merged at once, and the most merges of one epoch: the first, and one
@@ -109,7 +107,6 @@ public final class MergeScheduler {
 
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
-    long thriftyUntilMs = Long.MIN_VALUE;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
@@ -202,6 +199,12 @@ public final class MergeScheduler {
       return;
     }
     noteFirstMerges(lastClosed, now);
+    if (!hasDiskForNewestEpoch()) {
+      if (mesh.disks().room() != DiskRoom.NO_ANSWERS) {
+        consider(watermark.firstOpenEpoch(), catalog, now);
+      }
+      return;
+    }
     consider(lastClosed, catalog, now);
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
@@ -227,6 +230,16 @@ public final class MergeScheduler {
         consider(epoch, catalog, now);
       }
     }
+  }
+
+  /**
+   * Whether the last closed epoch may be answered. Answers expire in the order of their epochs, so
+   * the last room goes to the oldest: a disk that filled with later ones would never be freed.
+   */
+  public boolean hasDiskForNewestEpoch() {
+    DiskRoom room = mesh.disks().room();
+    boolean hasBacklog = watermark.firstOpenEpoch() < Epochs.at(mesh.time().nowMs()) - 1;
+    return room == DiskRoom.AMPLE || (room != DiskRoom.NO_ANSWERS && !hasBacklog);
   }
 
   /** When the merge of the last closed epoch is expected to begin, if links are paced. */
@@ -351,10 +364,9 @@ public final class MergeScheduler {
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
     if (!revisable.isEmpty()
         && now - state.revisableSinceMs >= REVISION_DELAY_MS
-        && (now >= state.thriftyUntilMs || host.log().keysOnDisk() == Long.MAX_VALUE)
+        && mesh.disks().room().takesRevisions()
         && hasTimeForRevision()) {
       revisedInEpoch = Epochs.at(mesh.time().nowMs());
-      state.thriftyUntilMs = now + THRIFTY_REVISION_GAP_MS;
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
@@ -566,7 +578,6 @@ public final class MergeScheduler {
           for (Attempt attempt : state.attempts.stream().filter(which).toList()) {
             LOG.info("Abandoned a merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
             failures.increment();
-            state.thriftyUntilMs = Long.MIN_VALUE;
             // One that fails at once must not be repeated in a tight loop.
             state.restUntilMs = attempt.startedMs + TimeBudget.HEARTBEAT_MS;
             end(state, attempt);

@@ -13,6 +13,7 @@ import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
@@ -208,6 +209,11 @@ final class FleetRegistry implements Fleet {
   @Override
   public boolean knowsClusterTime() {
     return mesh.time().isKnown();
+  }
+
+  @Override
+  public DiskRoom diskRoom() {
+    return mesh.disks().room();
   }
 
   @Override

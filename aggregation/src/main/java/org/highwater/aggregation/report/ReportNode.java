@@ -92,7 +92,7 @@ public final class ReportNode {
   private long heartbeatMs;
   private long ingestMs;
   private long clocksMs;
-  private long witnessedMs = Long.MAX_VALUE;
+  private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
@@ -176,6 +176,7 @@ public final class ReportNode {
         clocksMs = now;
         time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true));
       }
+      mesh.disks().setOwn(log.diskRoom());
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
@@ -183,7 +184,9 @@ public final class ReportNode {
           inTouch,
           workers.isStarved(now));
       if (time.isWitnessed()) {
-        witnessedMs = Math.min(witnessedMs, now);
+        // After a long wait for the time, the peers too have yet to tell what they hold.
+        int graceMs = mesh.steadyForMs() > TimeBudget.EXPIRY_MS ? TimeBudget.SILENCE_MS : 0;
+        closesFromMs = Math.min(closesFromMs, now + graceMs);
         saved.restoreUpTo(Long.MAX_VALUE);
         ingest.onCaughtUp();
       }
@@ -193,10 +196,10 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
-      // The peers get the time at about the same moment, and only then tell what they hold.
-      if (witnessedMs <= now - TimeBudget.SILENCE_MS && !log.awaitsClocks()) {
+      if (now >= closesFromMs && !log.awaitsClocks()) {
         scheduler.tick(catalog);
-        lastResort.tick(catalog, inTouch, scheduler.leavesFirstAnswersToLastResort());
+        boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
+        lastResort.tick(catalog, canPublish, scheduler.leavesFirstAnswersToLastResort());
       }
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {

@@ -149,6 +149,7 @@ public final class ClusterTime {
   public void describe(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
     heartbeat.setUnixMs(clock.unixMs());
+    isTimeToAsk |= !isWitnessed;
     if (isTimeToAsk || wasAsked) {
       ClockReadings.Builder readings = homeSwitches.write(now).setAsks(isTimeToAsk);
       if (switchesPassed.isKnown()) {

@@ -90,6 +90,10 @@ public final class StatusCommand extends RemoteCommand {
     if (status.path("unpublished_epochs").asLong() > 1) {
       concerns.add(status.path("unpublished_epochs") + " closed epochs lack answers");
     }
+    String room = status.path("disk_room").asText("ample");
+    if (!room.equals("ample")) {
+      concerns.add("most voters' disks have room for " + room.replace('_', ' '));
+    }
     long aheadMs = status.path("clock_disagreement_ms").asLong();
     if (aheadMs != 0) {
       concerns.add(

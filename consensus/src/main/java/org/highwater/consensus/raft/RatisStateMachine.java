@@ -34,6 +34,7 @@ import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.LogRetention;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
+import org.highwater.core.catalog.DiskRoom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -174,7 +175,14 @@ public final class RatisStateMachine extends BaseStateMachine {
         ? 0
         : disk.holds().indexes().stream()
             .map(held -> held - 1) // The next request names the term of this entry.
-            .reduce(Math.min(last.position().index(), retention.neededAfter()), Math::min);
+            .reduce(
+                Math.min(last.position().index(), retention.neededAfter(isDiskFilling())),
+                Math::min);
+  }
+
+  /** Old entries and snapshots then hold room that new answers need. */
+  public boolean isDiskFilling() {
+    return disk.room() != DiskRoom.AMPLE;
   }
 
   public long bytesSinceSnapshot() {

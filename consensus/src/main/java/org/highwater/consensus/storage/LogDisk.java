@@ -40,6 +40,7 @@ import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.Reliance;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
@@ -135,6 +136,10 @@ public final class LogDisk {
 
   public CatchUpHolds holds() {
     return holds;
+  }
+
+  public DiskRoom room() {
+    return DiskRoom.of(dataDir.toFile().getUsableSpace(), dataDir.toFile().getTotalSpace());
   }
 
   private boolean isShortOfRoom() {

@@ -144,10 +144,15 @@ final class RaftMaintenance {
         && sinceDeadlineMs < SNAPSHOT_WINDOW_MS
         && epoch != snapshotEpoch
         && (server.info().getLastAppliedIndex() - last.getIndex() >= SNAPSHOT_ENTRIES
-            || node.stateMachine().bytesSinceSnapshot() >= SNAPSHOT_BYTES)) {
+            || node.stateMachine().bytesSinceSnapshot() >= snapshotBytes())) {
       snapshotEpoch = epoch;
       snapshot = server.takeSnapshot();
     }
+  }
+
+  /** Expired answers free their room only once no snapshot shares their files. */
+  private long snapshotBytes() {
+    return node.stateMachine().isDiskFilling() ? 1 : SNAPSHOT_BYTES;
   }
 
   /** Once after each snapshot. */

@@ -31,7 +31,7 @@ import org.highwater.wire.tls.Identity;
  * @param switches enrolled when the cluster is formed
  * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
  *     coordinator that only joins
- * @param retentionMegabytes 0 for half of the disk
+ * @param retentionMegabytes 0 for no limit
  */
 public record CoordinatorConfig(
     String name,

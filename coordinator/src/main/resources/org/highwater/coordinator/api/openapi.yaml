@@ -1036,6 +1036,7 @@ components:
         time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
         clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
         epoch: {type: integer}
+        disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}
         oldest_epoch: {type: integer}
         newest_published_epoch: {type: [integer, "null"]}
         unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}

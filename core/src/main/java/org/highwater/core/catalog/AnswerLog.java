@@ -58,6 +58,11 @@ public interface AnswerLog {
     return Long.MAX_VALUE;
   }
 
+  /** What this node's own disk has room for. */
+  default DiskRoom diskRoom() {
+    return DiskRoom.AMPLE;
+  }
+
   /** Whether that coordinator leads the log, as far as this node knows. */
   default boolean isLeader(String name) {
     return false;

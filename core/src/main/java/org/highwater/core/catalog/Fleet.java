@@ -83,6 +83,11 @@ public interface Fleet {
   /** Whether it reaches a majority of the voters on their peer ports, as publishing needs. */
   boolean hasMajority();
 
+  /** What the disks of a majority of the voters have room for. */
+  default DiskRoom diskRoom() {
+    return DiskRoom.AMPLE;
+  }
+
   /** The first epoch whose reports are still taken for revisions; 0 if there is no such limit. */
   default long firstRevisableEpoch() {
     return 0;

@@ -145,7 +145,6 @@ class ShortOfProcessorsTest {
   }
 
   @Test
-  @ExpectedToFail("K-1: a filling disk holds a further revision back, and slow merges make it late")
   void soIsItWhileTheDiskIsFilling() {
     assertSecondPausedSwitchIsRevisedInTime(1_000);
   }

@@ -17,6 +17,7 @@ import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AnswerBatch;
@@ -63,6 +64,7 @@ public final class AnswerProposer implements AnswerLog {
   private final Counter unknown;
   private final Counter dropped;
   private volatile long waitingBytes;
+  private volatile DiskRoom diskRoom = DiskRoom.AMPLE;
   private int inFlight;
 
   /**
@@ -115,6 +117,15 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public boolean inTouch() {
     return log.inTouch();
+  }
+
+  public void setDiskRoom(DiskRoom room) {
+    diskRoom = room;
+  }
+
+  @Override
+  public DiskRoom diskRoom() {
+    return diskRoom;
   }
 
   @Override

@@ -12,7 +12,6 @@ import org.highwater.state.message.Tick;
 import org.highwater.state.submit.Retention;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private static final long HOUR_MS = 3_600_000;
@@ -74,34 +73,26 @@ class RetentionTest {
   }
 
   @Test
-  void theDefaultLimitLeavesTheHourWhileTheDiskHasRoom() {
-    assertThat(keptMs(30, 600_000)).isGreaterThanOrEqualTo(HOUR_MS);
-    assertThat(keptMs(30, 5 * HOUR_MS)).isBetween(4 * HOUR_MS, 5 * HOUR_MS);
+  void answersLastTheirRetentionOnADiskThatIsTooSmallForThem() {
+    for (long freeGigabytes : new long[] {30, 5, 0}) {
+      assertThat(keptMs(freeGigabytes, 600_000)).isEqualTo(24 * HOUR_MS);
+      assertThat(keptMs(freeGigabytes, 5 * HOUR_MS)).isEqualTo(24 * HOUR_MS);
+    }
   }
 
   @Test
-  void aDiskThatIsAboutToFillKeepsRoomForNewAnswers() {
-    assertThat(keptMs(5, 600_000)).isLessThan(600_000);
-  }
-
-  @Test
-  void admissionIsToldWhatHalfOfTheDiskKeepsForTheHour() {
-    assertThat(Retention.onDisk(24 * HOUR_MS, 1_440_000_000, () -> 0, () -> 0).keysPerEpoch())
-        .isEqualTo(10_000);
+  void admissionIsToldWhatHalfOfTheDiskKeepsForTheRetention() {
+    assertThat(Retention.onDisk(10 * HOUR_MS, 1_440_000_000, () -> 0).keysPerEpoch())
+        .isEqualTo(1_000);
+    assertThat(Retention.onDisk(HOUR_MS, 1_440_000_000, () -> 0).keysPerEpoch()).isEqualTo(10_000);
     assertThat(new Retention(HOUR_MS, 1 << 20, () -> 0).keysPerEpoch()).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
-  void spareKeysAreLimitedOnlyWhileRecentAnswersFillTheStore() {
-    assertThat(keysWhileFilling(400, 600_000)).isEqualTo(10_000);
-    assertThat(keysWhileFilling(300, 600_000)).as("with room").isZero();
-    assertThat(keysWhileFilling(700, 5 * HOUR_MS)).as("with old answers to drop").isZero();
-  }
-
-  /** A day of small epochs takes far longer to drop than a flood takes to fill the disk. */
-  @Test
-  void orWhileDroppingOldOnesDoesNotStopItsGrowth() {
-    assertThat(keysWhileFilling(850, 23 * HOUR_MS)).isEqualTo(10_000);
+  void spareKeysAreLimitedOnceTheStoreTakesAQuarterOfTheDisk() {
+    assertThat(keysWhileFilling(300)).isZero();
+    assertThat(keysWhileFilling(400)).isEqualTo(10_000);
+    assertThat(keysWhileFilling(850)).isEqualTo(10_000);
   }
 
   @Test
@@ -116,22 +107,13 @@ class RetentionTest {
     }
   }
 
-  private static long keysWhileFilling(long storedMegabytes, long oldestAgeMs) {
-    return Retention.onDisk(24 * HOUR_MS, 1_440_000_000, () -> 0, () -> storedMegabytes * 1e6)
-        .keysWhileFilling(Epochs.at(Replica.START_MS - oldestAgeMs), Replica.START_MS);
-  }
-
-  /** It passes once the store cannot grow so fast, and the case above then goes. */
-  @Test
-  @ExpectedToFail("K-1: revisions, or the epochs of a long outage, can still outgrow the disk")
-  void answersLastTheHourOnADiskThatIsTooSmallForThem() {
-    assertThat(keptMs(5, 600_000)).isGreaterThanOrEqualTo(HOUR_MS);
+  private static long keysWhileFilling(long storedMegabytes) {
+    return Retention.onDisk(HOUR_MS, 1_440_000_000, () -> storedMegabytes * 1e6).keysWhileFilling();
   }
 
   /** With a day configured, on a disk of 100 GB of which the store takes all that is not free. */
   private static long keptMs(long freeGigabytes, long oldestAgeMs) {
-    return Retention.onDisk(
-            24 * HOUR_MS, 100L << 30, () -> freeGigabytes << 30, () -> (100 - freeGigabytes) << 30)
+    return Retention.onDisk(24 * HOUR_MS, 100L << 30, () -> (100 - freeGigabytes) << 30)
         .ms(Epochs.at(Replica.START_MS - oldestAgeMs), Replica.START_MS);
   }
 }

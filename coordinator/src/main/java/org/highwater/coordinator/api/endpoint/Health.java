@@ -91,6 +91,7 @@ public final class Health {
             .put("time_ms", nowMs)
             .put("clock_disagreement_ms", backend.fleet().clockDisagreementMs())
             .put("epoch", Epochs.at(nowMs))
+            .put("disk_room", Tokens.label(backend.fleet().diskRoom()))
             .put("oldest_epoch", answers.oldestEpoch())
             .put(
                 "newest_published_epoch",

@@ -8,6 +8,7 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
@@ -63,6 +64,11 @@ public final class Submissions {
         continue;
       }
       long version = catalog.plan().version();
+      if (backend.fleet().diskRoom() != DiskRoom.AMPLE) {
+        throw new Problem(
+            Problem.Kind.UNAVAILABLE,
+            "no query is added while the voters' disks are short of room: free some, or wait for answers to expire");
+      }
       Assessment assessment = assess(call, query, catalog);
       // A client that is told 422 must not find that an earlier attempt was saved after all.
       Outcome outcome =

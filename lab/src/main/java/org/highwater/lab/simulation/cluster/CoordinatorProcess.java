@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.highwater.aggregation.report.ReportNode;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.TimeBudget;
@@ -47,6 +48,8 @@ public final class CoordinatorProcess {
 
   /** If it is set, its ticks say that the disk is filling. */
   public long keysOnDisk;
+
+  public DiskRoom diskRoom = DiskRoom.AMPLE;
 
   /** What it takes besides, after a start, to rejoin the log. */
   public int rejoinMs;
@@ -115,6 +118,7 @@ public final class CoordinatorProcess {
     host.after((long) rejoinMs + random.nextInt(50, 1_000), () -> consensus.join(host, fresh));
     host.loop(
         () -> {
+          proposals.setDiskRoom(diskRoom);
           requireNonNull(node).tick();
           requireNonNull(confirmer).run();
           return ReportNode.TICK_MS + (random.nextInt(50) == 0 ? random.nextInt(30) : 0L);

@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
@@ -405,6 +406,53 @@ class OutagesTest {
     cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1);
     timeline.runUntil(timeline.nowMs() + 60_000);
     return missingFrom(EPOCH, EPOCH);
+  }
+
+  @Test
+  void oneFullDiskHoldsNothingUp() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    cluster.coordinators.get(0).diskRoom = DiskRoom.NO_ANSWERS;
+    timeline.runUntil(Epochs.closeMs(EPOCH) + Epochs.DEADLINE_MS);
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  void revisionsWaitForRoomOnMostDisksBeforeFirstAnswersDo() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    setMostDisks(DiskRoom.NO_REVISIONS);
+    reportLate(0, 5_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH + 12) + Epochs.DEADLINE_MS);
+    assertThat(cluster.seen.revisions(1, EPOCH)).hasSize(1);
+    assertThat(missingFrom(EPOCH + 2, EPOCH + 12)).isEmpty();
+
+    setMostDisks(DiskRoom.NO_NEW_QUERIES);
+    timeline.runUntil(timeline.nowMs() + 10_000);
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  void answersWaitForRoomAndTheOldestGetsItFirst() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 1_500);
+    setMostDisks(DiskRoom.NO_ANSWERS);
+    timeline.runUntil(Epochs.closeMs(EPOCH + 20));
+    assertThat(LongStream.rangeClosed(EPOCH, EPOCH + 20))
+        .allMatch(epoch -> cluster.seen.revisions(1, epoch).isEmpty());
+
+    setMostDisks(DiskRoom.NO_REVISIONS);
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertThat(missingFrom(EPOCH, EPOCH + 23)).isEmpty();
+    assertThat(
+            LongStream.rangeClosed(EPOCH, EPOCH + 23)
+                .map(epoch -> cluster.seen.revisions(1, epoch).get(0).committedMs()))
+        .isSorted();
+  }
+
+  private void setMostDisks(DiskRoom room) {
+    cluster.coordinators.subList(1, 3).forEach(each -> each.diskRoom = room);
   }
 
   @Test
