@@ -68,6 +68,7 @@ public final class ClusterTime {
   private long agreedHereMs = Long.MIN_VALUE / 2;
   private boolean isTimeToAsk;
   private boolean wasAsked;
+  private boolean hasPeerWaited;
   private long fewSwitchesSinceMs = Long.MAX_VALUE;
 
   /** Whether most voters' own clocks have agreed with the switches', since this node started. */
@@ -138,6 +139,7 @@ public final class ClusterTime {
       ClockReadings told = heartbeat.getSwitchClocks();
       reading.switches = SwitchClocks.read(told, now);
       reading.switchesMs = now;
+      hasPeerWaited |= told.getHasWaited();
       wasAsked |= told.getAsks();
       if (told.hasPassedUnixMs() && !switchesPassed.isKnown()) {
         switchesPassed.sample(told.getPassedUnixMs() - now, now);
@@ -151,7 +153,8 @@ public final class ClusterTime {
     heartbeat.setUnixMs(clock.unixMs());
     isTimeToAsk |= !isWitnessed;
     if (isTimeToAsk || wasAsked) {
-      ClockReadings.Builder readings = homeSwitches.write(now).setAsks(isTimeToAsk);
+      ClockReadings.Builder readings =
+          homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
       if (switchesPassed.isKnown()) {
         readings.setPassedUnixMs(now + switchesPassed.get());
       }
@@ -207,6 +210,7 @@ public final class ClusterTime {
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
     if (switchesPassed.isKnown()
+        || hasPeerWaited
         || catalog.enrolled().isEmpty()
         || (hasWaited && switches.isPresent() && heard == 0)) {
       isWitnessed = true;

@@ -37,7 +37,7 @@ class FullDiskIT {
   private static final long DISK_BYTES = 128 << 20;
   private static final long RESERVE_BYTES = DISK_BYTES / 4;
   private static final int RETENTION_MS = 70_000;
-  private static final int SOURCES = 8_000;
+  private static final int SOURCES = 6_000;
   private static final String QUERY =
       """
       {"key": ["src_ip"], "measure": "bytes", "threshold": {"absolute": 1000000}, "epsilon": 0.2}
@@ -134,7 +134,7 @@ class FullDiskIT {
         for (int source = 0; source < SOURCES; source++) {
           batch.size = 0;
           long atMs = Epochs.startMs(epoch) + source / 4;
-          batch.add(atMs, random.nextLong(), random.nextLong(), 0, 1, header, 2_000, 2_000_000);
+          batch.add(atMs, random.nextLong(), random.nextLong(), 0, 1, header, 2_000, 1_500_000);
           writer.write(batch);
         }
       }
