@@ -1,6 +1,6 @@
 # K-1. Idempotency keys, refusals and answers expired early
 
-**Open.** Many revisions, the epochs of a long outage, or all the keys that the envelopes have room for, can still outgrow a small disk. The oldest answers and stream positions then go before their hour once the disk is about to fill, and reading them gives a 410. Idempotency keys and refusals always last the hour. While the disk is filling, an epoch's further revisions wait up to 3.5 s longer, and with slow merges can then take over 10 s. No fix is possible for an outage, and the other two causes could be ended only by admitting far less.
+**Fixed.** Nothing is dropped within its retention, unless the operator has set `retention_megabytes`. A full disk delays answers.
 
 ## How it showed
 
@@ -50,3 +50,7 @@ Now the answers listed 4,368 keys an epoch from the sixth minute on. After 21 mi
 ## Cost
 
 Keys take about 250 bytes of memory each, by calculation, and are in each snapshot. An owner who makes over 10,000 keyed changes or refused submissions in the retention period gets a 429. On a disk of under 29 GB, fewer keys are admitted. While such a disk is filling, answers that need spare keys are `degraded`, and an epoch's further revisions come up to 3.5 s later. The store can take seven eighths of the disk. Ticks and snapshots have new fields.
+
+## Closed
+
+The claim above that an outage has no fix overlooked that publishing can wait. See [the design](../full-disks.md). `FullDiskIT` runs it on a file system of 128 MB.

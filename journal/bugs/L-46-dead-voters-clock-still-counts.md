@@ -1,6 +1,6 @@
 # L-46. A dead voter's fast clock helps another to publish epochs that are still to come
 
-**Open.** If most voters run with fast clocks at the same time, the cluster follows them, though another voter and every switch are right. It keeps to that time if one of them then dies. A dead voter's fast clock also still counts if the right voter was paused as it died, or if the other drifts ahead in small steps. Epochs that are still to come are published as `no_data`, and those that pass meanwhile can stay so for good. New queries begin as far ahead, and once the clocks are right they get a 503 until that time has come.
+**Fixed.** An epoch closes only when the voters' and the switches' clocks have both passed it.
 
 ## How it showed
 
@@ -48,3 +48,8 @@ Both running voters then gave 503s until most switches were back, where the fast
 
 With a silent voter's clock and a running one's both wrong in the same direction, changes that need the time get a 503 until a majority of the switches has been heard.
 Until then, epochs close by the slower clock. With switches connected that takes up to a quarter of a second.
+
+## Closed
+
+The sections above describe the first fix. [Two witnesses](../cluster-time.md) replaced it. `WrongClocksTest` covers the drift and the pause that got past that fix, and `WrongClocksIT` runs two fast voters on real processes.
+No node can know if most voters and most switches are wrong alike.

@@ -1,6 +1,6 @@
 # S-11. A live switch with a steadily wrong clock put traffic in the wrong epochs
 
-**Open.** A live switch's clock is measured to within half of the difference between the ways to and from its coordinator, and 5 ms. A clock that is beyond the allowed 250 ms by less than that can still contribute, and moves that much more traffic into the epoch beside it. *No fix is possible.*
+**Fixed.** A live switch contributes only if its clock is near enough to both ends of what it knows of the voters' time.
 
 ## How it showed
 
@@ -31,3 +31,8 @@ Real switches whose clocks were 290 ms ahead or behind were `missing` from every
 ## Cost
 
 A live switch with such a clock is `missing` even where its input has right times of its own. So is one whose clock is just within 250 ms, if its two ways differ by over twice its margin for 30 s. `Downstream` has two new fields, and a live switch's status has one, of about 8 bytes each.
+
+## Closed
+
+No fix exists that keeps every clock within 250 ms contributing, but one exists that gives no wrong answer: test both ends of the interval, and not its middle.
+A clock within one round trip of the limit can now be `missing`. `ClockStepTest.unevenWaysHideNoWrongClock` passes.

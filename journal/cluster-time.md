@@ -1,0 +1,39 @@
+# Cluster time: two witnesses
+
+## The problem
+
+Cluster time was what most voters' clocks had reached. Two voters of three on a bad time server published `no_data` 100 epochs ahead, for good ([L-46](bugs/L-46-dead-voters-clock-still-counts.md)).
+Earlier fixes had each guessed when a dead voter's clock should count. A pause or a slow drift got past them.
+
+## The rule
+
+`ClusterTime` keeps the voters' time and the switches' median. Epochs close by the earlier if they are over 500 ms apart, and replies name no epoch until they agree.
+
+| question | choice | what lost, and why |
+| --- | --- | --- |
+| Voters slow, switches right? | Refuse changes too. | Refusing only when the voters are ahead lets two slow voters give a `first_epoch` in the past. The cost: a fleet of one switch with a wrong clock gets 503s. |
+| Two middle clocks, far apart? | The point between them nearest to the voters. | The lower lets one switch of two stop all changes. The upper lets a fast machine with one voter and one switch move the time beside a dead voter. By reasoning. |
+| A silent voter? | Its last clock counts while it agrees with the switches' time, which otherwise stands in. | Always using the switches' time makes cluster time step a little at each failover. |
+| Delayed statuses? | The highest median of 30 to 60 s. | A highest-ever median would follow voters whose monotonic clocks are slewed. The window was chosen by judgement. |
+| Few switches heard? | After 5 s they may raise the switches' time, and never lower it. | Ignoring them leaves a fleet that is mostly not yet installed without a witness. |
+| Who hears which switch? | A node that hears most of the fleet agree needs nobody. Otherwise it asks, and the homes send histograms. | See below. |
+
+## What failed
+
+**Histograms in every heartbeat.** The first version sent them four times a second, and the switches' time in each heartbeat. The sweep passed, but six seeded tests on narrow links failed.
+Three of them were run 30 times each, with only the network's jitter drawn anew:
+
+| test of `ShortOfProcessorsTest` | failures before any change | with that version |
+| --- | --- | --- |
+| `aLeaderThatIsLostAmidStallsIsReplaced`, paused | 19 | 11 |
+| `aSecondPausedSwitchIsRevisedInTimeToo` | 16 | 22 |
+| `oneLateMergeAmidSlowOnesCostsTheNextEpochsNoSwitch` | 5 | 6 |
+
+So those tests pass by their seed, and hide [R-10](bugs/R-10-cold-switches-starve-coordinators.md). The bytes were also wasted while clocks are right, so now none are sent then.
+
+**Each node waiting its own 5 s.** A restarted node kept the frames that it had stored to itself meanwhile, and a peer published `no_data` (`RestartWithoutMajorityTest`). A node now takes a peer's word that the wait is over.
+
+## Cost
+
+Nothing while clocks are right: the time is still the voters'. Coordinators that all start with no switch are ready 5 s later.
+While the witnesses disagree, no tick is stamped, so alerts and the expiry of answers wait, and live switches are `missing`.
