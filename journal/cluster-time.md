@@ -31,6 +31,9 @@ Three of them were run 30 times each, with only the network's jitter drawn anew:
 
 So those tests pass by their seed, and hide [R-10](bugs/R-10-cold-switches-starve-coordinators.md). The bytes were also wasted while clocks are right, so now none are sent then.
 
+The first of them still failed, with an answer after 9.7 s. Its trace showed a bug that has nothing to do with clocks. The last resort owed an epoch only if the log was in touch within 750 ms of the close,
+but an overloaded log waits 990 ms longer for its leader. The last resort now allows for that wait.
+
 **Each node waiting its own 5 s.** A restarted node kept the frames that it had stored to itself meanwhile, and a peer published `no_data` (`RestartWithoutMajorityTest`). A node now takes a peer's word that the wait is over.
 
 ## Cost

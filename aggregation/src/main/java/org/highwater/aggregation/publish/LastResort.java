@@ -159,7 +159,12 @@ public final class LastResort {
       inTouchMs = now;
       // An election may span the close, but an outage may not.
       long sinceCloseMs = clusterMs - Epochs.closeMs(nearest);
-      if (now - backAtMs >= sinceCloseMs && Math.abs(sinceCloseMs) <= TimeBudget.SILENCE_MS) {
+      // In an overload the log waits longer for its leader, so it is out of touch for longer.
+      int earlyMs =
+          TimeBudget.SILENCE_MS + (mesh.isOverloaded() ? TimeBudget.OVERLOADED_ELECTION_MS : 0);
+      if (now - backAtMs >= sinceCloseMs
+          && sinceCloseMs >= -earlyMs
+          && sinceCloseMs <= TimeBudget.SILENCE_MS) {
         // Owing the next epoch does not make this one owed.
         done |= owedEpoch < epoch && nearest > epoch;
         owedEpoch = nearest;
