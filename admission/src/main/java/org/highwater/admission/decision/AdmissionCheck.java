@@ -65,6 +65,12 @@ final class AdmissionCheck {
   /** A query of unseen traffic is assessed again if more than these are saved ahead of it. */
   private static final int MAX_OVERTAKING = 1_024;
 
+  /**
+   * What the version that an edit replaces was promised. The edit may take that much however full
+   * the budgets are, and whatever a newcomer would be allowed.
+   */
+  record Released(SwitchLoads load, boolean fromReserve) {}
+
   final Envelope envelope;
   final SwitchLoads added;
 
@@ -90,14 +96,16 @@ final class AdmissionCheck {
   private final SwitchLoads forEveryRecord;
   private final CostModel model;
   private final PairSampling sampling;
+  private final @Nullable Released released;
 
   AdmissionCheck(
       Query query,
       Reservations standing,
       SampledInputs inputs,
       CostModel model,
-      BudgetLimits limits) {
-    this(query, standing, inputs, model, limits, null, standing.snapshot.places, null);
+      BudgetLimits limits,
+      @Nullable Released released) {
+    this(query, standing, inputs, model, limits, released, null, standing.snapshot.places, null);
   }
 
   /** A query that {@code others} lacks, on the measurement that it has, with a larger envelope. */
@@ -109,6 +117,7 @@ final class AdmissionCheck {
         others.snapshot.sampledInputs,
         model,
         limits,
+        null,
         null,
         others.snapshot.places,
         raised);
@@ -124,6 +133,7 @@ final class AdmissionCheck {
       SampledInputs inputs,
       CostModel model,
       BudgetLimits limits,
+      @Nullable Released released,
       @Nullable AdmissionCheck like,
       int[] places,
       @Nullable PlannedQuery given) {
@@ -133,6 +143,7 @@ final class AdmissionCheck {
     stands = given != null;
     this.model = model;
     this.limits = limits;
+    this.released = released;
     TrafficSnapshot snapshot = standing.snapshot;
     int enrolled = standing.plan.switches();
     sampling = Planner.samplingFor(query);
@@ -208,7 +219,7 @@ final class AdmissionCheck {
 
   /** As {@link #loosened}, at some switches only. What does not fit there does not fit. */
   AdmissionCheck loosenedAt(Query other, int[] places) {
-    return new AdmissionCheck(other, standing, inputs, model, limits, this, places, null);
+    return new AdmissionCheck(other, standing, inputs, model, limits, released, this, places, null);
   }
 
   /**
@@ -225,7 +236,10 @@ final class AdmissionCheck {
         .withoutDevices(leftOut)
         .filter(rest -> enrolled.stream().anyMatch(rest::includesDevice))
         .filter(rest -> snapshot.isIdle() || snapshot.switchesIn(rest) > 0)
-        .map(rest -> new AdmissionCheck(query.withFilter(rest), standing, inputs, model, limits));
+        .map(
+            rest ->
+                new AdmissionCheck(
+                    query.withFilter(rest), standing, inputs, model, limits, released));
   }
 
   /** Whether any switch has lately shown traffic that passes the query's filter. */
@@ -246,6 +260,7 @@ final class AdmissionCheck {
         inputs,
         model,
         limits,
+        released,
         this,
         standing.snapshot.places,
         null);
@@ -319,8 +334,14 @@ final class AdmissionCheck {
     return !standing.snapshot.isIdle() && !standing.snapshot.includes(query.filter(), place);
   }
 
-  /** What this one query may take of the free room. */
   private double available(Budget budget, int place) {
+    return Math.max(
+        availableToNewcomer(budget, place),
+        released == null ? 0 : released.load().at(budget, place));
+  }
+
+  /** What one new query may take of the free room. */
+  private double availableToNewcomer(Budget budget, int place) {
     double ordinary = allowedPart(false, budget, place);
     double most = BudgetLimits.CHEAP_PART * limits.of(budget);
     if (ordinary >= most) {
@@ -359,6 +380,9 @@ final class AdmissionCheck {
         double needed = added.at(budget, place);
         if (needed >= 1
             && !(budget.isPerSwitch() && isLeftOut(place))
+            && (released == null
+                || released.fromReserve()
+                || needed > released.load().at(budget, place))
             && needed > allowedPart(false, budget, place)
             && (needed > allowedPart(true, budget, place)
                 || needed

@@ -108,12 +108,21 @@ public final class AdmissionPolicy {
 
   private AdmissionCheck check(Proposal proposal, Catalog catalog) {
     Reservations others = standing(catalog);
+    AdmissionCheck.Released released = null;
     if (proposal.replaces().isPresent()) {
-      others = others.with(others.plan.asIfCancelled(proposal.replaces().getAsLong()));
+      long number = proposal.replaces().getAsLong();
+      Reservations all = others;
+      others = all.with(all.plan.asIfCancelled(number));
+      released =
+          new AdmissionCheck.Released(
+              all.promised.all().copy().add(others.promised.all(), -1),
+              all.plan.standing().stream()
+                  .anyMatch(
+                      each -> each.number() == number && each.envelope().reserved().fromReserve()));
     }
     SampledInputs inputs =
         others.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());
-    return new AdmissionCheck(proposal.query(), others, inputs, model, limits(catalog));
+    return new AdmissionCheck(proposal.query(), others, inputs, model, limits(catalog), released);
   }
 
   /**

@@ -635,4 +635,21 @@ class AdmissionPolicyTest {
         .isLessThan(alone.uplinkBytes());
     assertThat(edit.cost().uplinkBytes()).isPositive().isEqualTo(alone.uplinkBytes());
   }
+
+  @Test
+  void anEditMayTakeWhatItReleasesThoughANewcomerCouldNot() {
+    network.carry(100_000);
+    network.submit(spreaders(0.25));
+    long number = network.catalog().plan().queries().get(0).number();
+    fill(AdmissionPolicyTest::greedy);
+    Query narrower = spreaders(0.25).withFilter(heavy("'src_port':[[0,50000]]", 0.1).filter());
+
+    Verdict edit =
+        network.policy.assess(
+            new Proposal(narrower, OptionalLong.of(number), 1), network.catalog());
+
+    assertThat(network.assess(narrower)).isInstanceOf(Verdict.Refused.class);
+    assertThat(edit).isInstanceOf(Verdict.Admitted.class);
+    assertThat(edit.envelope().reserved().fromReserve()).isFalse();
+  }
 }

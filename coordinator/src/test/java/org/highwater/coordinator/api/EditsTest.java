@@ -5,6 +5,7 @@ import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.coordinator.api.Node.QUERY;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,7 @@ import java.util.stream.Stream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Edits, names and offers within a quota, through the API. */
@@ -193,6 +195,37 @@ class EditsTest extends TwoNodes {
     assertThat(tooTight.text("code")).isEqualTo("over_quota");
     assertThat(patch(a, ana, "{'epsilon': " + tooTight.json().at("/offer/epsilon") + "}").status())
         .isEqualTo(200);
+  }
+
+  @Test
+  @Tag("slow")
+  void aQueryCanBeLoosenedOrRenamedWhenTheBudgetsAreFull() {
+    String query =
+        "{'key': ['src_ip'], 'measure': {'distinct': ['dst_ip']}, 'filter': {'dst_port': [[%d, 65535]]}, 'threshold': {'absolute': 2000}, 'epsilon': %s}";
+    List<String> paths = new ArrayList<>();
+    for (double epsilon : List.of(0.15, 0.5)) {
+      Response saved;
+      while ((saved =
+                  a.send(
+                      ADMIN, "POST", "/v1/queries", json(query.formatted(paths.size(), epsilon))))
+              .status()
+          == 201) {
+        paths.add(saved.header("Location"));
+      }
+      assertThat(saved.status()).isEqualTo(422);
+    }
+
+    assertThat(patch(a, ADMIN, "{'epsilon': 0.05}").status()).isEqualTo(422);
+    assertThat(List.of(PATH, paths.getLast()))
+        .allSatisfy(
+            path -> {
+              assertThat(
+                      a.send(ADMIN, "PATCH", path, json("{'threshold': {'absolute': 2001}}"))
+                          .status())
+                  .isEqualTo(200);
+              assertThat(a.send(ADMIN, "PATCH", path, json("{'name': 'new'}")).status())
+                  .isEqualTo(200);
+            });
   }
 
   @Test

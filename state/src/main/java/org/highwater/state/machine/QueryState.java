@@ -703,6 +703,7 @@ public final class QueryState {
                     entry.firstEpoch() <= from + 2
                         ? entry.firstEpoch()
                         : entry.query().effectiveFilter().listNames().stream()
+                            .filter(list -> lists.find(list).isPresent())
                             .map(lists::inForceFrom)
                             .reduce(from, Math::max),
                 !isPending(query.number())));

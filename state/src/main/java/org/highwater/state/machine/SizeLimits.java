@@ -73,6 +73,7 @@ public final class SizeLimits {
     long plan = added.savedBytes();
     long validFromEpoch = parts.queries.plan().validFromEpoch();
     for (StoredQuery query : parts.queries.all()) {
+      plan += query.newest().planned().lastEpoch() >= validFromEpoch ? query.bytesOfCancel() : 0;
       for (QueryVersion version : query.versions()) {
         boolean hasQuota = version.receipt().getShare() > 0;
         memory += hasQuota || token.getUnlimited() || rules < 5 ? version.memoryBytes() : 0;

@@ -200,6 +200,13 @@ public record StoredQuery(
     return with(all);
   }
 
+  /** What the time of its cancel takes when saved, beside its versions. */
+  public int bytesOfCancel() {
+    return isStanding()
+        ? 0
+        : SavedQuery.newBuilder().setCancelledAtMs(cancelledAtMs).build().getSerializedSize();
+  }
+
   public SavedQuery save() {
     SavedVersion first = first().save();
     return SavedQuery.newBuilder()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Delivered;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
+import org.highwater.state.message.SavedQueries;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.PlanCodec;
@@ -163,6 +165,25 @@ class QueryEditsTest {
     assertThat(replica.state.queries().all())
         .extracting(replica.state.queries().publicNames()::of)
         .containsExactly("q-1", "floods", "q-3");
+  }
+
+  /** Commit d24b93b8 wrote the file: a raised, a namesake's, a cancelled and a pending query. */
+  @Test
+  void queriesFromBeforeVersionsOpenWholeAsVersion1() throws IOException {
+    SavedQueries saved;
+    try (InputStream file = getClass().getResourceAsStream("queries-format-2.pb")) {
+      saved = SavedQueries.parseFrom(file);
+    }
+
+    QueryState queries = new QueryState(saved, 16);
+
+    assertThat(queries.save()).isEqualTo(saved);
+    assertThat(queries.plan().queries())
+        .hasSize(4)
+        .allMatch(entry -> entry.queryVersion() == 1 && entry.entryId() == entry.number());
+    assertThat(queries.all())
+        .extracting(queries.publicNames()::of)
+        .containsExactly("floods", "q-2", "q-3", "q-4");
   }
 
   /** One switch hears of the plan only now and then, and is at times minutes behind. */
