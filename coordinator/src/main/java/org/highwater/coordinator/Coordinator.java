@@ -12,6 +12,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -32,6 +33,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
@@ -130,18 +132,18 @@ public final class Coordinator implements AutoCloseable {
     state.refuse(config.revokedSerials());
     RatisLog log = owned(RatisLog.start(config.logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
+    File disk = config.dataDir().toFile();
+    Runnable readDisk =
+        () -> proposals.setDiskRoom(DiskRoom.of(disk.getUsableSpace(), disk.getTotalSpace()));
+    var reading = timer.scheduleWithFixedDelay(readDisk, 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
+    parts.push(() -> reading.cancel(false));
     fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
     long retentionMs = config.retentionSeconds() * 1000L;
-    File disk = config.dataDir().toFile();
     Retention retention =
         config.retentionMegabytes() > 0
             ? new Retention(
                 retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
-            : Retention.onDisk(
-                retentionMs,
-                Files.getFileStore(config.dataDir()).getTotalSpace(),
-                disk::getUsableSpace,
-                store::sizeOnDisk);
+            : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
     AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
     Admission admission = owned(Admission.start(settings, fleet, state::catalog));
     PeriodicCommands periodicCommands =

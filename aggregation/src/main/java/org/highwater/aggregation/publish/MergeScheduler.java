@@ -18,6 +18,7 @@ import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
@@ -60,9 +61,6 @@ public final class MergeScheduler {
    * judgement, as a tenth of the 10 s in which it is due.
    */
   private static final int REVISION_DELAY_MS = 1_000;
-
-  /** While the disk is filling, an epoch's revisions begin at least so far apart. */
-  private static final int THRIFTY_REVISION_GAP_MS = 4_500;
 
   /**
    * The most epochs that are merged at once, and the most merges of one epoch: the first, and one
@@ -109,7 +107,6 @@ public final class MergeScheduler {
 
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
-    long thriftyUntilMs = Long.MIN_VALUE;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
@@ -190,7 +187,7 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
-    long lastClosed = Epochs.at(mesh.clusterTimeMs()) - 1;
+    long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
     times.judge(lastClosed, mesh.commitAllowanceMs());
     if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
       times.onUsualCutoff(
@@ -202,6 +199,12 @@ public final class MergeScheduler {
       return;
     }
     noteFirstMerges(lastClosed, now);
+    if (!hasDiskForNewestEpoch()) {
+      if (mesh.disks().room() != DiskRoom.NO_ANSWERS) {
+        consider(watermark.firstOpenEpoch(), catalog, now);
+      }
+      return;
+    }
     consider(lastClosed, catalog, now);
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
@@ -229,6 +232,16 @@ public final class MergeScheduler {
     }
   }
 
+  /**
+   * Whether the last closed epoch may be answered. Answers expire in the order of their epochs, so
+   * the last room goes to the oldest: a disk that filled with later ones would never be freed.
+   */
+  public boolean hasDiskForNewestEpoch() {
+    DiskRoom room = mesh.disks().room();
+    boolean hasBacklog = watermark.firstOpenEpoch() < Epochs.at(mesh.time().nowMs()) - 1;
+    return room == DiskRoom.AMPLE || (room != DiskRoom.NO_ANSWERS && !hasBacklog);
+  }
+
   /** When the merge of the last closed epoch is expected to begin, if links are paced. */
   public int pacedCutoffMs() {
     return Math.min(budget.pacedCutoffMs(), times.cutoffMs());
@@ -247,7 +260,7 @@ public final class MergeScheduler {
    * Stalls alone are no reason for that, since revisions have a deadline too.
    */
   public boolean suspendsOlderEpochs() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     return leavesFirstAnswersToLastResort()
         && now - Epochs.startMs(Epochs.at(now)) < Epochs.DEADLINE_MS;
   }
@@ -264,7 +277,7 @@ public final class MergeScheduler {
   }
 
   public void hear(PeerHeartbeat heartbeat) {
-    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.clusterTimeMs());
+    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.time().nowMs());
     if (heartbeat.getMergeMs() > 0 && closed && !isFirst()) {
       times.onFirstMerge(heartbeat.getMergedEpoch(), heartbeat.getMergeMs());
     }
@@ -293,7 +306,7 @@ public final class MergeScheduler {
    * the last one. One may start between any two closes, so that slow revisions are still made.
    */
   private boolean hasTimeForRevision() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     long leftMs = Epochs.closeMs(Epochs.at(now)) - now - TimeBudget.PAUSE_TOLERANCE_MS;
     return isQuiet()
         && (!mesh.isShortOfProcessors() || hasRoom())
@@ -302,7 +315,7 @@ public final class MergeScheduler {
 
   /** Whether the links are not needed for an epoch's last reports or its first answers. */
   private boolean isQuiet() {
-    long now = mesh.clusterTimeMs();
+    long now = mesh.time().nowMs();
     return !watermark.isClosing(now)
         && Epochs.closeMs(Epochs.at(now)) - now > TimeBudget.UPLINK_WINDOW_MS;
   }
@@ -323,7 +336,7 @@ public final class MergeScheduler {
   }
 
   private long sinceCloseMs(long epoch) {
-    return mesh.clusterTimeMs() - Epochs.closeMs(epoch);
+    return mesh.time().nowMs() - Epochs.closeMs(epoch);
   }
 
   private void consider(long epoch, Catalog catalog, long now) {
@@ -351,10 +364,9 @@ public final class MergeScheduler {
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
     if (!revisable.isEmpty()
         && now - state.revisableSinceMs >= REVISION_DELAY_MS
-        && (now >= state.thriftyUntilMs || host.log().keysOnDisk() == Long.MAX_VALUE)
+        && mesh.disks().room().takesRevisions()
         && hasTimeForRevision()) {
-      revisedInEpoch = Epochs.at(mesh.clusterTimeMs());
-      state.thriftyUntilMs = now + THRIFTY_REVISION_GAP_MS;
+      revisedInEpoch = Epochs.at(mesh.time().nowMs());
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
@@ -536,7 +548,7 @@ public final class MergeScheduler {
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
     if (attempt.isRevision) {
       lastRevisionMs = now - attempt.startedMs;
-      revisionEndedInEpoch = Epochs.at(mesh.clusterTimeMs());
+      revisionEndedInEpoch = Epochs.at(mesh.time().nowMs());
     }
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0;
@@ -566,7 +578,6 @@ public final class MergeScheduler {
           for (Attempt attempt : state.attempts.stream().filter(which).toList()) {
             LOG.info("Abandoned a merge of epoch {} at {} ms", epoch, sinceCloseMs(epoch));
             failures.increment();
-            state.thriftyUntilMs = Long.MIN_VALUE;
             // One that fails at once must not be repeated in a tight loop.
             state.restUntilMs = attempt.startedMs + TimeBudget.HEARTBEAT_MS;
             end(state, attempt);

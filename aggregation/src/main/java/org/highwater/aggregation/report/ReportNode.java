@@ -17,6 +17,7 @@ import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.SavedReports;
+import org.highwater.aggregation.time.ClusterTime;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
@@ -76,6 +77,7 @@ public final class ReportNode {
   private final ReportStore store;
   private final SavedReports saved;
   private final PeerMesh mesh;
+  private final ClusterTime time;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
   private final ReportLocations locations;
@@ -89,6 +91,7 @@ public final class ReportNode {
   private long heartbeatMs;
   private long ingestMs;
   private long clocksMs;
+  private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
@@ -103,12 +106,13 @@ public final class ReportNode {
     mesh =
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
+    time = mesh.time();
     watermark = new EpochWatermark(log, store);
     locations = new ReportLocations(store);
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
-    decoder = new Decoder(store, on.pool(), workers, mesh::clusterTimeMs, metrics);
+    decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
             name,
@@ -118,7 +122,7 @@ public final class ReportNode {
             this::send,
             owner,
             clock,
-            mesh::clusterTimeMs,
+            time::nowMs,
             new MergeDispatcher.Meters(metrics));
     merges = new MergeDispatcher(host);
     scheduler =
@@ -172,15 +176,19 @@ public final class ReportNode {
       }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        mesh.hearSwitches(ingest.clocksMs(), catalog.enrolled().size());
+        time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true));
       }
+      mesh.disks().setOwn(log.diskRoom());
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
-          watermark.isClosing(mesh.clusterTimeMs()),
+          watermark.isClosing(time.nowMs()),
           inTouch,
           workers.isStarved(now));
-      if (mesh.knowsClusterTime()) {
+      if (time.isWitnessed()) {
+        // After a long wait for the time, the peers too have yet to tell what they hold.
+        int graceMs = mesh.steadyForMs() > TimeBudget.EXPIRY_MS ? TimeBudget.SILENCE_MS : 0;
+        closesFromMs = Math.min(closesFromMs, now + graceMs);
         saved.restoreUpTo(Long.MAX_VALUE);
         ingest.onCaughtUp();
       }
@@ -190,15 +198,16 @@ public final class ReportNode {
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
       merges.tick();
-      if (log.takesAnswers()) {
+      if (now >= closesFromMs && log.takesAnswers()) {
         scheduler.tick(catalog);
-        lastResort.tick(catalog, inTouch, scheduler.leavesFirstAnswersToLastResort());
+        boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
+        lastResort.tick(catalog, canPublish, scheduler.leavesFirstAnswersToLastResort());
       }
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;
       ingest.tick(
-          watermark.isClosing(mesh.clusterTimeMs())
+          watermark.isClosing(time.nowMs())
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
           scheduler.pacedCutoffMs());
     }
@@ -208,7 +217,7 @@ public final class ReportNode {
     if (scheduler.suspendsOlderEpochs()) {
       return 0;
     }
-    boolean closing = watermark.isClosing(mesh.clusterTimeMs());
+    boolean closing = watermark.isClosing(time.nowMs());
     return mesh.isBehindSwitches() || closing ? 1 : Integer.MAX_VALUE;
   }
 
@@ -217,7 +226,7 @@ public final class ReportNode {
     for (Member member : catalog.members()) {
       lastLeader = log.isLeader(member.name()) ? member.name() : lastLeader;
     }
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     boolean urgent =
         watermark.isClosing(now)
             && now - Epochs.startMs(Epochs.at(now)) >= scheduler.pacedCutoffMs();
@@ -228,7 +237,7 @@ public final class ReportNode {
   }
 
   private long currentEpoch() {
-    return Epochs.at(mesh.clusterTimeMs());
+    return Epochs.at(time.nowMs());
   }
 
   private void followCatalog() {
@@ -291,7 +300,7 @@ public final class ReportNode {
 
   /** The disk is left to the log from a little before a close until the answers are out. */
   private boolean isDiskFree() {
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     return !watermark.isClosing(now)
         && Epochs.closeMs(Epochs.at(now)) - now > TimeBudget.UPLINK_WINDOW_MS;
   }
@@ -302,7 +311,7 @@ public final class ReportNode {
   }
 
   private void addGossip(PeerHeartbeat.Builder heartbeat) {
-    long now = mesh.clusterTimeMs();
+    long now = time.nowMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
     scheduler.describe(heartbeat);

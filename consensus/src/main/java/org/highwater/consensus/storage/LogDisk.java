@@ -33,6 +33,7 @@ import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
@@ -114,6 +115,10 @@ public final class LogDisk implements Recovery.Disk {
 
   public CatchUpHolds holds() {
     return holds;
+  }
+
+  public DiskRoom room() {
+    return DiskRoom.of(dataDir.toFile().getUsableSpace(), dataDir.toFile().getTotalSpace());
   }
 
   private boolean isShortOfRoom() {

@@ -1058,8 +1058,10 @@ components:
         cluster: {type: [string, "null"]}
         waiting_for: {type: [string, "null"]}
         leader: {type: [string, "null"]}
-        time_ms: {type: integer, description: By the median of the coordinators' clocks.}
+        time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
+        clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
         epoch: {type: integer}
+        disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}
         oldest_epoch: {type: integer}
         newest_published_epoch: {type: [integer, "null"]}
         unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}
