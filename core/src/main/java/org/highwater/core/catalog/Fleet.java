@@ -72,7 +72,6 @@ public interface Fleet {
     return 0;
   }
 
-
   /** Whether it reaches a majority of the voters on their peer ports, as publishing needs. */
   boolean hasMajority();
 

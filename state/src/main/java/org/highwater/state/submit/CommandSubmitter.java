@@ -190,7 +190,7 @@ public final class CommandSubmitter {
     String otherwise =
         knowsTime.getAsBoolean()
             ? "the log did not reply in time"
-: "waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them";
+            : "waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them";
     return new NoQuorumException(consequence + ": " + log.waitingFor().orElse(otherwise));
   }
 
