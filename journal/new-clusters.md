@@ -17,6 +17,11 @@ All old tokens are suspended, so it does not matter which of them the old cluste
 
 The options below were weighed by reading, unless a run is named.
 
+### When a cluster may begin
+
+[The cluster's time](cluster-time.md) falls back on the slowest voter when no switch is heard for 5 s. For a sole voter that is one clock, and a fast one would close a day of epochs for good, which is L-18 again.
+So a sole voter with enrolled switches begins only once it has heard them.
+
 ### Where the id goes
 
 An answer gets the id when it is rendered, and keeps it in every later cluster. Adding it at each read would have covered answers of format 2, but would change the bytes of published answers, and credit a new cluster with the old one's.

@@ -72,4 +72,4 @@ Three saved messages have new fields. An old log is replayed as it was first app
 
 ## Outcome
 
-A restore makes [a new cluster](../new-clusters.md), which names no epoch before `Begin`. That is stamped with the cluster's time, which one fast clock cannot move while switches are heard. `HistoriesIT.aBackupThatASoleFastClockRestoresBeginsByTheSwitchesTime` tests it.
+A restore makes [a new cluster](../new-clusters.md), which names no epoch before `Begin`. That waits until the voters' and the switches' clocks agree, and a sole voter waits for a switch. `HistoriesIT.aBackupThatASoleFastClockRestoresBeginsOnceThatIsPutRight` tests it.

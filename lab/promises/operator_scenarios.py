@@ -329,13 +329,13 @@ class Operations(Scenario):
                 self.expect(a["status"] == "ok" or not inside, "%d pairs, inside the envelope: %s; %s with %d keys %s" % (pairs, inside, a["status"], len(a["keys"]), a.get("reason", "")))
 
     def fast_forced_start(self):
-        """P4, as L-18 broke it. A lone coordinator is forced to start with its clock an hour ahead, and a query is added at once."""
+        """P4, as L-18 broke it. A lone coordinator is forced to start with its clock an hour ahead, and a query is added before any switch is heard."""
         last = self.nodes[-1]
         self.until(last, "GET", "/v1/queries")
-        self.signal(self.nodes, signal.SIGKILL)
+        self.signal(self.nodes + self.switches, signal.SIGKILL)
         self.found_alone(last)
         self.start([last], 3_600_000)
-        self.until(last, "GET", "/v1/queries")
+        self.until(last, "GET", "/v1/status")
         for _ in range(40):
             status, query = self.call(None, len(self.nodes) - 1, "POST", "/v1/queries", STANDING["ingress"], key="fast")
             if status not in (None, 503):
@@ -345,7 +345,7 @@ class Operations(Scenario):
         self.expect(ahead <= 10_000, "the query got %s, and begins %d ms after its reply" % (status, ahead))
 
     def slow_forced_start(self, held_up=5):
-        """P3 and P62. A forced start is held up for 5 s, with a right clock, and the switches are paused until 20 s after it is ready."""
+        """P3 and P62. A forced start is held up for 5 s, with a right clock, and the switches are paused for 20 s more."""
         last = self.nodes[-1]
         self.until(last, "GET", "/v1/queries")
         self.signal(self.switches, signal.SIGSTOP)
@@ -360,10 +360,10 @@ class Operations(Scenario):
         self.signal([last], signal.SIGSTOP)
         time.sleep(held_up)
         self.signal([last], signal.SIGCONT)
-        self.until(last, "GET", "/v1/queries")
-        ready = now()
         time.sleep(20)
         self.signal(self.switches, signal.SIGCONT)
+        self.until(last, "GET", "/v1/queries")
+        ready = now()
         time.sleep(20)
         epochs = range((ready + 2500) // 5000 + 1, now() // 5000 - 1)
         got = [self.answer("plain", epoch)[0] for epoch in epochs]

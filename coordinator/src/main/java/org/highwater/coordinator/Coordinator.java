@@ -144,15 +144,7 @@ public final class Coordinator implements AutoCloseable {
             : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
     AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
     Admission admission = owned(Admission.start(settings, fleet, state::catalog));
-    PeriodicCommands periodicCommands =
-        new PeriodicCommands(
-            config,
-            state,
-            log,
-            retention,
-            this::clusterTimeMs,
-            fleet::knowsClusterTime,
-            fleet::firstRevisableEpoch);
+    PeriodicCommands periodicCommands = new PeriodicCommands(config, state, log, retention, fleet);
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);

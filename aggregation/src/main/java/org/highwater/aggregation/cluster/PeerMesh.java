@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.time.ClusterTime;
@@ -738,13 +737,6 @@ public final class PeerMesh implements Connection.Listener {
 
   public boolean reaches(String member) {
     return member.equals(name) || (peers.containsKey(member) && peers.get(member).reachable);
-  }
-
-  /** For each other coordinator that it reaches, its Unix time less this one's monotonic time. */
-  public Stream<Long> clocksMs() {
-    return peers.values().stream()
-        .filter(peer -> peer.reachable)
-        .flatMap(peer -> time.offsetOf(peer.member.name()).stream());
   }
 
   @Override

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.EpochReports;
@@ -172,14 +171,6 @@ public final class Ingest implements Connection.Listener {
       downstream.speak(session, now);
     }
     return downstream.earliestDueMs(session);
-  }
-
-  /** For each switch that is heard here, its Unix time less this node's monotonic time. */
-  public Stream<Long> clocksMs() {
-    long now = clock.monotonicMs();
-    return inOrder.stream()
-        .filter(session -> session.status != null && now - session.heardMs < TimeBudget.EXPIRY_MS)
-        .map(session -> session.unixLessMonotonicMs);
   }
 
   /** For each switch that is heard here, its Unix time less this node's monotonic time. */

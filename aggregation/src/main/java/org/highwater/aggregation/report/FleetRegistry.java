@@ -206,6 +206,11 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
+  public boolean hasHeardSwitchClocks() {
+    return mesh.time().hasHeardSwitches();
+  }
+
+  @Override
   public boolean knowsClusterTime() {
     return mesh.time().isKnown();
   }

@@ -78,6 +78,7 @@ public final class ClusterTime {
   private volatile long votersOffsetMs;
   private volatile long disagreementMs;
   private volatile boolean isWitnessed;
+  private volatile boolean hasHeardSwitches;
 
   public ClusterTime(String name, Clock clock) {
     this.name = name;
@@ -99,6 +100,11 @@ public final class ClusterTime {
   /** Whether both witnesses have passed {@link #nowMs}, so that epochs may close by it. */
   public boolean isWitnessed() {
     return isWitnessed;
+  }
+
+  /** Whether the second witness is the switches, and not the slowest voter. Safe for any thread. */
+  public boolean hasHeardSwitches() {
+    return hasHeardSwitches;
   }
 
   /** Whether the two witnesses also agree. Safe for any thread. */
@@ -209,7 +215,8 @@ public final class ClusterTime {
     set(
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
-    if (switchesPassed.isKnown()
+    hasHeardSwitches = switchesPassed.isKnown();
+    if (hasHeardSwitches
         || hasPeerWaited
         || catalog.enrolled().isEmpty()
         || (hasWaited && switches.isPresent() && heard == 0)) {

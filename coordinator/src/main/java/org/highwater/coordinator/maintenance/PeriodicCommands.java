@@ -5,11 +5,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
@@ -38,9 +37,7 @@ public final class PeriodicCommands implements Runnable {
   private final ClusterState state;
   private final ReplicatedLog log;
   private final Retention retention;
-  private final LongSupplier clusterTimeMs;
-  private final BooleanSupplier knowsTime;
-  private final LongSupplier firstRevisableEpoch;
+  private final Fleet fleet;
   private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
   private long tickedEpoch;
 
@@ -49,16 +46,12 @@ public final class PeriodicCommands implements Runnable {
       ClusterState state,
       ReplicatedLog log,
       Retention retention,
-      LongSupplier clusterTimeMs,
-      BooleanSupplier knowsTime,
-      LongSupplier firstRevisableEpoch) {
-    this.firstRevisableEpoch = firstRevisableEpoch;
-    this.knowsTime = knowsTime;
+      Fleet fleet) {
+    this.fleet = fleet;
     this.retention = retention;
     this.config = config;
     this.state = state;
     this.log = log;
-    this.clusterTimeMs = clusterTimeMs;
   }
 
   @Override
@@ -67,8 +60,9 @@ public final class PeriodicCommands implements Runnable {
       return;
     }
     // In this order, since the time may become known in between.
+    boolean mayBegin = hasSecondClock();
     boolean leads = leads();
-    long nowMs = clusterTimeMs.getAsLong();
+    long nowMs = fleet.clusterTimeMs();
     Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
     long epoch = Epochs.at(nowMs - TICK_OFFSET_MS);
     SecretRotation rotation = state.queries().rotation;
@@ -77,6 +71,9 @@ public final class PeriodicCommands implements Runnable {
     } else if (!leads) {
       return;
     } else if (state.awaitsBegin()) {
+      if (!mayBegin) {
+        return;
+      }
       command.setBegin(Begin.getDefaultInstance());
     } else if (epoch != tickedEpoch) {
       tickedEpoch = epoch;
@@ -84,7 +81,7 @@ public final class PeriodicCommands implements Runnable {
           retention
               .tick(state.answers(), nowMs)
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
-              .setFirstRevisableEpoch(firstRevisableEpoch.getAsLong())
+              .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
               .setCorrectsTime(true)
               .setDropsUnusedLists(true));
     } else if (state.isFormed() && rotation.isDue(epoch)) {
@@ -124,13 +121,20 @@ public final class PeriodicCommands implements Runnable {
     }
   }
 
+  /** Begin closes epochs for good, so a sole voter's clock must not be its own witness. */
+  private boolean hasSecondClock() {
+    return fleet.hasHeardSwitchClocks()
+        || log.voters().size() > 1
+        || state.catalog().enrolled().isEmpty();
+  }
+
   private boolean maySend() {
     return pending.isDone() && log.inTouch() && !state.isSealed();
   }
 
   /** Whether this coordinator is the one that gives such commands. Safe for any thread. */
   public boolean leads() {
-    return knowsTime.getAsBoolean()
+    return fleet.knowsClusterTime()
         && log.inTouch()
         && log.leader().filter(config.name()::equals).isPresent();
   }
@@ -139,7 +143,7 @@ public final class PeriodicCommands implements Runnable {
   @SuppressWarnings("FutureReturnValueIgnored")
   public void propose(EnvelopeIncrease raise) {
     log.append(
-        AdmissionCodec.raise(raise).setTimestampMs(clusterTimeMs.getAsLong()).build().toByteArray(),
+        AdmissionCodec.raise(raise).setTimestampMs(fleet.clusterTimeMs()).build().toByteArray(),
         TIMEOUT);
   }
 

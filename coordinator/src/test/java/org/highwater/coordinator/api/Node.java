@@ -135,13 +135,7 @@ final class Node implements AutoCloseable {
     proposals = new AnswerProposer(state, log, fleet::clusterTimeMs, timer, metrics);
     periodicCommands =
         new PeriodicCommands(
-            config,
-            state,
-            log,
-            new Retention(60_000, Long.MAX_VALUE, () -> 0),
-            fleet::clusterTimeMs,
-            fleet::knowsClusterTime,
-            fleet::firstRevisableEpoch);
+            config, state, log, new Retention(60_000, Long.MAX_VALUE, () -> 0), fleet);
     periodicCommands.run();
     CommandSubmitter submitter =
         new CommandSubmitter(log, fleet::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);

@@ -67,6 +67,11 @@ public interface Fleet {
   /** Whether those clocks have been heard, and agree. Only then may a reply name an epoch. */
   boolean knowsClusterTime();
 
+  /** False while no switch's clock has counted, and the slowest voter's stands in for theirs. */
+  default boolean hasHeardSwitchClocks() {
+    return true;
+  }
+
   /** How far most voters' clocks are ahead of most switches'; 0 while they agree. */
   default long clockDisagreementMs() {
     return 0;

@@ -94,7 +94,8 @@ class HistoriesIT {
     long lost = loseAnAnswer(standing);
     operator.unlist(C, A, B);
     recoverWithClockAhead(-25_000);
-    operator.start(C);
+    cluster.restart(C);
+    assertWaitsUntilItsClockIsRight(standing);
 
     await(
         "a later answer",
@@ -138,7 +139,7 @@ class HistoriesIT {
   }
 
   @Test
-  void aBackupThatASoleFastClockRestoresBeginsByTheSwitchesTime() throws Exception {
+  void aBackupThatASoleFastClockRestoresBeginsOnceThatIsPutRight() throws Exception {
     JsonNode standing = operator.add(A, "standing");
     Path backup = directory.resolve("backup");
     Run.on(cluster, "backup save", backup).ok();
@@ -149,14 +150,18 @@ class HistoriesIT {
     try (StoppedCoordinator founder = withClockAhead(DAY_MS)) {
       id = founder.restore(backup, AdminToken.sha256(cluster.token()));
     }
-    operator.start(C);
+    String switches = cluster.switchProcesses().get(0).name();
+    cluster.kill(switches);
+    cluster.restart(C);
+    operator.awaitWords(C, "when this cluster begins");
+    // Twice the time for which absent switches are otherwise waited for.
+    Thread.sleep(2 * Epochs.LENGTH_MS);
+    cluster.restart(switches);
+    assertWaitsUntilItsClockIsRight(standing);
 
     long told = operator.read(C, path(standing)).path("first_epoch").asLong();
     assertThat(Epochs.startMs(told)).isLessThan(System.currentTimeMillis() + 10_000);
     operator.read(C, answerPath(standing, told));
-    cluster.setClockOffset(C, 0);
-    operator.start(C);
-    assertThat(operator.read(C, path(standing)).path("first_epoch").asLong()).isEqualTo(told);
     operator.assertWhole(C, standing, operator.nextEpochWithSwitches(C), id);
   }
 
@@ -168,12 +173,15 @@ class HistoriesIT {
     cluster.pause(switches);
     operator.unlist(C, A, B);
     String id = operator.recover(C);
+    cluster.restart(C);
+    operator.awaitWords(C, "when this cluster begins");
+    operator.cutPower(C);
+    cluster.resume(switches);
     operator.start(C);
     long first = Epochs.at(System.currentTimeMillis() + 2_500) + 1;
 
     operator.cutPower(C);
     await("an epoch to pass", () -> System.currentTimeMillis() > Epochs.closeMs(first));
-    cluster.resume(switches);
     operator.start(C);
 
     long last = operator.nextEpochWithSwitches(C);
@@ -228,7 +236,8 @@ class HistoriesIT {
     operator.unlist(C, A, B);
     operator.recover(C);
     Path snapshot = operator.latestSnapshot(C);
-    operator.start(C);
+    cluster.restart(C);
+    operator.awaitWords(C, "when this cluster begins");
     String thiefsToken = cluster.token();
     cluster.useToken(token);
 
@@ -279,6 +288,15 @@ class HistoriesIT {
 
     assertThat(operator.read(B, "/v1/revocations").at("/serials/0").asText()).isEqualTo(serial);
     operator.assertWhole(B, saved, operator.nextEpochWithSwitches(B), id);
+  }
+
+  private void assertWaitsUntilItsClockIsRight(JsonNode query) throws Exception {
+    Path output = Path.of(cluster.process(C).log());
+    await("the switches' clocks", () -> Files.readString(output).contains("Clocks disagree"));
+    assertThat(operator.get(C, "/readyz").status()).isEqualTo(503);
+    assertThat(operator.get(C, path(query)).status()).isEqualTo(503);
+    cluster.setClockOffset(C, 0);
+    operator.start(C);
   }
 
   /** Leaves every coordinator stopped. Returns an epoch whose answer only the first two hold. */
