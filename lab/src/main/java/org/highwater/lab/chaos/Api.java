@@ -114,12 +114,20 @@ final class Api {
     call(Ask.MALFORMED, coordinator, "", null, post(coordinator, "{\"epsilon\": 2}"), Api::parse);
   }
 
-  /** Only aims a fault, and so is not recorded. */
   Optional<String> leader(String coordinator) throws InterruptedException {
+    return status(coordinator, "leader");
+  }
+
+  Optional<String> cluster(String coordinator) throws InterruptedException {
+    return status(coordinator, "cluster");
+  }
+
+  /** Only serves a fault, and so is not recorded. */
+  private Optional<String> status(String coordinator, String field) throws InterruptedException {
     try {
       HttpRequest request = request(coordinator, "/v1/status").build();
       String status = http.send(request, HttpResponse.BodyHandlers.ofString()).body();
-      return Optional.ofNullable(parse(status).path("leader").textValue());
+      return Optional.ofNullable(parse(status).path(field).textValue());
     } catch (IOException unreachable) {
       return Optional.empty();
     }

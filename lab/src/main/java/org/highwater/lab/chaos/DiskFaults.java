@@ -4,6 +4,9 @@ import static org.highwater.lab.chaos.ProcessFaults.killAnd;
 import static org.highwater.lab.chaos.ProcessFaults.names;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Fault.Forgetful;
@@ -34,20 +37,57 @@ final class DiskFaults {
     killAnd(stage, victim, () -> stage.disks.restoreCopy(victim.get(0)));
   }
 
+  static void oldWhileAway(FaultContext stage, boolean reboots)
+      throws IOException, InterruptedException {
+    forgetWhileAway(stage, reboots, victim -> copy(stage, victim), stage.disks::restoreCopy);
+  }
+
+  static void emptyWhileAway(FaultContext stage, boolean reboots)
+      throws IOException, InterruptedException {
+    forgetWhileAway(stage, reboots, victim -> {}, stage.disks::empty);
+  }
+
+  /** A new machine takes a seat and saves queries. Then the old one is back, with disk and mark. */
+  static void wakeReplaced(FaultContext stage) throws IOException, InterruptedException {
+    Path oldMark = stage.cluster.directory().resolve("replaced.mark");
+    Step replace =
+        victim -> {
+          killAnd(
+              stage,
+              List.of(victim),
+              () -> {
+                stage.disks.copy(victim);
+                stage.disks.empty(victim);
+                Files.move(
+                    stage.cluster.mark(victim), oldMark, StandardCopyOption.REPLACE_EXISTING);
+              });
+          stage.awaitRecovery();
+        };
+    Step wake =
+        victim -> {
+          stage.disks.restoreCopy(victim);
+          Files.move(oldMark, stage.cluster.mark(victim));
+        };
+    forgetWhileAway(stage, true, replace, wake);
+  }
+
+  private interface Step {
+    void run(String coordinator) throws IOException, InterruptedException;
+  }
+
   /**
    * The trap for a replicated log. A bare majority acknowledges some queries. One of it forgets
    * them and the rest of it goes away, so that those who remain are a majority that knows nothing.
    */
-  static void forgetWhileAway(FaultContext stage, boolean empty)
+  private static void forgetWhileAway(
+      FaultContext stage, boolean losesMark, Step prepare, Step forget)
       throws IOException, InterruptedException {
     List<String> order = stage.leaderFirst();
     int spare = (order.size() - 1) / 2;
     List<String> current = order.subList(0, spare);
     String forgetful = order.get(spare);
     List<String> behind = order.subList(spare + 1, order.size());
-    if (!empty) {
-      copy(stage, forgetful);
-    }
+    prepare.run(forgetful);
     stage.impair(
         behind,
         Forgetful.NO,
@@ -63,11 +103,10 @@ final class DiskFaults {
                       Forgetful.NO,
                       () -> {
                         stage.cluster.kill(forgetful);
-                        if (empty) {
-                          stage.disks.empty(forgetful);
-                        } else {
-                          stage.disks.restoreCopy(forgetful);
+                        if (losesMark) {
+                          stage.cluster.powerOff(forgetful);
                         }
+                        forget.run(forgetful);
                         stage.cluster.restart(names(stage.others(order, current)));
                         Thread.sleep(15_000);
                       }));

@@ -16,6 +16,40 @@ final class ProcessFaults {
     killAnd(stage, victims, () -> Thread.sleep(downMs));
   }
 
+  static void reboot(FaultContext stage, List<String> victims)
+      throws IOException, InterruptedException {
+    long downMs = stage.between(0, 6_000);
+    killAnd(
+        stage,
+        victims,
+        () -> {
+          stage.cluster.powerOff(names(victims));
+          Thread.sleep(downMs);
+        });
+  }
+
+  /** Most voters follow a time server that is ten minutes fast. */
+  static void skewMajority(FaultContext stage) throws IOException, InterruptedException {
+    List<String> victims = stage.leaderFirst().subList(0, stage.coordinators().size() / 2 + 1);
+    stage.aim();
+    stage.impair(
+        victims,
+        Forgetful.WRONG_CLOCK,
+        () -> {
+          setClocksInTurn(stage, victims, 600_000);
+          Thread.sleep(SKEWED_MS);
+          setClocksInTurn(stage, victims, 0);
+        });
+  }
+
+  private static void setClocksInTurn(FaultContext stage, List<String> victims, long offsetMs)
+      throws IOException, InterruptedException {
+    for (String victim : victims) {
+      setClock(stage, victim, offsetMs);
+      stage.awaitReady(List.of(victim));
+    }
+  }
+
   /** Does something while they are down. */
   static void killAnd(FaultContext stage, List<String> victims, FaultContext.Action meanwhile)
       throws IOException, InterruptedException {

@@ -34,6 +34,7 @@ final class AnswerChecks {
             findings.check(
                 Promise.FINAL, texts.size() == 1, "%s has %d texts", name, texts.size()));
     history.answers().forEach(this::checkPlace);
+    checkClusters();
     checkReads();
     checkStreams();
   }
@@ -81,6 +82,28 @@ final class AnswerChecks {
     }
   }
 
+  private void checkClusters() {
+    String first = history.answers().map(answer -> answer.cluster).findFirst().orElse("");
+    history
+        .answers()
+        .forEach(
+            answer -> {
+              String running = history.forcedStarts.clusterAt(answer.publishedAtMs).orElse(first);
+              findings.check(
+                  Promise.CLUSTER,
+                  !answer.cluster.isEmpty() && answer.cluster.equals(running),
+                  "%s names cluster '%s', and was published by '%s'",
+                  answer.name,
+                  answer.cluster,
+                  running);
+              findings.check(
+                  Promise.NO_FALSE_404,
+                  !history.forcedStarts.wasForgotten(answer),
+                  "%s is not on the disk of a coordinator that served it",
+                  answer.name);
+            });
+  }
+
   private void checkReads() {
     Map<String, PublishedAnswer> byPath = new HashMap<>();
     history.texts.forEach((name, texts) -> byPath.put(name.toString(), texts.get(0)));
@@ -91,7 +114,9 @@ final class AnswerChecks {
           && read.receivedMs() < known.closeMs() + QueryChecks.RETENTION_MS) {
         findings.check(
             Promise.NO_FALSE_404,
-            read.status() != 404 && (read.status() != 410 || history.mayBeLost(known.firstReadMs)),
+            read.status() != 404
+                && (read.status() != 410
+                    || history.forcedStarts.mayBeLost(known, read.receivedMs())),
             "%s said %d for %s at %d, %d ms after it was read elsewhere",
             read.coordinator(),
             read.status(),
@@ -145,7 +170,7 @@ final class AnswerChecks {
         .filter(
             seen -> {
               PublishedAnswer answer = history.answer(seen.digest());
-              return answer == null || !history.mayBeLost(answer.firstReadMs);
+              return answer == null || !history.forcedStarts.mayBeLost(answer, Long.MAX_VALUE);
             })
         .toList();
   }

@@ -104,18 +104,20 @@ final class EnvelopeChecks {
         listed
             .computeIfAbsent(id, none -> new TreeMap<>())
             .putIfAbsent(query.at("/envelope/from_epoch").asLong(), envelope);
+        Envelope owed =
+            history.forcedStarts.leftOf(id, known.envelope(), known.sinceMs(), list.receivedMs());
         if (known.sinceMs() < list.sentMs()) {
           findings.check(
               Promise.ENVELOPE_KEPT,
-              covers(envelope, known.envelope()),
+              covers(envelope, owed),
               "%s listed %s with %s at %d, after %s",
               list.coordinator(),
               id,
               envelope,
               list.sentMs(),
-              known.envelope());
+              owed);
         }
-        if (!covers(known.envelope(), envelope) && !history.mayBeLost(list.receivedMs())) {
+        if (!covers(owed, envelope)) {
           largest.put(id, new Known(envelope, list.receivedMs()));
         }
       }

@@ -51,7 +51,9 @@ final class MajorityChecks {
               .contains(read.coordinator())) {
         findings.check(
             Promise.READABLE,
-            read.status() == 200 || (read.status() == 410 && history.mayBeLost(known.firstReadMs)),
+            read.status() == 200
+                || (read.status() == 410
+                    && history.forcedStarts.mayBeLost(known, read.receivedMs())),
             "%s said %d for %s at %d",
             read.coordinator(),
             read.status(),

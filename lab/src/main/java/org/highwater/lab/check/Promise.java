@@ -12,6 +12,8 @@ public enum Promise {
   LIFETIME(1, "a query has no answer outside those epochs"),
   FIRST_EPOCH(1, "first_epoch starts after the request, at most 10 s after the 201"),
   LAST_EPOCH(1, "last_epoch is never before the last closed epoch, and the same on a retry"),
+  CLUSTER(1, "every answer names its cluster, which only a forced start changes"),
+  SUSPENDED(1, "after a forced start, an old token is refused until it is enabled"),
   DEADLINE(2, "a caught-up coordinator with a majority has the answer within 3 s of the close"),
   READABLE(2, "after that deadline such a coordinator gives the answer to a GET, and never a 503"),
   NO_MAJORITY(2, "without a majority nobody publishes, says ready, or sends a comment"),

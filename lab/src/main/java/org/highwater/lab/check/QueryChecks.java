@@ -132,7 +132,7 @@ final class QueryChecks {
     }
     for (AcknowledgedQuery query : history.queries.values()) {
       if (query.acknowledgedMs() < list.sentMs()
-          && !history.mayBeLost(query.acknowledgedMs())
+          && !history.forcedStarts.mayBeLost(query, list.receivedMs())
           && list.receivedMs() - RETENTION_MS < query.cancelledMs()) {
         JsonNode found = listed.get(query.id());
         findings.check(

@@ -64,11 +64,24 @@ final class ServiceChecks {
         call.ask() == Ask.FOLLOW
             && call.status() == 410
             && history.mayHaveLostItsPlace(call.subject(), call.sentMs());
+    boolean isSuspended = call.status() == 401 && history.forcedStarts.mayBeSuspended(call);
+    if (call.ask() != Ask.READY && history.forcedStarts.wasSuspended(call)) {
+      findings.check(
+          Promise.SUSPENDED,
+          call.status() == 401 || call.status() == 503,
+          "%s answered %s at %d with %d",
+          call.coordinator(),
+          call.ask(),
+          call.sentMs(),
+          call.status());
+    }
     boolean namesField =
         call.status() != 400 || (explained && call.requiredReply().hasNonNull("field"));
     findings.check(
         Promise.REPLIES,
-        (call.ask().allows(call.status()) || isPositionLost) && explained && namesField,
+        (call.ask().allows(call.status()) || isPositionLost || isSuspended)
+            && explained
+            && namesField,
         "%s answered %s %s at %d with %d %s",
         call.coordinator(),
         call.ask(),

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One thing that a client did or saw. All times are Unix milliseconds on the client's clock. */
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Heartbeat.class),
   @JsonSubTypes.Type(Entry.Body.class),
   @JsonSubTypes.Type(Entry.Crash.class),
+  @JsonSubTypes.Type(Entry.ForcedStart.class),
   @JsonSubTypes.Type(Entry.Attack.class),
   @JsonSubTypes.Type(Entry.Uplink.class),
   @JsonSubTypes.Type(Entry.Load.class)
@@ -93,6 +95,32 @@ public sealed interface Entry {
 
   /** A process had ended, though no fault ended it. */
   record Crash(String process, long atMs) implements Entry {}
+
+  /**
+   * An operator founded a new cluster from one coordinator's disk.
+   *
+   * @param atMs when the old cluster had stopped, and the new one had yet to start
+   * @param readyMs when the new one was ready, with the clients' token still suspended
+   * @param enabledMs when that token had been enabled
+   */
+  record ForcedStart(
+      String predecessor,
+      String cluster,
+      String founder,
+      Disk disk,
+      long atMs,
+      long readyMs,
+      long enabledMs)
+      implements Entry {
+    /**
+     * The state after that disk's last entry.
+     *
+     * @param lastPosition the id of its last event of the stream
+     * @param envelopes for each of its queries, in total and at the busiest switch
+     */
+    public record Disk(
+        long lastPosition, long firstUnpublishedEpoch, Map<String, List<Double>> envelopes) {}
+  }
 
   /** An attack on one coordinator, and what came of it. */
   record Attack(Kind kind, String coordinator, long fromMs, long untilMs, JsonNode outcome)

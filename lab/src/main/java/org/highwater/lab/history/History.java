@@ -15,6 +15,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
@@ -28,6 +29,7 @@ import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Crash;
+import org.highwater.lab.history.Entry.ForcedStart;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Load;
 import org.highwater.lab.history.Entry.Sighting;
@@ -39,14 +41,9 @@ public final class History {
   /** Answers and revisions that would be due later than this before the end are not demanded. */
   private static final long LAST_WAIT_MS = Epochs.DEADLINE_MS;
 
-  /** How far a follower's disk may trail what clients have read. Chosen by judgement. */
-  private static final long FOLLOWER_LAG_MS = 1_000;
-
-  /** A new history answers no epoch that starts sooner than this after it began. */
-  private static final long NOTICE_MS = 2_500;
-
   public final Run run;
   public final List<Fault> faults;
+  public final ForcedStarts forcedStarts = new ForcedStarts();
   public final Map<String, AcknowledgedQuery> queries = new LinkedHashMap<>();
   public final Map<String, List<Sighting>> streams = new TreeMap<>();
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
@@ -117,7 +114,7 @@ public final class History {
     NavigableMap<Long, List<AnswerName>> due = new TreeMap<>();
     for (AcknowledgedQuery query : queries.values()) {
       for (long e = query.firstEpoch(); e <= Math.min(query.lastEpoch(), lastEpoch()); e++) {
-        if (!mayBeClosed(e) && !mayBeLost(query.acknowledgedMs())) {
+        if (!forcedStarts.mayBeClosed(e) && !forcedStarts.mayBeLost(query, Epochs.closeMs(e))) {
           due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
         }
       }
@@ -125,35 +122,19 @@ public final class History {
     return due;
   }
 
-  /** Whether what was acknowledged or first read at this time may be lost to a forced start. */
-  public boolean mayBeLost(long atMs) {
-    return forcedStarts()
-        .anyMatch(fault -> atMs >= fault.startMs() - FOLLOWER_LAG_MS && atMs <= fault.endMs());
-  }
-
-  /** Whether a forced start had begun by then, and the reader had yet to see what followed it. */
+  /** Whether a forced start had founded a cluster of which the reader had yet to see an answer. */
   public boolean mayHaveLostItsPlace(String reader, long atMs) {
-    long newestMs =
+    Set<String> known =
         streams.getOrDefault(reader, List.of()).stream()
             .filter(seen -> seen.atMs() < atMs)
             .flatMap(seen -> Stream.ofNullable(answer(seen.digest())))
-            .mapToLong(PublishedAnswer::closeMs)
-            .max()
-            .orElse(0);
-    return forcedStarts().anyMatch(fault -> fault.startMs() <= atMs && newestMs <= fault.endMs());
-  }
-
-  /** Whether a forced start may have closed the epoch without its answers. */
-  private boolean mayBeClosed(long epoch) {
-    return forcedStarts()
-        .anyMatch(
-            fault ->
-                Epochs.closeMs(epoch) + Epochs.DEADLINE_MS >= fault.startMs() - FOLLOWER_LAG_MS
-                    && Epochs.startMs(epoch) <= fault.endMs() + NOTICE_MS);
-  }
-
-  private Stream<Fault> forcedStarts() {
-    return faults.stream().filter(fault -> fault.kind().equals("forced-start"));
+            .map(answer -> answer.cluster)
+            .collect(Collectors.toSet());
+    return forcedStarts.all.stream()
+        .filter(start -> start.atMs() <= atMs)
+        .reduce((earlier, later) -> later)
+        .filter(start -> !known.contains(start.cluster()))
+        .isPresent();
   }
 
   long lastEpoch() {
@@ -190,6 +171,8 @@ public final class History {
       take(body);
     } else if (entry instanceof Crash crash) {
       crashes.add(crash);
+    } else if (entry instanceof ForcedStart start) {
+      forcedStarts.all.add(start);
     } else if (entry instanceof Attack attack) {
       attacks.add(attack);
     } else if (entry instanceof Uplink uplink) {
@@ -214,6 +197,7 @@ public final class History {
       for (Sighting seen : stream) {
         PublishedAnswer answer = answer(seen.digest());
         if (answer != null) {
+          answer.position = Long.parseLong(seen.eventId());
           answer.firstReadMs = Math.min(answer.firstReadMs, seen.atMs());
           if (seen.reader().equals(seen.coordinator())) {
             answer.readAtMs.putIfAbsent(seen.coordinator(), seen.atMs());

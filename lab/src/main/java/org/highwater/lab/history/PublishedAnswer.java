@@ -15,6 +15,7 @@ import org.highwater.lab.history.Entry.Body;
 /** One text of one revision, with when it was read. Its keys are parsed only when wanted. */
 public final class PublishedAnswer {
   public final AnswerName name;
+  public final String cluster;
   public final long digest;
   public final DeviceSet contributors;
   public final String status;
@@ -25,11 +26,16 @@ public final class PublishedAnswer {
   public final Map<String, Long> readAtMs = new HashMap<>(4);
 
   public long firstReadMs = Long.MAX_VALUE;
+
+  /** The id of its event, if any reader had it from a stream. */
+  long position = Long.MAX_VALUE;
+
   private final String text;
 
   PublishedAnswer(Body body) throws IOException {
     JsonNode json = RecordFiles.JSON.readTree(body.text());
     name = AnswerName.of(json);
+    cluster = json.path("cluster").asText().intern();
     digest = body.digest();
     contributors = DeviceSet.parse(json.path("contributors").asText());
     status = json.path("status").asText().intern();

@@ -60,6 +60,7 @@ public final class Cluster implements AutoCloseable {
   public static int down(Path path) throws IOException {
     Path root = LabDirectory.at(path).root();
     int stopped = new ProcessTable(root).stopAll();
+    LabDirectory.at(path).deleteMarks();
     Optional<PortBlock> slot = PortBlock.of(root);
     if (slot.isPresent()) {
       new IsolatedNetwork(slot.get()).delete();
@@ -145,6 +146,19 @@ public final class Cluster implements AutoCloseable {
   /** SIGKILL to all at once. Returns when they have ended. */
   public void kill(String... names) throws IOException {
     ProcessTable.kill(handles(names));
+  }
+
+  /** Kills coordinators and deletes their marks, so that their next start is as after a reboot. */
+  public void powerOff(String... names) throws IOException {
+    kill(names);
+    for (String name : names) {
+      Files.delete(mark(name));
+    }
+  }
+
+  /** The file in memory that holds a coordinator's durability mark. */
+  public Path mark(String name) {
+    return directory.mark(name);
   }
 
   /** SIGTERM. Returns when they have ended. */

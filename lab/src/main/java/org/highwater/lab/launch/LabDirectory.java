@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import org.highwater.consensus.LogSettings;
+import org.highwater.wire.disk.DurableFiles;
 
 /** Where a lab keeps what. Other files in its directory are left alone. */
 record LabDirectory(Path root) {
@@ -30,6 +32,17 @@ record LabDirectory(Path root) {
 
   Path data(String process) {
     return root.resolve("coordinators").resolve(process);
+  }
+
+  /** Where a coordinator keeps what outlives its process, but not its machine's boot. */
+  Path mark(String process) {
+    return LogSettings.markFile(LogSettings.defaultMarkDir(), process, data(process));
+  }
+
+  void deleteMarks() throws IOException {
+    for (Path data : DurableFiles.children(root.resolve("coordinators"))) {
+      Files.deleteIfExists(mark(data.getFileName().toString()));
+    }
   }
 
   Path configuration(String process) {

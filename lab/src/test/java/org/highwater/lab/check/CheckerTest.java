@@ -8,12 +8,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Entry.ForcedStart;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.Fault;
@@ -37,7 +39,7 @@ class CheckerTest {
   private static final String ANSWER =
       ("{'query': 'q-1', 'epoch': 1000, 'revision': 0, 'status': 'ok', 'published_at_ms': 5005100,"
           + " 'contributors': '0-1', 'missing': '', 'total': 0, 'threshold': 0, 'epsilon': 0,"
-          + " 'delta': 1e-6, 'keys': []}");
+          + " 'delta': 1e-6, 'cluster': 'one', 'keys': []}");
   private static final String SAVED =
       "{'id': 'q-1', 'first_epoch': 1000, 'envelope': {'total': 1, 'busiest_switch': 1}}";
   private static final String PARTIAL =
@@ -325,15 +327,66 @@ class CheckerTest {
 
   @Test
   void aForcedStartExcusesOnlyThePositionsFromBeforeIt() throws IOException {
-    faults.add(
-        new Fault(
-            1, "forced-start", CLOSE_MS - 30_000, CLOSE_MS - 20_000, COORDINATORS, null, null));
+    forceStart("zero", "one", CLOSE_MS - 30_000, 0, Map.of());
     publish(1, ANSWER, 100, 100, 100);
     call(Ask.FOLLOW, "a", "a", CLOSE_MS - 10_000, 410, "{'status': 410}");
     assertThat(check().broken()).doesNotContainKey(Promise.REPLIES);
 
     call(Ask.FOLLOW, "a", "a", CLOSE_MS + 200, 410, "{'status': 410}");
     assertThat(check().broken()).containsKey(Promise.REPLIES);
+  }
+
+  @Test
+  void aNewClusterMayLackWhatItsDiskLacked() throws IOException {
+    loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
+    forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
+    assertThat(check().broken()).isEmpty();
+  }
+
+  @Test
+  void butNothingThatItHeld() throws IOException {
+    loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
+    forceStart("one", "two", CLOSE_MS + 200, 1, Map.of("q-1", List.of(1.0, 1.0)));
+    assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);
+  }
+
+  @Test
+  void andTheOldClusterIsExcusedNothing() throws IOException {
+    loseTheAnswerAndTheQuery(CLOSE_MS + 9_900);
+    forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
+    assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);
+  }
+
+  @Test
+  void aTokenThatAForcedStartDidNotSuspend() throws IOException {
+    loseTheAnswerAndTheQuery(CLOSE_MS + 10_500);
+    forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
+    assertThat(check().broken()).containsOnlyKeys(Promise.SUSPENDED);
+  }
+
+  @Test
+  void anAnswerThatNamesNoCluster() throws IOException {
+    publish(1, ANSWER.replace("'cluster': 'one', ", ""), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.CLUSTER);
+  }
+
+  @Test
+  void aNewClusterThatAnswersUnderTheOldId() throws IOException {
+    forceStart("one", "two", CLOSE_MS - 30_000, 1, Map.of());
+    publish(1, ANSWER, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.CLUSTER);
+  }
+
+  private void loseTheAnswerAndTheQuery(long atMs) {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.LIST, "b", "", atMs, 200, "{'queries': []}");
+    call(Ask.READ, "c", "q-1/answers/1000?revision=0", atMs, 410, "{'status': 410}");
+  }
+
+  private void forceStart(
+      String from, String to, long atMs, long lastPosition, Map<String, List<Double>> queries) {
+    ForcedStart.Disk disk = new ForcedStart.Disk(lastPosition, Epochs.at(atMs), queries);
+    entries.add(new ForcedStart(from, to, "d", disk, atMs, atMs + 1_000, atMs + 1_100));
   }
 
   @Test
@@ -390,7 +443,7 @@ class CheckerTest {
     entries.add(new Body(digest, json(answer).toString()));
     for (int i = 0; i < waitsMs.length; i++) {
       String at = COORDINATORS.get(i);
-      entries.add(new Sighting(at, at, CLOSE_MS + waitsMs[i], "id-" + digest, digest));
+      entries.add(new Sighting(at, at, CLOSE_MS + waitsMs[i], Long.toString(digest), digest));
     }
   }
 

@@ -44,6 +44,11 @@ class ChaosIT {
     assertSavedStateHoldsThrough(FaultKind.REVOKED_COORDINATOR);
   }
 
+  @Test
+  void aReplacedMachineThatWakesLosesNothing() throws Exception {
+    assertSavedStateHoldsThrough(FaultKind.REPLACED_MACHINE_WAKES);
+  }
+
   private void assertSavedStateHoldsThrough(FaultKind kind) throws Exception {
     Workload traffic = Workload.of(Profile.DEMO, 1).withSwitches(2).withLoad(0.25);
     Chaos chaos = new Chaos(directory, 1, 3, traffic, 2, 25, List.of(kind), 1, false, false, false);
@@ -55,6 +60,8 @@ class ChaosIT {
         .doesNotContainKeys(
             Promise.QUERY_KEPT,
             Promise.EVERY_EPOCH,
+            Promise.CLUSTER,
+            Promise.SUSPENDED,
             Promise.FINAL,
             Promise.NO_FALSE_404,
             Promise.STREAM,
