@@ -38,6 +38,14 @@ abstract class DrivenCollector {
   List<Integer> givenInterfaces;
   long nowMs;
 
+  void expectSflow() {
+    protocol = Protocol.SFLOW;
+    byArrival = true;
+    delayMs = 0;
+    longestDelayMs = 0;
+    samplingRate = 0;
+  }
+
   void start() {
     start(new KnownStreams());
   }
@@ -62,7 +70,8 @@ abstract class DrivenCollector {
                 9_216,
                 bufferBytes,
                 streams,
-                ipv4Only),
+                ipv4Only,
+                false),
             known,
             counters,
             0);

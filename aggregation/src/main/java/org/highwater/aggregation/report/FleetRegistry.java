@@ -13,6 +13,7 @@ import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.flow.TrafficStats;
@@ -139,7 +140,7 @@ final class FleetRegistry implements Fleet {
                     new Peer(
                         name,
                         mesh.reaches(name),
-                        mesh.clockOffsetMs(name),
+                        mesh.time().errorOf(name),
                         switchesAt(name).cardinality()))
             .toList();
   }
@@ -201,12 +202,22 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public long clusterTimeMs() {
-    return mesh.clusterTimeMs();
+    return mesh.time().nowMs();
   }
 
   @Override
   public boolean knowsClusterTime() {
-    return mesh.knowsClusterTime();
+    return mesh.time().isKnown();
+  }
+
+  @Override
+  public DiskRoom diskRoom() {
+    return mesh.disks().room();
+  }
+
+  @Override
+  public long clockDisagreementMs() {
+    return mesh.time().disagreementMs();
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.highwater.lab.launch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.agent.warmup.WarmUp;
 import org.highwater.aggregation.report.MergeWarmUp;
 import org.highwater.consensus.raft.BootstrapRequests;
@@ -56,8 +57,15 @@ final class Launch {
     for (LabProcess coordinator : processes.subList(0, coordinators)) {
       startup.start(coordinator);
     }
+    startup.awaitCoordinators(ApiProbe::hasCaughtUp);
+    List<LabProcess> switches = processes.subList(coordinators, processes.size());
+    if (spec.traffic instanceof SwitchTraffic.Recorded) {
+      startup.awaitCoordinators();
+      List<LabProcess> all = Stream.concat(startup.started().stream(), switches.stream()).toList();
+      return new ClusterFile(blueprint.token(), null, all);
+    }
+    startup.startSwitches(switches);
     startup.awaitCoordinators();
-    startup.startSwitches(processes.subList(coordinators, processes.size()));
     String workload =
         spec.traffic instanceof SwitchTraffic.Generated generated ? generated.workload() : null;
     return new ClusterFile(blueprint.token(), workload, startup.started());
@@ -144,6 +152,9 @@ final class Launch {
   private List<String> place(String name, List<String> command) throws IOException {
     List<String> timed =
         JvmCommands.withClockOffset(command, spec.clockOffsetsMs.getOrDefault(name, 0L));
+    if (spec.coresByProcess.containsKey(name)) {
+      timed.addAll(0, List.of("taskset", "--cpu-list", spec.coresByProcess.get(name)));
+    }
     return spec.isolate ? network.enter(name, timed) : timed;
   }
 }

@@ -1,7 +1,7 @@
 package org.highwater.traffic.collector;
 
+import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
-import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -11,6 +11,7 @@ import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
+import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,10 @@ final class FlowIntake extends StreamIntake {
   private final SampleIntake samples;
   private final FlowStallDetector stalls = new FlowStallDetector();
   private final FlowTimeouts timeouts;
+  private final RepeatedStartDetector starts = new RepeatedStartDetector();
+
+  /** The templates that have had flows from the edge. */
+  private final BitSet edgeTemplates = new BitSet();
 
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
@@ -62,7 +67,7 @@ final class FlowIntake extends StreamIntake {
   FlowIntake(Router router, StreamId id, ExportStream stream) {
     super(router, id);
     this.stream = stream;
-    samples = new SampleIntake(router, id);
+    samples = new SampleIntake(router, id, stream);
     timeouts = new FlowTimeouts(router, id, stalls);
   }
 
@@ -170,7 +175,7 @@ final class FlowIntake extends StreamIntake {
       leaveOut(one, flow, place);
       return;
     }
-    if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
+    if (flow.durationMs() == NO_TIME && isAggregate(one, flow)) {
       spoil(Counter.RECORDS_WITHOUT_START);
       return;
     }
@@ -178,17 +183,8 @@ final class FlowIntake extends StreamIntake {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
       return;
     }
-    double longestBytes = Math.max(settings.largestPacketBytes(), InputSampling.JUMBO_PACKET_BYTES);
-    if (flow.mayBeMerged() && one.bytes[0] > one.packets[0] * longestBytes) {
-      spoil(Counter.RECORDS_OVERSIZED);
-      return;
-    }
     long endMs = settings.stampByArrival() ? stampMs() : one.timeMs[0];
-    long spanMs = Math.max(0, flow.durationMs());
-    if (router.repeatedStarts != null && endMs >= 0) {
-      long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
-      spanMs = router.repeatedStarts.spanMs(key, endMs, spanMs, arrival.earliestMs());
-    }
+    long spanMs = endMs < 0 ? 0 : spanMs(one, flow, endMs);
     if (spanMs == RepeatedStarts.UNKNOWN) {
       spoil(Counter.RECORDS_WITHOUT_START);
     } else if (endMs < 0) {
@@ -212,10 +208,37 @@ final class FlowIntake extends StreamIntake {
     boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
-    timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+    if (edgeTemplates.get(flow.template())
+        && timed
+        && clockIsSound()
+        && router.repeatedStarts == null) {
+      // The same monitor holds the edge's flows for as long.
+      timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    } else {
+      timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+    }
     if (place == Place.LEAVING) {
       sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate());
     }
+  }
+
+  /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
+  private long spanMs(RecordBatch one, ExportedFlow flow, long endMs) {
+    long durationMs = Math.max(0, flow.durationMs());
+    long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+    long nowMs = arrival.earliestMs();
+    if (router.repeatedStarts != null) {
+      return router.repeatedStarts.spanMs(key, endMs, durationMs, nowMs);
+    }
+    if (!starts.observe(key, durationMs, endMs, nowMs)) {
+      return durationMs;
+    }
+    if (timeouts.statedMs() > 0) {
+      router.repeatedStarts = new RepeatedStarts(timeouts.statedMs(), nowMs);
+      // Its earlier records only seemed late.
+      router.holdsTooLongUntilMs = nowMs;
+    }
+    return RepeatedStarts.UNKNOWN;
   }
 
   private void sawLeaving(RecordBatch one, long startMs, long endMs, int statedRate) {
@@ -237,6 +260,7 @@ final class FlowIntake extends StreamIntake {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
     long lateMs = flow.inWholeSeconds() ? HEADER_ERROR_MS : 0;
     if (place == Place.UNKNOWN_INTERFACE) {
@@ -298,7 +322,7 @@ final class FlowIntake extends StreamIntake {
     long epoch = Epochs.at(timeMs);
     if (epoch >= epochs.first()) {
       int rate = rateOf(flow.samplingRate());
-      epochs.fields().flow(epoch, one.header[0], flow.absentFields(), one.packets[0] > 1);
+      epochs.fields().flow(epoch, one.header[0], flow.absentFields(), isAggregate(one, flow));
       epochs.fields().parsedByExporter(epoch, one.header[0], flow.mayBeFragment());
       count(
           one,
@@ -307,6 +331,11 @@ final class FlowIntake extends StreamIntake {
           part(one.bytes[0] * rate, from, to),
           rate);
     }
+  }
+
+  /** Whether its packets may have had different times and flags. */
+  private boolean isAggregate(RecordBatch one, ExportedFlow flow) {
+    return one.packets[0] > 1 && (flow.durationMs() > 0 || !settings.writesTrains());
   }
 
   private static long part(long count, double from, double to) {

@@ -105,14 +105,14 @@ final class NetflowV5Stream implements ExportStream {
       sink.flow(
           one,
           new ExportedFlow(
+              /* template= */ 0,
               FlowClock.plausible(last - first),
               rate,
               first,
               /* endReason= */ 0,
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
-              resolution.isWholeSeconds(),
-              /* mayBeMerged= */ false),
+              resolution.isWholeSeconds()),
           place);
     }
     return count > 0;

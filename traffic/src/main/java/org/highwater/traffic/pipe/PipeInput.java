@@ -1,0 +1,65 @@
+package org.highwater.traffic.pipe;
+
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import org.highwater.core.time.Clock;
+
+/**
+ * A pipe that can tell another thread whether all that was written has been passed on. Its reader
+ * must pass on all it has before each read.
+ */
+public final class PipeInput extends FilterInputStream {
+  private final Clock clock;
+  private long readMs;
+
+  /** Whether the reader waits on an empty pipe, and since when. */
+  private boolean waiting;
+
+  private long waitingSinceMs;
+
+  public PipeInput(InputStream pipe, Clock clock) {
+    super(pipe);
+    this.clock = clock;
+  }
+
+  @Override
+  public int read(byte[] bytes, int offset, int length) throws IOException {
+    int read = in.available() > 0 ? in.read(bytes, offset, length) : await(bytes, offset);
+    readMs = clock.unixMs();
+    return read;
+  }
+
+  /** Takes one byte, so that the rest shows in the pipe until this thread has said that it woke. */
+  private int await(byte[] bytes, int offset) throws IOException {
+    setWaiting(true);
+    try {
+      return in.read(bytes, offset, 1);
+    } finally {
+      setWaiting(false);
+    }
+  }
+
+  private synchronized void setWaiting(boolean now) {
+    waiting = now;
+    waitingSinceMs = clock.monotonicMs();
+  }
+
+  /** For the reader: when its latest bytes came out of the pipe. */
+  public long readMs() {
+    return readMs;
+  }
+
+  /** Whether nothing has been left to pass on for at least so long. */
+  public synchronized boolean isDrainedFor(long ms) {
+    return waiting && clock.monotonicMs() - waitingSinceMs >= ms && isEmpty();
+  }
+
+  private boolean isEmpty() {
+    try {
+      return in.available() == 0;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}
