@@ -144,8 +144,8 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
-  public String predecessor() {
-    return state.predecessor();
+  public List<String> predecessors() {
+    return state.predecessors();
   }
 
   @Override
