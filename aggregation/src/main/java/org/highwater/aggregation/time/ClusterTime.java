@@ -118,7 +118,7 @@ public final class ClusterTime {
   }
 
   /** That coordinator's Unix time less this one's monotonic time, if it was ever heard. */
-  public Optional<Long> offsetOf(String member) {
+  private Optional<Long> offsetOf(String member) {
     return member.equals(name)
         ? Optional.of(ownOffsetMs())
         : Optional.ofNullable(peers.get(member)).map(reading -> reading.own.get());
