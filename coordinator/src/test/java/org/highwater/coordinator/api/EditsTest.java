@@ -205,13 +205,10 @@ class EditsTest extends TwoNodes {
     List<String> paths = new ArrayList<>();
     for (double epsilon : List.of(0.15, 0.5)) {
       Response saved;
-      while ((saved =
-                  a.send(
-                      ADMIN, "POST", "/v1/queries", json(query.formatted(paths.size(), epsilon))))
-              .status()
-          == 201) {
-        paths.add(saved.header("Location"));
-      }
+      do {
+        saved = a.send(ADMIN, "POST", "/v1/queries", json(query.formatted(paths.size(), epsilon)));
+        saved.raw().headers().firstValue("Location").ifPresent(paths::add);
+      } while (saved.status() == 201);
       assertThat(saved.status()).isEqualTo(422);
     }
 
