@@ -136,3 +136,11 @@ groups:
         annotations:
           summary: "Switches are leaving traffic unmeasured ({{ $labels.event }})."
           description: "highwater devices --json has each switch's events."
+  - name: highwater-certificates
+    rules:
+      - alert: HighwaterCertificateExpiring
+        expr: 'highwater_certificate_expiry_timestamp_seconds - time() < 30 * 86400'
+        labels: {severity: warning}
+        annotations:
+          summary: "A certificate ({{ $labels.certificate }}) in use at {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          description: "highwater cert show gives each node's date. Rotate the certificate, and restart its process."

@@ -48,3 +48,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 35m
         exp_samples: [{labels: '{alertname="HighwaterCoordinatorExcluded"}', value: 1}]
+  - name: a switch's certificate comes within 30 days of its end
+    interval: 1m
+    input_series:
+      - series: 'highwater_certificate_expiry_timestamp_seconds{job="highwater", instance="a", certificate="switch"}'
+        values: 2592300x10
+      - series: 'highwater_certificate_expiry_timestamp_seconds{job="highwater", instance="a", certificate="authority"}'
+        values: 300000000x10
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 4m, exp_samples: []}
+      - expr: count by (alertname, certificate) (ALERTS{alertstate="firing"})
+        eval_time: 7m
+        exp_samples: [{labels: '{alertname="HighwaterCertificateExpiring", certificate="switch"}', value: 1}]

@@ -5,7 +5,7 @@ import { isLost, live, startLive } from './link/live.js';
 import { AccessPage } from './pages/access.js';
 import { AlertsPage } from './pages/alerts.js';
 import { ClusterPage } from './pages/cluster.js';
-import { ComposePage } from './pages/compose/page.js';
+import { ComposePage, EditPage } from './pages/compose/page.js';
 import { FleetPage } from './pages/fleet/page.js';
 import { FollowUpPage } from './pages/follow-up.js';
 import { QueriesPage } from './pages/queries.js';
@@ -18,7 +18,7 @@ import { toggleTheme } from './theme.js';
 import { html, render, useEffect, useErrorBoundary, useLayoutEffect, useRef, useState } from './view.js';
 
 const PAGES = new Map(
-  Object.entries({ '': QueriesPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, access: AccessPage }),
+  Object.entries({ '': QueriesPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, access: AccessPage }),
 );
 
 function Page({ state, path, params }) {

@@ -93,8 +93,14 @@ export function noteQuery(saved) {
   live.set({ ...state });
 }
 
+const unanswered = (status) => ({ ...status, unanswered: true, coordinators: status.coordinators.map((member) => ({ ...member, reachable: false, leader: false })) });
+
 async function refreshStatus(signal) {
-  const status = await request('GET', '/v1/status', { signal, rounds: 1 });
+  const status = await request('GET', '/v1/status', { signal, rounds: 1 }).catch((error) => {
+    // Every coordinator gives its status even without a majority, so a 502 or 503 is a proxy's.
+    if (state.status && !signal.aborted && !(error.status <= 500) && error.code !== 'overloaded') change({ status: unanswered(state.status) });
+    throw error;
+  });
   clockOffsetMs = status.time_ms - Date.now();
   learnMembers(status.coordinators.map((member) => member.api));
   change({ status, trouble: null });

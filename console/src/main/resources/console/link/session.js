@@ -3,16 +3,27 @@ import { observable } from '../view.js';
 
 export const session = observable({ token: sessionStorage.getItem('token') ?? localStorage.getItem('token') });
 
+/** Carries each token that is signed out to the browser's other tabs. */
+const signedOut = new BroadcastChannel('signed-out');
+signedOut.onmessage = ({ data: tokens }) => session.get().token && tokens.includes(session.get().token) && forget('You signed out in another tab.');
+
+/** A remembered token is kept in one place only, so that no sleeping tab has it after a sign-out. */
 export function signIn(token, remember) {
-  sessionStorage.setItem('token', token);
-  if (remember) localStorage.setItem('token', token);
+  sessionStorage.removeItem('token');
+  (remember ? localStorage : sessionStorage).setItem('token', token);
   session.set({ token });
 }
 
-export function signOut(reason) {
+function forget(reason) {
   sessionStorage.removeItem('token');
-  localStorage.removeItem('token');
   session.set({ token: null, reason });
+}
+
+export function signOut(reason) {
+  const tokens = [session.get().token, localStorage.getItem('token')];
+  localStorage.removeItem('token');
+  signedOut.postMessage(tokens);
+  forget(reason);
 }
 
 /** A link may bring a token after its #, which no server sees. It is taken out of the address at once. */

@@ -8,6 +8,7 @@ import { html, useState } from '../view.js';
 import { FollowUpButton } from './follow-up.js';
 
 const FIRING_ROWS = 50;
+const KINDS = ['webhook', 'alertmanager', 'blackhole', 'flowspec'];
 const epochsIn = (seconds) => Math.ceil((1000 * seconds) / EPOCH_MS);
 const destinationPath = (name) => `/v1/alerts/destinations/${encodeURIComponent(name)}`;
 
@@ -33,14 +34,20 @@ function AddRule({ queries, destinations, preferred, onDone }) {
   `;
 }
 
-function AddDestination({ onDone }) {
-  const add = ({ name, kind, url, secret }) => request('PUT', destinationPath(name), { body: { kind, url, bearer_token: secret || undefined } }).then(onDone);
+/** @param before the destination to change, if there is one */
+function SetDestination({ before, onDone }) {
+  const set = ({ name, kind, url, secret, open, authority }) => {
+    const token = open ? {} : { bearer_token: secret || undefined, keep_bearer_token: true };
+    return request('PUT', destinationPath(name), { body: { kind, url, ...token, ca_certificates: authority.trim() || undefined } }).then(onDone);
+  };
   return html`
-    <${FormButton} label="Set a destination" small onSubmit=${add}>
-      <${Field} label="Name" hint="A destination of the same name is replaced."><input name="name" required autocomplete="off" /><//>
-      <${Field} label="Kind"><select name="kind"><option>webhook</option><option>alertmanager</option></select><//>
-      <${Field} label="URL" hint="Every voter must be able to reach it."><input name="url" type="url" required /><//>
-      <${Field} label="Bearer token, if it needs one"><input name="secret" type="password" autocomplete="new-password" /><//>
+    <${FormButton} label=${before ? 'Change' : 'Set a destination'} title=${before ? `Change ${before.name}` : 'Set a destination'} small onSubmit=${set}>
+      <${Field} label="Name" hint=${!before && 'A destination of the same name is replaced.'}><input name="name" required autocomplete="off" defaultValue=${before?.name} readonly=${!!before} /><//>
+      <${Field} label="Kind"><select name="kind">${KINDS.map((kind) => html`<option key=${kind} selected=${kind === before?.kind}>${kind}</option>`)}</select><//>
+      <${Field} label="URL" hint="Every voter must be able to reach it."><input name="url" type="url" required defaultValue=${before?.url} /><//>
+      <${Field} label="Bearer token, if it needs one" hint="Left empty, it keeps the one that it has."><input name="secret" type="password" autocomplete="new-password" /><//>
+      <label class="row"><input name="open" type="checkbox" />Send no bearer token</label>
+      <${Field} label="Certificates to trust, if its HTTPS is from a private authority"><textarea name="authority" class="mono" rows="2" defaultValue=${before?.ca_certificates} /><//>
     <//>
   `;
 }
@@ -85,18 +92,18 @@ function FiringAlert({ alert, me, queries }) {
         <td class="number" title="${units.amount(alert.lower)} to ${units.amount(alert.upper)}"><b>${units.amount(alert.estimate)}</b></td>
         <td class="number muted">${units.amount(alert.threshold)}</td>
       `}
-      <td><a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small></td>
+      <td><a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small> ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}</td>
       <td>${dateTime(Date.parse(alert.since))}</td>
       <td class="actions">${key && html`<${FollowUpButton} parent=${saved} keyText=${key} me=${me} queries=${queries} />`}</td>
     </tr>
   `;
 }
 
-/** Newest first, and the furthest above its threshold first among those of one epoch. */
+/** The furthest above its threshold comes first, so that keys which hover there cannot bury a flood. */
 function Firing({ alerts, me, queries }) {
   const [most, setMost] = useState(FIRING_ROWS);
-  const excess = (alert) => alert.estimate / alert.threshold || 0;
-  const sorted = [...alerts].sort((a, b) => b.since_epoch - a.since_epoch || excess(b) - excess(a));
+  const excess = (alert) => (alert.key ? alert.estimate / alert.threshold : Number.MAX_VALUE);
+  const sorted = [...alerts].sort((a, b) => excess(b) - excess(a) || b.since_epoch - a.since_epoch);
   return html`
     <${Card} title=${alerts.length ? `${whole(alerts.length)} firing` : 'Firing'} aside=${alerts.length > 0 && 'figures are up to a minute old'} flush>
       ${alerts.length ? html`
@@ -124,7 +131,7 @@ export function AlertsPage({ me, queries, params }) {
     <h1>Alerts</h1>
     <${Failure} error=${firing.error ?? rules.error ?? places.error} />
     ${shown?.some((rule) => rule.trouble) && html`
-      <${Notice} tone="bad" title="This list may be out of date">A rule goes no further until its destination accepts its alerts.<//>
+      <${Notice} tone="bad" title="Alerts are not being delivered">A destination accepts nothing, so nobody there has been told of those marked undelivered.<//>
     `}
     ${firing.data && shown?.length > 0 && html`
       <${Firing} alerts=${firing.data.alerts.filter((alert) => !only || alert.query === only.id)} me=${me} queries=${queries} />
@@ -136,14 +143,15 @@ export function AlertsPage({ me, queries, params }) {
         <//>
       ` : shown && html`<${Empty} title="No rules">A rule tells a destination when a key enters or leaves a query's answers, or the query is degraded.<//>`}
     <//>
-    <${Card} title="Destinations" aside=${isAdministrator(me) && html`<${AddDestination} onDone=${places.reload} />`} flush>
+    <${Card} title="Destinations" aside=${isAdministrator(me) && html`<${SetDestination} onDone=${places.reload} />`} flush>
       ${destinations.length ? html`
-        <${Table} name="destinations" columns=${['Name', 'Kind', 'URL', '']}>
-          ${destinations.map(({ name, kind, url }) => html`
+        <${Table} name="destinations" columns=${['Name', 'Kind', 'URL', 'Bearer token', '']}>
+          ${destinations.map(({ name, kind, url, has_bearer_token: hasToken }, i) => html`
             <tr key=${name}>
-              <td><b>${name}</b></td><td>${kind}</td><td class="mono muted">${url ?? 'shown to administrators'}</td>
+              <td><b>${name}</b></td><td>${kind}</td><td class="mono muted">${url ?? 'shown to administrators'}</td><td>${hasToken ? 'set' : 'none'}</td>
               <td class="actions">
                 ${isAdministrator(me) && html`
+                  <${SetDestination} before=${destinations[i]} onDone=${places.reload} />
                   <${FormButton} label="Remove" title="Remove ${name}?" small danger onSubmit=${() => request('DELETE', destinationPath(name)).then(places.reload)}>
                     <p>This is refused while a rule sends there.</p>
                   <//>

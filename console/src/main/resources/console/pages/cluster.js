@@ -1,5 +1,5 @@
 // The coordinators, and how much room is left. It needs only the status, which a coordinator gives even without a majority.
-import { counted, duration, epochTime, whole } from '../format.js';
+import { clock, counted, duration, epochTime, whole } from '../format.js';
 import { Badge, Card, Figure, Notice, Table } from '../parts/basics.js';
 import { Capacity } from '../parts/budgets.js';
 import { html } from '../view.js';
@@ -27,10 +27,11 @@ export function ClusterPage({ status, recent }) {
   const behind = status.unpublished_epochs > 1;
   return html`
     <h1>Cluster</h1>
-    ${!status.ready && html`<${Notice} tone="bad" title="${status.name} is not ready">${status.waiting_for}<//>`}
+    ${status.unanswered && html`<${Notice} tone="bad" title="No coordinator answers this browser">The other figures are from ${clock(status.time_ms)}.<//>`}
+    ${!status.ready && !status.unanswered && html`<${Notice} tone="bad" title="${status.name} is not ready">${status.waiting_for}<//>`}
     <div class="figures">
       <${Figure} label="Voters reachable" value="${up} of ${voters.length}" tone=${spare < 0 ? 'bad' : up < voters.length ? 'warn' : ''}>
-        ${spare < 0 ? 'no majority: nothing can be published' : spare ? `${spare} more may fail` : 'no more may fail'}
+        ${status.unanswered ? 'from this browser' : spare < 0 ? 'no majority: nothing can be published' : spare ? `${spare} more may fail` : 'no more may fail'}
       <//>
       <${Figure} label="Newest answer" value=${status.newest_published_epoch ? epochTime(status.newest_published_epoch) : '–'} tone=${behind ? 'bad' : ''}>
         ${behind ? `${counted(status.unpublished_epochs, 'epoch')} unpublished` : 'no epoch is waiting'}
@@ -40,9 +41,9 @@ export function ClusterPage({ status, recent }) {
       <//>
       <${Figure} label="Standing queries" value=${whole(status.standing_queries)}>in ${counted(status.capacity.measurements, 'measurement')}<//>
     </div>
-    <${Card} title="Coordinators" aside="as ${status.name} sees them" flush>
+    <${Card} title="Coordinators" aside="as ${status.unanswered ? 'this browser' : status.name} sees them" flush>
       <${Table} name="coordinators" columns=${['Name', 'State', 'Role', 'Home to switches>', 'Clock offset>', 'API']}>
-        ${status.coordinators.map((member) => html`<${Member} key=${member.name} member=${member} asked=${status.name} />`)}
+        ${status.coordinators.map((member) => html`<${Member} key=${member.name} member=${member} asked=${!status.unanswered && status.name} />`)}
       <//>
     <//>
     <${Card} title="Room for queries" aside="a query is refused when a budget would pass 100%"><div class="capacity"><${Capacity} capacity=${status.capacity} /></div><//>

@@ -1,6 +1,7 @@
 // The next questions about one listed key: which protocols and ports, from whom, and where it enters.
 // They are ordinary queries, found again by their names, so a colleague who opens the link sees the same ones.
 import { epochTime, keyLabel, keyText, partsOf, percent, titleOf, unitsOf } from '../format.js';
+import { isKeyOf } from '../key-check.js';
 import { newIdempotencyKey, request } from '../link/api.js';
 import { useChange, useRead } from '../link/hooks.js';
 import { currentOf, digest, noteQuery } from '../link/live.js';
@@ -132,7 +133,7 @@ export function FollowUpPage({ id, me, queries, recent, params: { key } }) {
   const tried = attempts.use();
   const change = useChange();
   const parent = queries.get(id);
-  if (!parent || !key) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
+  if (!parent || !key || !isKeyOf(key, parent.query.key)) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
   const cards = followUpsOf(parent, key).map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
   const own = cards.map(({ saved }) => saved).filter((saved) => saved && mayChange(me, saved.owner));
   const cancel = async (saved) => noteQuery({ ...saved, ...(await request('DELETE', `/v1/queries/${saved.id}`)), state: 'cancelled' });

@@ -1,34 +1,38 @@
 // Writing a query. The coordinator is asked about it at each pause in the typing.
-import { percent } from '../../format.js';
-import { newIdempotencyKey, request } from '../../link/api.js';
-import { useChange } from '../../link/hooks.js';
+import { percent, titleOf } from '../../format.js';
+import { newIdempotencyKey } from '../../link/api.js';
+import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
-import { Card, Empty, Facts, Failure, Notice } from '../../parts/basics.js';
+import { session } from '../../link/session.js';
+import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
 import { coloured, onLines } from '../../parts/query-text.js';
 import { go } from '../../route.js';
 import { html, useEffect, useLayoutEffect, useRef, useState } from '../../view.js';
 import { Editor, splitAt } from './editor.js';
 import { EXAMPLES, LANGUAGE } from './examples.js';
+import { NEW_QUERY, editOf } from './targets.js';
 import { Verdict } from './verdict.js';
 
 const TYPING_PAUSE_MS = 250;
 
-/** Outlives the page, so that a look at another does not lose it. */
-let lastDraft = { name: '', text: '' };
+const BLANK = { name: '', text: '' };
+
+/** By token. A new query's draft outlives the page, so that a look at another does not lose it. */
+const lastDrafts = new Map();
 
 /** By what is submitted: pressing Submit again after an unknown outcome cannot save it twice. */
 const idempotencyKeys = new Map();
 
-const bodyOf = ({ name, text }) => (name ? { name, text } : { text });
+const bodyOf = ({ name, text }) => (name.trim() ? { name: name.trim(), text } : { text });
 
-function useAssessment(draft) {
+function useAssessment(draft, target) {
   const [assessment, setAssessment] = useState({});
   useEffect(() => {
     if (!draft.text.trim()) return setAssessment({});
     const controller = new AbortController();
     const { signal } = controller;
     const timer = setTimeout(() => {
-      request('POST', '/v1/queries/explain', { body: bodyOf(draft), signal }).then(
+      target.explain(bodyOf(draft), signal).then(
         (explained) => setAssessment({ draft, explained }),
         (error) => signal.aborted || setAssessment({ draft, error }),
       );
@@ -50,35 +54,48 @@ function Mistake({ mistake, text, onMend }) {
   `;
 }
 
-export function ComposePage({ me, status, queries, params }) {
-  const source = queries.get(params.from);
-  const [draft, setDraft] = useState(source ? { name: source.name, text: onLines(source.text) } : lastDraft);
-  const [assessment, setAssessment] = useAssessment(draft);
+/** Reads the query afresh: a draft of an older version would undo a colleague's edit. */
+export function EditPage({ id, me, ...page }) {
+  const { data: saved, error } = useRead(`/v1/queries/${encodeURIComponent(id)}`);
+  if (!saved) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
+  if (saved.state !== 'standing' || !mayChange(me, saved.owner)) {
+    return html`<${Empty} title="You cannot edit ${titleOf(saved)}">${saved.state === 'standing' ? `It belongs to ${saved.owner}.` : 'It is cancelled.'}<//>`;
+  }
+  return html`<${ComposePage} ...${page} me=${me} edited=${saved} />`;
+}
+
+/** @param edited the query to change, unless a new one is written */
+export function ComposePage({ me, status, queries, params, edited }) {
+  const { token } = session.get();
+  const target = edited ? editOf(edited) : NEW_QUERY;
+  const source = edited ?? queries.get(params.from);
+  const [draft, setDraft] = useState(source ? { name: source.name ?? '', text: onLines(source.text) } : (lastDrafts.get(token) ?? BLANK));
+  const [assessment, setAssessment] = useAssessment(draft, target);
   const change = useChange();
   const area = useRef();
   useLayoutEffect(() => area.current.focus(), []);
 
   const edit = (changes) => {
-    lastDraft = { ...draft, ...changes };
-    setDraft(lastDraft);
+    const next = { ...draft, ...changes };
+    if (!edited) lastDrafts.set(token, next);
+    setDraft(next);
     if (!change.busy) change.reset();
   };
   const submit = (body) =>
     change.run(async () => {
-      const json = JSON.stringify(body);
+      const json = JSON.stringify([edited?.id, edited?.version, body]);
       if (!idempotencyKeys.has(json)) idempotencyKeys.set(json, newIdempotencyKey());
       try {
-        const saved = await request('POST', '/v1/queries', { body, headers: { 'Idempotency-Key': idempotencyKeys.get(json) } });
+        const saved = await target.save(body, { 'Idempotency-Key': idempotencyKeys.get(json) });
         idempotencyKeys.delete(json);
-        lastDraft = { name: '', text: '' };
+        if (!edited) lastDrafts.delete(token);
         noteQuery({ ...saved, state: 'standing' });
         go(`queries/${saved.id}`);
       } catch (error) {
-        if (error.status === 422) {
-          // A refusal is final for its key, and room may be freed before the next try.
-          idempotencyKeys.delete(json);
-          setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
-        } else if (error.status === 400) setAssessment({ draft, error });
+        // A refusal is final for its key, and its cause may be gone before the next try.
+        if ([403, 409, 422].includes(error.status)) idempotencyKeys.delete(json);
+        if (error.status === 422) setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
+        else if (error.status === 400) setAssessment({ draft, error });
         else throw error;
       }
     });
@@ -91,7 +108,8 @@ export function ComposePage({ me, status, queries, params }) {
   };
   const quota = me.unlimited ? '' : `You have ${me.usage.queries} of ${me.max_queries} queries, and ${percent(me.usage.share)} of your ${percent(me.max_share)} of the fleet.`;
   return html`
-    <h1>New query</h1>
+    <h1>${edited ? html`Edit <bdi>${titleOf(edited)}</bdi>` : 'New query'}</h1>
+    ${edited && html`<p class="muted">It keeps its id, its history, its alert rules and the alerts that are firing.</p>`}
     <div class="columns compose">
       <div class="stack">
         <form class="card padded stack" onSubmit=${submitDraft}
@@ -108,13 +126,15 @@ export function ComposePage({ me, status, queries, params }) {
             : html`<${Failure} error=${change.error} />`}
           ${(me.role === 'viewer' || quota) && html`<small>${me.role === 'viewer' ? 'A viewer may see what a query would cost, but not submit it.' : quota}</small>`}
         </form>
-        <${Card} title="Start from an example">
-          <div class="examples">
-            ${EXAMPLES.map(({ name, about, text }) => html`
-              <button data-row onClick=${() => (edit({ name, text }), area.current.focus())}><b>${name}</b><small>${about}</small></button>
-            `)}
-          </div>
-        <//>
+        ${!edited && html`
+          <${Card} title="Start from an example">
+            <div class="examples">
+              ${EXAMPLES.map(({ name, about, text }) => html`
+                <button data-row onClick=${() => (edit({ name, text }), area.current.focus())}><b>${name}</b><small>${about}</small></button>
+              `)}
+            </div>
+          <//>
+        `}
         <${Card} title="The language"><${Facts} rows=${LANGUAGE.map(([name, text]) => [name, html`<code>${coloured(text)}</code>`])} /><//>
       </div>
       <${Card} title="Verdict and cost" aside=${assessment.explained && 'grey: reserved by other queries'}>

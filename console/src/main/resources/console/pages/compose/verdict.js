@@ -48,10 +48,8 @@ export function Verdict({ explained, capacity, disabled, onAccept }) {
       <//>
     `}
     ${verdict === 'over_quota' && html`<${Notice} tone="warn" title="Over your quota">${detail}<//>`}
-    ${verdict === 'does_not_fit' && html`
-      <${Notice} tone="bad" title="Does not fit"><b>${budgetName(budget)}:</b> ${detail}<//>
-      <${Offers} offer=${offer ?? {}} disabled=${disabled} onAccept=${onAccept} />
-    `}
+    ${verdict === 'does_not_fit' && html`<${Notice} tone="bad" title="Does not fit"><b>${budgetName(budget)}:</b> ${detail}<//>`}
+    ${(verdict === 'does_not_fit' || offer) && html`<${Offers} offer=${offer ?? {}} disabled=${disabled} onAccept=${onAccept} />`}
     ${meaningOf(query)}
     <${Cost} cost=${cost} capacity=${capacity} short=${budget} />
   `;

@@ -2,7 +2,7 @@
 import { EPOCH_MS, bitRate, epochTime, idsIn, percent, scaled, titleOf, whole } from '../../format.js';
 import { useRead } from '../../link/hooks.js';
 import { currentOf } from '../../link/live.js';
-import { Badge, Card, Choice, Empty, Failure, Figure, Meter, Table } from '../../parts/basics.js';
+import { Badge, Card, Choice, Empty, Failure, Figure, Meter, Notice, Table } from '../../parts/basics.js';
 import { SwitchMap } from '../../parts/switch-map.js';
 import { adjust, href } from '../../route.js';
 import { html, useMemo, useState } from '../../view.js';
@@ -82,7 +82,7 @@ function Fleet({ devices, status, queries, recent, params }) {
       peak: most(GAUGES.peak),
     };
   }, [devices, missing, gauge]);
-  const chosen = devices.find((device) => String(device.id) === params.switch) ?? fleet.ranked[0] ?? devices[0];
+  const chosen = params.switch ? devices.find((device) => String(device.id) === params.switch) : (fleet.ranked[0] ?? devices[0]);
   const away = devices.length - fleet.connected;
   const caption = (id, index) => (devices[index].connected ? gauge.show(gauge.of(devices[index])) : 'not connected');
   const tell = (id, index) => `Switch ${id}: ${troubleOf(devices[index], missing)?.[1] ?? caption(id, index)}`;
@@ -100,8 +100,8 @@ function Fleet({ devices, status, queries, recent, params }) {
     <div class="columns wide">
       <div class="stack">
         <${Card} title="Switches" aside=${choice}>
-          <${SwitchMap} ids=${fleet.ids} version=${fleet} height=${460} selected=${chosen.id} onSelect=${select} tell=${tell} caption=${caption}
-            label="Map of the switches. The arrow keys choose one; switch ${chosen.id} is chosen."
+          <${SwitchMap} ids=${fleet.ids} version=${fleet} height=${460} selected=${chosen?.id} onSelect=${select} tell=${tell} caption=${caption}
+            label="Map of the switches. The arrow keys choose one; ${chosen ? `switch ${chosen.id}` : 'none'} is chosen."
             fill=${(id, index) => ({ bad: 'bad', warn: 'amber' })[troubleOf(devices[index], missing)?.[0]] ?? heatOf(gauge.of(devices[index]) / fleet.full)} />
           <div class="legend">
             <span>0<i class="ramp" />${gauge.show(fleet.full)}, ${gauge.about}</span>
@@ -124,7 +124,9 @@ function Fleet({ devices, status, queries, recent, params }) {
         </div>
       </div>
       <div class="stack">
-        <${SwitchCard} device=${chosen} trouble=${troubleOf(chosen, missing)} />
+        ${chosen
+          ? html`<${SwitchCard} device=${chosen} trouble=${troubleOf(chosen, missing)} />`
+          : html`<${Notice} tone="bad" title="There is no switch ${params.switch}">It is not enrolled. Choose one on the map.<//>`}
         <${Troubled} troubled=${fleet.troubled} missing=${missing} />
       </div>
     </div>

@@ -2,6 +2,7 @@
 import { isUnbounded, keyLabel, keyText, whole } from '../../format.js';
 import { Card, Empty } from '../../parts/basics.js';
 import { html, useMemo, useState } from '../../view.js';
+import { download } from './csv.js';
 
 const ROWS = 50;
 
@@ -27,20 +28,8 @@ function Interval({ listed, answer: { threshold, epsilon }, at }) {
   `;
 }
 
-/** A label may hold a comma, or start like a spreadsheet's formula. */
-const csvCell = (value) => (typeof value === 'string' && /^[=+@-]|[,"]/.test(value) ? `"${value.replace(/^[=+@-]/, "'$&").replaceAll('"', '""')}"` : value);
-
-function download(answer, fields) {
-  const head = ['query', 'epoch', 'revision', 'status', ...fields, 'estimate', 'lower', 'upper'];
-  const rows = answer.keys.map((each) => [answer.query, answer.epoch, answer.revision, answer.status, ...each.key, each.estimate, each.lower, each.upper]);
-  const link = document.createElement('a');
-  link.href = URL.createObjectURL(new Blob([[head, ...rows].map((row) => `${row.map(csvCell).join(',')}\r\n`).join('')], { type: 'text/csv' }));
-  link.download = `${answer.query}-${answer.epoch}-${answer.revision}.csv`;
-  link.click();
-  URL.revokeObjectURL(link.href);
-}
-
-export function Keys({ answer, query, units, chosen, onChoose, actionOf }) {
+export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
+  const { query } = version;
   const [search, setSearch] = useState('');
   const [most, setMost] = useState(ROWS);
   const found = useMemo(() => {
@@ -58,7 +47,7 @@ export function Keys({ answer, query, units, chosen, onChoose, actionOf }) {
   const at = scaleOf(answer);
   const tools = html`
     <input type="search" aria-label="Search keys" placeholder="Search keys" value=${search} onInput=${(event) => setSearch(event.target.value)} />
-    <button class="small" onClick=${() => download(answer, query.key)}>CSV</button>
+    <button class="small" onClick=${() => download(answer, version, units)}>CSV</button>
   `;
   return html`
     <${Card} title="${whole(answer.keys.length)} listed" aside=${tools} flush>

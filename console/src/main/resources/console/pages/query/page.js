@@ -1,19 +1,20 @@
 // One query: its live answer, or a past one that the address names.
-import { EPOCH_MS, closeOf, dateTime, epochTime, keyLabel, keyText, titleOf, unitsOf, whole } from '../../format.js';
+import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsOf, whole } from '../../format.js';
 import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
 import { currentOf, digest, dueEpoch, noteQuery } from '../../link/live.js';
 import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
+import { EndingRules } from '../../parts/ending-rules.js';
 import { QueryText } from '../../parts/query-text.js';
-import { adjust, href } from '../../route.js';
+import { adjust, href, route } from '../../route.js';
 import { html, useEffect, useMemo, useRef } from '../../view.js';
 import { AnswerFigures, Contributors, EnvelopeWarning, Warnings } from './answer.js';
 import { FollowUpButton } from '../follow-up.js';
 import { useHistory } from './history.js';
+import { KeyHistory } from './key-history.js';
 import { Keys } from './keys.js';
-import { Plot } from './plot.js';
 import { Timeline } from './timeline.js';
 
 const SPANS = [[60, '5 min'], [180, '15 min'], [720, '1 hour']];
@@ -31,17 +32,28 @@ function Heading({ saved, me }) {
         <h1><bdi>${titleOf(saved)}</bdi></h1>
         ${!standing && html`<${Badge}>cancelled<//>`}
         <small class="grow">${saved.id} · ${saved.owner} · since ${dateTime(saved.submitted_at_ms)} · reserves ${whole(saved.cost.counters)} counters</small>
+        ${standing && mayChange(me, saved.owner) && html`<a class="button" href=${href(`edit/${saved.id}`)}>Edit</a>`}
         <a class="button" href=${href('new', { from: saved.id })}>Edit a copy</a>
         ${standing && html`<a class="button" href=${href('alerts', { query: saved.id })}>Alerts</a>`}
         ${standing && mayChange(me, saved.owner) && html`
           <${FormButton} label="Cancel query" title="Cancel ${titleOf(saved)}?" danger onSubmit=${cancel}>
-            <p>Its answers stop, its alerts are resolved and its room is freed. Past answers stay for as long as any are kept.</p>
+            <p>Its answers stop, and its room is freed. Past answers stay for as long as any are kept.</p>
+            <${EndingRules} query=${saved.id} />
           <//>
         `}
       </div>
       <${QueryText} text=${saved.text} />
     </div>
   `;
+}
+
+/** The version of the query that an answer answers, once that is known. */
+function useVersion(saved, answer) {
+  const number = answer?.version ?? 1;
+  const isNewest = !answer || number === (saved.version ?? 1);
+  const { data, reload } = useRead(isNewest ? null : `/v1/queries/${saved.id}`);
+  useEffect(() => void (data && number > data.version && reload()), [number]);
+  return isNewest ? saved : data?.versions.find((each) => each.version === number);
 }
 
 function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params }) {
@@ -62,7 +74,9 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   const answered = Math.max(recent.at(-1)?.epoch ?? 0, ...timeline.answers.keys());
   const epoch = pinned ?? (trailing ? current.epoch : answered);
   const latestOf = (wanted) => [timeline.answers.get(wanted), recent.find((each) => each.epoch === wanted)].filter(Boolean).sort((a, b) => b.revision - a.revision)[0];
-  const revision = (pinned !== null ? wholeIn(params.revision) : null) ?? latestOf(epoch)?.revision ?? 0;
+  const noted = useRef();
+  const chosenRevision = pinned !== null && noted.current !== `${pinned} ${params.revision}` ? wholeIn(params.revision) : null;
+  const revision = chosenRevision ?? latestOf(epoch)?.revision ?? 0;
   const { data, error } = useRead(epoch ? `/v1/queries/${id}/answers/${epoch}?revision=${revision}` : null);
   const answer = useMemo(() => data && digest(data), [data]);
 
@@ -70,7 +84,19 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   const firstKey = useRef();
   firstKey.current ??= answer?.keys[0] && keyText(answer.keys[0].key);
   const key = params.key ?? firstKey.current;
-  const history = useHistory(id, key ? `key=${encodeURIComponent(key)}` : null, from, to, recent);
+  const version = useVersion(saved, answer);
+
+  // A past epoch's address names what is shown. This page still follows new revisions; whoever opens the address stays on that one.
+  useEffect(() => {
+    if (pinned === null || answer?.epoch !== pinned || answer.revision !== revision || route.get().params !== params) return;
+    if (params.revision === String(revision) && params.key === key) return;
+    if (chosenRevision === null) noted.current = `${pinned} ${revision}`;
+    adjust({ revision, key });
+  });
+  const chooseRevision = (number) => {
+    noted.current = null;
+    adjust({ epoch: answer.epoch, revision: number });
+  };
 
   const pick = (wanted) => adjust({ epoch: wanted, revision: null });
   const step = (by) => epoch && pick(epoch + by > answered && recent.length ? null : Math.max(oldest, Math.min(Math.max(newest, answered), epoch + by)));
@@ -108,18 +134,18 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
         ${due < saved.first_epoch && `Its first epoch closes at ${epochTime(saved.first_epoch)}.`}
       <//><//>
     `}
-    ${shown && html`
-      <${Warnings} answer=${shown} latest=${latest} query=${query} trailing=${trailing} onRevision=${(number) => adjust({ epoch: shown.epoch, revision: number })} />
-      <${EnvelopeWarning} saved=${saved} answer=${shown} />
-      <${AnswerFigures} answer=${shown} query=${query} units=${units} />
+    ${shown && version && html`
+      <${Warnings} answer=${shown} latest=${latest} query=${version.query} trailing=${trailing} onRevision=${chooseRevision} />
+      ${version.version === saved.version
+        ? html`<${EnvelopeWarning} saved=${saved} answer=${shown} />`
+        : html`<${Notice} tone="info" title="This answers version ${version.version}"><${QueryText} text=${version.text} /><//>`}
+      <${AnswerFigures} answer=${shown} query=${version.query} units=${units} />
       <div class="columns">
-        <${Keys} answer=${shown} query=${query} units=${units} chosen=${key} onChoose=${(chosen) => adjust({ key: chosen })}
+        <${Keys} answer=${shown} version=${version} units=${units} chosen=${key} onChoose=${(chosen) => adjust({ key: chosen })}
           actionOf=${(listed) => html`<${FollowUpButton} parent=${saved} keyText=${listed} me=${me} queries=${queries} />`} />
         <div class="stack sticky">
           ${key && html`
-            <${Card} title=${html`History of <span class="mono">${keyLabel(key, query.key)}</span>`}>
-              <${Plot} ...${history} from=${Math.max(from, Math.min(oldest, to - 11))} to=${to} shown=${shown.epoch} units=${units} onPick=${pick} />
-            <//>
+            <${KeyHistory} saved=${saved} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} units=${units} onPick=${pick} />
           `}
           <${Contributors} answer=${shown} />
         </div>

@@ -36,6 +36,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.maintenance.StartConfirmation;
 import org.highwater.coordinator.maintenance.StartNotes;
+import org.highwater.coordinator.monitor.CertificateMeters;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
 import org.highwater.core.catalog.DiskRoom;
@@ -193,6 +194,7 @@ public final class Coordinator implements AutoCloseable {
             config.name(), state, log, this::clusterTimeMs, fleet::knowsClusterTime, metrics));
 
     owned(new PeriodicGc());
+    CertificateMeters.register(config, metrics);
 
     Runnable raiseEnvelopes =
         () -> {

@@ -2,6 +2,7 @@ package org.highwater.language;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
@@ -43,12 +44,16 @@ final class Vocabulary {
     if (fields.contains(name)) {
       return;
     }
-    String ours = ELSEWHERE.get(name.replace("_", ""));
+    // A suggestion stands for the whole token, so it keeps a prefix length or a list.
+    String ending = token.getText().replaceFirst("^[^/@]*", "");
     throw new QueryTextException(
         path,
         token,
         Spelling.quote(token) + " is not a field that can be used here",
-        ours == null ? Spelling.suggest(name, fields) : "Did you mean " + ours + "?");
+        Optional.ofNullable(ELSEWHERE.get(name.replace("_", "")))
+            .or(() -> Spelling.nearest(name, fields))
+            .map(ours -> "Did you mean " + ours + ending + "?")
+            .orElseGet(() -> Spelling.suggest(name, fields)));
   }
 
   /** A field as JSON has it: in lower case, but for the name of a prefix list. */

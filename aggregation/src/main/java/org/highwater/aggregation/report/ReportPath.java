@@ -22,6 +22,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.link.CertificateExpiry;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.DroppedConnections;
 import org.highwater.wire.link.TlsConnection;
@@ -102,12 +103,14 @@ public final class ReportPath implements AutoCloseable {
               path::run,
               DroppedConnections.of("peer", metrics))
           .listen(settings.peerListen(), path.peerThreads, tls);
-      new TlsPort(
+      TlsPort switches =
+          new TlsPort(
               TlsPort.Limits.SWITCHES,
               node.switches(),
               path.inbox,
-              DroppedConnections.of("switches", metrics))
-          .listen(settings.switchListen(), path.switchThreads, tls);
+              DroppedConnections.of("switches", metrics));
+      switches.listen(settings.switchListen(), path.switchThreads, tls);
+      CertificateExpiry.register("switch", switches::earliestExpiry, metrics);
     } catch (IOException | RuntimeException e) {
       path.close();
       throw e;

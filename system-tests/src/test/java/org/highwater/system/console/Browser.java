@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.highwater.system.support.Installed;
 import org.openqa.selenium.By;
 import org.openqa.selenium.ElementNotInteractableException;
@@ -18,6 +19,7 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.NoSuchElementException;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.StaleElementReferenceException;
+import org.openqa.selenium.WindowType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
@@ -54,6 +56,28 @@ final class Browser implements AutoCloseable {
   void open(String url) {
     driver.get("about:blank");
     driver.get(url);
+  }
+
+  /** Takes these steps in a new tab, closes it, and comes back. */
+  void inAnotherTab(Runnable steps) {
+    String first = driver.getWindowHandle();
+    driver.switchTo().newWindow(WindowType.TAB);
+    steps.run();
+    driver.close();
+    driver.switchTo().window(first);
+  }
+
+  /** Clicks a button that saves a CSV file into this empty directory, and returns its lines. */
+  List<String> download(String label, Path directory) throws IOException {
+    driver.executeCdpCommand(
+        "Browser.setDownloadBehavior",
+        Map.of("behavior", "allow", "downloadPath", directory.toString()));
+    clickButton(label);
+    Supplier<String[]> saved = () -> directory.toFile().list((in, name) -> name.endsWith(".csv"));
+    await(
+        "a file",
+        () -> saved.get().length == 1 && directory.resolve(saved.get()[0]).toFile().length() > 0);
+    return Files.readAllLines(directory.resolve(saved.get()[0]));
   }
 
   void go(String path) {

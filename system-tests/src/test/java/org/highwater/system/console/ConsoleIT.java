@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -197,23 +195,11 @@ class ConsoleIT extends ConsoleLab {
 
   @Test
   void addsAnAlertRuleListsWhatFiresAndFollowsAKeyUpWithOneClick() throws IOException {
-    HttpServer webhook = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    webhook.createContext(
-        "/",
-        exchange -> {
-          try (exchange) {
-            exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(204, -1);
-          }
-        });
-    webhook.start();
-    try {
-      addRule("http://127.0.0.1:" + webhook.getAddress().getPort());
+    try (Webhook webhook = Webhook.accepting(request -> true)) {
+      addRule(webhook.url());
       browser.awaitText(".firing", VICTIM);
       browser.awaitText("nav", "firing");
       browser.screenshot("alerts");
-    } finally {
-      webhook.stop(0);
     }
 
     client.call(
@@ -297,9 +283,5 @@ class ConsoleIT extends ConsoleLab {
     browser.go("queries/" + heavy.id());
     browser.awaitText(".heading", "Edit a copy");
     assertThat(browser.texts(".heading button")).isEmpty();
-  }
-
-  private SavedQuery shownQuery() {
-    return client.query(browser.url().replaceFirst(".*/queries/([^?]+).*", "$1"));
   }
 }

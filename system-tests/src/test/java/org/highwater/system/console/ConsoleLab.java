@@ -11,6 +11,7 @@ import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.system.operators.Run;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +61,20 @@ abstract class ConsoleLab {
         HighwaterClient third = client) {
       // Closes those that were started, even if one fails.
     }
+  }
+
+  /** An operator's, with the default quota. */
+  String tokenOf(String owner) {
+    return Run.on(cluster, "token issue --role operator", owner).ok().out().strip();
+  }
+
+  void signInAs(String owner) {
+    browser.open(cluster.apis().get(0) + "/#token=" + tokenOf(owner));
+    browser.awaitText("header", "Sign out " + owner);
+  }
+
+  SavedQuery shownQuery() {
+    return client.query(browser.url().replaceFirst(".*/queries/([^?]+).*", "$1"));
   }
 
   /** Waits until the page shows the answer of this epoch or a later one, and says which. */

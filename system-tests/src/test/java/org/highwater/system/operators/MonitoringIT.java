@@ -1,5 +1,6 @@
 package org.highwater.system.operators;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -60,6 +61,9 @@ class MonitoringIT {
       awaitSeries(prometheus, "highwater_switches_refused_total{reason='not_enrolled'}");
       awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesDisconnected'}");
       awaitSeries(prometheus, "ALERTS{alertname='HighwaterSwitchesMissingFromAnswers'}");
+      awaitSeries(
+          prometheus,
+          "count(highwater_certificate_expiry_timestamp_seconds - time() > 364 * 86400 < 366 * 86400) == 2");
 
       List<String> scraped =
           prometheus
@@ -78,6 +82,48 @@ class MonitoringIT {
       Program.run(
           Program.fetch(cluster.apis().get(0).resolve("/metrics")), "promtool", "check", "metrics");
       checkTheTrafficDashboard(cluster, prometheus);
+    }
+  }
+
+  /** Everything that an operator can name has the word "private" in it. */
+  @Test
+  void theMetricsThatNeedNoTokenHoldNoNameAddressOrSecret() throws Exception {
+    try (Cluster cluster = RotatingPortTraffic.up(directory, 1)) {
+      String token =
+          Run.on(cluster, "token issue private-owner --role operator").ok().out().strip();
+      String asOperator = "--token-file=" + Files.writeString(directory.resolve("token"), token);
+      Path secret = Files.writeString(directory.resolve("secret"), "private-secret");
+      Path list = Files.writeString(directory.resolve("list.csv"), "0.0.0.1/32,private-customer\n");
+      Run.on(cluster, "lists import private-list", list, asOperator).ok();
+      // The coordinator is its own webhook, so it also sees a request for a path that it lacks.
+      Run.on(
+              cluster,
+              "alert destination set private-place --webhook",
+              cluster.apis().get(0) + "/private-path",
+              "--bearer-token-file=" + secret)
+          .ok();
+      Run.on(
+              cluster,
+              "query add -n private-query",
+              "SELECT dst_ip, dst_ip@private-list HAVING SUM(bytes) > 1000 WITHIN 20%",
+              asOperator)
+          .ok();
+      Run.on(cluster, "alert add private-query --to private-place", asOperator).ok();
+      while (!Run.on(cluster, "alert firing").ok().out().contains("private-customer")) {
+        Thread.sleep(200);
+      }
+
+      assertThat(new String(Program.fetch(cluster.apis().get(0).resolve("/metrics")), UTF_8))
+          .contains("highwater_alerts_retries_total", "/v1/lists/{name}")
+          .doesNotContain(
+              "private",
+              "0.0.0.1",
+              "127.0.0.1",
+              "dst_ip",
+              "q-1",
+              token,
+              cluster.token(),
+              directory.toString());
     }
   }
 

@@ -12,11 +12,13 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 
 /**
  * Checks that the certificates and keys of a configuration belong together. TLS libraries do not,
- * and every handshake then fails at the other end. Dates are not looked at.
+ * and every handshake then fails at the other end. The checks ignore dates.
  */
 public final class PemFiles {
   private PemFiles() {}
@@ -49,6 +51,16 @@ public final class PemFiles {
       throw authority.wrong("did not sign " + certificate.location());
     }
     return chain.get(0);
+  }
+
+  /** When the first of a file's certificates expires. */
+  public static Instant earliestExpiry(Path file) throws IOException {
+    try {
+      return Collections.min(
+          Readers.certificates(file).stream().map(one -> one.getNotAfter().toInstant()).toList());
+    } catch (CertificateException e) {
+      throw new IOException(file + ": not a valid certificate", e);
+    }
   }
 
   /** Signs with the one and verifies with the other. Kinds of key but EC and RSA just pass. */

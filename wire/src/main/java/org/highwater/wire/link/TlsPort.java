@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -95,6 +96,9 @@ public final class TlsPort {
   /** It has at most one small entry for each certificate that the authority has issued. */
   private final Map<Identity, Sender> senders = new ConcurrentHashMap<>();
 
+  /** When each open connection's certificate expires, in Unix seconds. */
+  private final Map<Channel, Long> expiries = new ConcurrentHashMap<>();
+
   /**
    * @param owner runs the listener, and each connection's tasks in order
    * @param dropped is told the reason for each connection that the port closes, on any thread
@@ -105,6 +109,14 @@ public final class TlsPort {
     this.listener = listener;
     this.owner = owner;
     this.dropped = dropped;
+  }
+
+  /** In Unix seconds, among the certificates that are connected; infinity if none is. */
+  public double earliestExpiry() {
+    return expiries.values().stream()
+        .mapToDouble(Long::doubleValue)
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Listens until the threads are shut down. */
@@ -206,6 +218,10 @@ public final class TlsPort {
       }
       known.charge(HANDSHAKE_COST_BYTES);
       sender = known;
+      X509Certificate certificate =
+          (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
+      expiries.put(socket, certificate.getNotAfter().toInstant().getEpochSecond());
+      socket.closeFuture().addListener(closed -> expiries.remove(socket));
       return null;
     }
 

@@ -1,0 +1,45 @@
+// An answer as a file. Each row says what it measures and whose traffic it lacks, since rows get pasted alone.
+import { closeOf, isUnbounded } from '../../format.js';
+
+const RATE_UNITS = { bytes: 'bps', packets: 'pps' };
+
+/** A label may hold a comma, or start like a spreadsheet's formula. */
+const cell = (value) => (typeof value === 'string' && /^[=+@-]|[,"]/.test(value) ? `"${value.replace(/^[=+@-]/, "'$&").replaceAll('"', '""')}"` : value);
+
+function rowOf(listed, answer, { query, text }, units) {
+  const rate = (value) => (RATE_UNITS[units.name] && !isUnbounded(value) ? Number((value * units.factor).toFixed(1)) : '');
+  return {
+    query: answer.query,
+    epoch: answer.epoch,
+    revision: answer.revision,
+    status: answer.status,
+    ...Object.fromEntries(query.key.map((field, i) => [field, listed.key[i]])),
+    estimate: listed.estimate,
+    lower: listed.lower,
+    upper: listed.upper,
+    threshold: answer.threshold,
+    unit: `${units.name} in 5 s`,
+    rate: rate(listed.estimate),
+    rate_lower: rate(listed.lower),
+    rate_upper: rate(listed.upper),
+    rate_unit: RATE_UNITS[units.name],
+    closed_at: new Date(closeOf(answer.epoch)).toISOString(),
+    epsilon: answer.epsilon,
+    reason: answer.reason,
+    contributors: answer.contributors,
+    missing: answer.missing,
+    missing_count: answer.missingCount,
+    query_text: text,
+  };
+}
+
+/** @param version of the query, which this answer answers */
+export function download(answer, version, units) {
+  const rows = answer.keys.map((listed) => rowOf(listed, answer, version, units));
+  const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((row) => `${row.map(cell).join(',')}\r\n`);
+  const link = document.createElement('a');
+  link.href = URL.createObjectURL(new Blob(lines, { type: 'text/csv' }));
+  link.download = `${answer.query}-${answer.epoch}-${answer.revision}.csv`;
+  link.click();
+  URL.revokeObjectURL(link.href);
+}

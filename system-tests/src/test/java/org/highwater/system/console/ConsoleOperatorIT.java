@@ -1,0 +1,108 @@
+package org.highwater.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.highwater.client.Request;
+import org.highwater.client.SavedQuery;
+import org.highwater.language.QueryText;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.Keys;
+
+/** With an ordinary operator's token, the console shows nothing false and loses nothing unsaid. */
+class ConsoleOperatorIT extends ConsoleLab {
+  @Test
+  void aCorrectedFieldKeepsItsPrefixLengthOrList() {
+    signInAs("ana");
+    browser.go("new");
+    Map.of("dst_pi/24", "dst_ip/24", "scr_ip/16/48", "src_ip/16/48", "dst_pi@Ours", "dst_ip@Ours")
+        .forEach(
+            (typed, meant) -> {
+              browser.type("textarea", "SELECT " + typed + " HAVING bytes > 1% WITHIN 10%");
+              browser.clickButton("Use " + meant);
+              browser.awaitText(".editor pre", "SELECT " + meant + " HAVING");
+            });
+  }
+
+  @Test
+  void signingOutInOneTabSignsOutTheOthers() {
+    browser.clickButton("Sign out");
+    browser.click("[name=remember]");
+    browser.type("[name=token]", tokenOf("bo") + Keys.ENTER);
+    browser.awaitText("h1", "Queries");
+    browser.inAnotherTab(
+        () -> {
+          browser.open(cluster.apis().get(0) + "/");
+          browser.clickButton("Sign out bo");
+        });
+
+    browser.awaitText(".sign-in", "signed out in another tab");
+    browser.open(browser.url());
+    browser.awaitText(".sign-in", "Your token");
+  }
+
+  @Test
+  void aLinkToNoSuchKeyOrSwitchIsAnError() {
+    ObjectNode list = JsonNodeFactory.instance.objectNode();
+    list.putObject("entries").put(VICTIM, "acme");
+    client.call(Request.put("/v1/lists/customers", list));
+    SavedQuery labelled =
+        client.submit(QueryText.parse("SELECT dst_ip@customers HAVING bytes > 1 Mbps WITHIN 20%"));
+    signInAs("cy");
+    String link = "queries/" + heavy.id() + "?key=";
+    for (String key :
+        List.of(VICTIM + ".", "203.0.113.9", "203.0.113.9/24", "2001:DB8::/48", VICTIM + ",53")) {
+      browser.go(link + key);
+      browser.awaitText(".notice", key + " is no dst_ip/24");
+      assertThat(browser.has(".reading")).isFalse();
+    }
+    for (String quiet : List.of("192.0.0.0/24", "2001:db8:ffff::/48")) {
+      browser.go(link + quiet);
+      browser.awaitText("h2", "History of " + quiet);
+      browser.awaitText(".reading", "not listed, so at most");
+    }
+    browser.go("queries/" + labelled.id() + "?key=acme.");
+    browser.awaitText(".notice", "acme. is no dst_ip@customers");
+
+    browser.go("fleet?switch=99");
+    browser.awaitText(".notice", "There is no switch 99");
+    assertThat(browser.texts("h2")).noneMatch(title -> title.startsWith("Switch "));
+  }
+
+  @Test
+  void anUndeliveredAlertIsListedAndAMovedDestinationKeepsItsToken() throws IOException {
+    try (Webhook webhook =
+        Webhook.accepting(
+            request ->
+                request.getRequestURI().getPath().equals("/new")
+                    && "Bearer s3".equals(request.getRequestHeaders().getFirst("Authorization")))) {
+      String url = webhook.url();
+      ObjectNode destination = JsonNodeFactory.instance.objectNode().put("kind", "webhook");
+      client.call(
+          Request.put(
+              "/v1/alerts/destinations/noc",
+              destination.put("url", url + "/old").put("bearer_token", "s3")));
+      signInAs("di");
+      browser.go("alerts?query=" + heavy.id());
+      browser.clickButton("Add a rule");
+      browser.type("dialog [name=hold]", "30" + Keys.ENTER);
+      browser.awaitText(".firing", VICTIM);
+      browser.awaitText(".firing .badge", "undelivered");
+      browser.awaitText("nav", "firing");
+      browser.screenshot("undelivered");
+
+      signIn();
+      browser.go("alerts");
+      browser.clickButton("Change");
+      browser.type("dialog [name=url]", url.replace("127.0.0.1", "localhost") + Keys.ENTER);
+      browser.awaitText("dialog .notice", "is not carried to another server");
+      browser.screenshot("destination");
+      browser.type("dialog [name=url]", url + "/new" + Keys.ENTER);
+      browser.await("delivery", () -> browser.has(".firing") && !browser.has(".rules .troubled"));
+    }
+  }
+}
