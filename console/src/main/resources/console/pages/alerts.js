@@ -92,7 +92,11 @@ function FiringAlert({ alert, me, queries }) {
         <td class="number" title="${units.amount(alert.lower)} to ${units.amount(alert.upper)}"><b>${units.amount(alert.estimate)}</b></td>
         <td class="number muted">${units.amount(alert.threshold)}</td>
       `}
-      <td><a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small> ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}</td>
+      <td>
+        <a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small>${' '}
+        ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}
+        ${alert.no_route && html`<${Badge} tone="warn">no route<//> <small>${alert.no_route}</small>`}
+      </td>
       <td>${dateTime(Date.parse(alert.since))}</td>
       <td class="actions">${key && html`<${FollowUpButton} parent=${saved} keyText=${key} me=${me} queries=${queries} />`}</td>
     </tr>
@@ -151,7 +155,7 @@ export function AlertsPage({ me, queries, params }) {
               <td><b>${name}</b></td><td>${kind}</td><td class="mono muted">${url ?? 'shown to administrators'}</td><td>${hasToken ? 'set' : 'none'}</td>
               <td class="actions">
                 ${isAdministrator(me) && html`
-                  <${SetDestination} before=${destinations[i]} onDone=${places.reload} />
+                  <${SetDestination} before=${destinations[i]} onDone=${places.reload} />${' '}
                   <${FormButton} label="Remove" title="Remove ${name}?" small danger onSubmit=${() => request('DELETE', destinationPath(name)).then(places.reload)}>
                     <p>This is refused while a rule sends there.</p>
                   <//>

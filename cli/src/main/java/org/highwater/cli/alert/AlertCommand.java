@@ -108,7 +108,8 @@ public final class AlertCommand {
               Column.text("RULE", "rule"),
               Column.text("KIND", "kind"),
               Column.text("ALERT", "summary"),
-              Column.yesOrNo("UNDELIVERED", "undelivered")));
+              Column.yesOrNo("UNDELIVERED", "undelivered"),
+              Column.text("NO ROUTE", "no_route")));
       return 0;
     }
   }

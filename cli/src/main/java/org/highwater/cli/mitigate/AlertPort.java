@@ -9,6 +9,7 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpServerOptions;
+import io.vertx.core.json.Json;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.ext.web.Router;
@@ -17,8 +18,10 @@ import io.vertx.ext.web.handler.BodyHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
+import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.GuardedTransport;
 import org.highwater.wire.link.PortGuard;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +37,17 @@ final class AlertPort implements AutoCloseable {
   private static final int MAX_STRANGERS = 512;
   private static final int STRANGER_DEADLINE_MS = 10_000;
   private static final int IDLE_SECONDS = 60;
+
+  /**
+   * After any status but 200 the coordinator sends the alerts again.
+   *
+   * @param refusals why alerts got no routes, by their incidents
+   */
+  record Reply(int status, Map<String, String> refusals) {
+    Reply(int status) {
+      this(status, Map.of());
+    }
+  }
 
   /** With one worker, so that requests are obeyed in the order in which they came. */
   private final Vertx vertx =
@@ -51,20 +65,20 @@ final class AlertPort implements AutoCloseable {
 
   private final Promise<Void> started = Promise.promise();
   private final byte[] authorization;
-  private final ToIntFunction<byte[]> receiver;
+  private final Function<byte[], Reply> receiver;
   private final int port;
 
   /**
    * Binds the port. Requests wait until {@link #start}.
    *
    * @param tls null for plain HTTP
-   * @param receiver takes a request's body, and returns the HTTP status
+   * @param receiver takes a request's body
    */
   AlertPort(
       InetSocketAddress address,
       @Nullable KeyCertOptions tls,
       String token,
-      ToIntFunction<byte[]> receiver)
+      Function<byte[], Reply> receiver)
       throws IOException {
     authorization = ("Bearer " + token).getBytes(UTF_8);
     this.receiver = receiver;
@@ -133,7 +147,16 @@ final class AlertPort implements AutoCloseable {
         .compose(
             ready ->
                 vertx.executeBlocking(
-                    () -> call.response().closed() ? 500 : receiver.applyAsInt(body.getBytes())))
-        .onComplete(status -> call.response().setStatusCode(status).end(), call::fail);
+                    () ->
+                        call.response().closed()
+                            ? new Reply(500)
+                            : receiver.apply(body.getBytes())))
+        .onComplete(
+            reply ->
+                call.response()
+                    .setStatusCode(reply.status())
+                    .putHeader("Content-Type", WebhookClient.REFUSALS_TYPE)
+                    .end(Json.encode(reply.refusals())),
+            call::fail);
   }
 }

@@ -212,17 +212,15 @@ public final class MitigateCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the HTTP status. After anything but 200 the coordinator sends the alerts again. */
-  private int accept(byte[] body, RouteLeases leases) {
+  private AlertPort.Reply accept(byte[] body, RouteLeases leases) {
     try {
-      leases.accept(JSON.readTree(body), Instant.now());
-      return 200;
+      return new AlertPort.Reply(200, leases.accept(JSON.readTree(body), Instant.now()));
     } catch (JacksonException | DateTimeParseException e) {
       log("could not read a request: " + e.getMessage());
-      return 400;
+      return new AlertPort.Reply(400);
     } catch (IOException e) {
       log(e.getMessage());
-      return 502;
+      return new AlertPort.Reply(502);
     }
   }
 

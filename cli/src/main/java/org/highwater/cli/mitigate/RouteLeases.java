@@ -4,9 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -51,10 +52,12 @@ final class RouteLeases {
    * Takes one request's alerts, in order. An alert that fired and was resolved within the request,
    * as after an outage, announces nothing.
    *
+   * @return why alerts got no routes, by their incidents
    * @throws IOException if the speaker failed; the same alerts should then be sent again
    */
-  synchronized void accept(JsonNode alerts, Instant now) throws IOException {
-    Set<Route> renewed = new LinkedHashSet<>();
+  synchronized Map<String, String> accept(JsonNode alerts, Instant now) throws IOException {
+    Map<String, String> refusals = new HashMap<>();
+    Map<Route, List<String>> renewed = new LinkedHashMap<>();
     for (JsonNode alert : alerts) {
       Map<String, String> labels =
           alert
@@ -69,6 +72,7 @@ final class RouteLeases {
       if (!end.isAfter(now)) {
         continue;
       }
+      String incident = alert.at("/annotations/incident").asText();
       try {
         List<Route> routes = policy.routesFor(alert);
         if (Stream.concat(wanted().stream(), routes.stream()).distinct().count() > mostRoutes) {
@@ -76,8 +80,10 @@ final class RouteLeases {
         }
         Instant latest = now.plus(MAX_LEASE);
         leases.put(labels, new Lease(routes, end.isAfter(latest) ? latest : end));
-        renewed.addAll(routes);
+        routes.forEach(
+            route -> renewed.computeIfAbsent(route, first -> new ArrayList<>()).add(incident));
       } catch (RouteRefusedException refusal) {
+        refusals.put(incident, refusal.getMessage());
         log.accept(
             "ignored, since "
                 + refusal.getMessage()
@@ -86,16 +92,19 @@ final class RouteLeases {
       }
     }
     expire(now);
-    renewed.retainAll(wanted());
-    for (Route route : renewed) {
+    renewed.keySet().retainAll(wanted());
+    for (Route route : renewed.keySet()) {
       if (announced.add(route)) {
         log.accept("announcing " + route);
       }
       if (!speaker.announce(route)) {
         announced.remove(route);
-        log.accept("left alone, since somebody else announces it at this speaker: " + route);
+        String reason = "somebody else announces it at this speaker: " + route;
+        renewed.getOrDefault(route, List.of()).forEach(incident -> refusals.put(incident, reason));
+        log.accept("left alone, since " + reason);
       }
     }
+    return refusals;
   }
 
   /** Withdraws the routes that no alert asks for any more. */

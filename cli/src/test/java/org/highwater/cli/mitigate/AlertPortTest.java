@@ -32,7 +32,7 @@ class AlertPortTest {
             "secret",
             body -> {
               bodies.add(new String(body, UTF_8));
-              return 200;
+              return new AlertPort.Reply(200);
             })) {
       port.start();
       for (int i = 0; i < 600; i++) {

@@ -178,6 +178,7 @@ public final class Alerter implements AutoCloseable {
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
     return now.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
+        || !now.getRefusalsMap().equals(saved.getRefusalsMap())
         || !now.getDeliveryError().equals(saved.getDeliveryError())
         || !firing(now.getTracksList()).equals(firing(saved.getTracksList()))
         || !firing(AlertState.firingIn(now)).equals(firing(AlertState.firingIn(saved)));

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -59,7 +58,7 @@ final class DeliveryQueue {
   private final List<RuleOutbox> batch = new ArrayList<>();
   private long lastRuleOfBatch;
   private long lastRuleServed;
-  private @Nullable CompletableFuture<Optional<String>> attempt;
+  private @Nullable CompletableFuture<WebhookClient.Result> attempt;
   private int failures;
   private long retryAtMs;
   private String trouble = "";
@@ -89,9 +88,13 @@ final class DeliveryQueue {
   /** Does whatever can be done without waiting. */
   void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
     if (attempt != null && attempt.isDone()) {
-      attempt
-          .join()
-          .ifPresentOrElse(why -> failed(destination, why, nowMs), () -> succeeded(nowMs));
+      WebhookClient.Result result = attempt.join();
+      if (result.trouble().isEmpty()) {
+        batch.forEach(outbox -> outbox.noteRefusals(result.refusals()));
+        succeeded(nowMs);
+      } else {
+        failed(destination, result.trouble(), nowMs);
+      }
       attempt = null;
     }
     if (attempt == null) {
@@ -160,7 +163,7 @@ final class DeliveryQueue {
     }
   }
 
-  private CompletableFuture<Optional<String>> send(AlertDestination destination, long nowMs) {
+  private CompletableFuture<WebhookClient.Result> send(AlertDestination destination, long nowMs) {
     List<Alert> alerts = new ArrayList<>(repeats);
     AlertsDelivered.Builder unsaved = AlertsDelivered.newBuilder();
     for (RuleOutbox outbox : batch) {
@@ -175,7 +178,7 @@ final class DeliveryQueue {
         .save(unsaved.build())
         // Asynchronously, since the log's applying thread completes the saving.
         .thenComposeAsync(saved -> webhooks.send(destination, alerts, deviceNames, nowMs))
-        .exceptionally(failure -> Optional.of("the log could not save them first"));
+        .exceptionally(failure -> WebhookClient.Result.failed("the log could not save them first"));
   }
 
   private void succeeded(long nowMs) {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.model.StoredQuery;
 
 /** What each kind of destination is sent. */
 public final class Payloads {
@@ -32,6 +34,12 @@ public final class Payloads {
   private static final int TEXT_LINES = 20;
 
   private Payloads() {}
+
+  /** Receivers route by a query's name, so alerts leave out one that another owner had first. */
+  public static Query queryOf(StoredQuery stored) {
+    Query query = stored.newest().query();
+    return stored.newest().receipt().getNameTaken() ? query.withName("") : query;
+  }
 
   /** Chat services show {@code text}, so their incoming webhooks work as they are. */
   static JsonNode webhook(List<Alert> alerts, Map<Integer, String> deviceNames) {
@@ -51,7 +59,7 @@ public final class Payloads {
 
   /**
    * A rule's alerts that are firing, each as a webhook is told of it. Those that the destination
-   * has not accepted are marked.
+   * has not accepted, or gave no routes, are marked.
    */
   public static List<ObjectNode> firing(
       AlertRule rule, Query query, AlertProgress progress, Map<Integer, String> deviceNames) {
@@ -71,14 +79,18 @@ public final class Payloads {
             .map(alertOf)
             .map(Alert::incident)
             .collect(Collectors.toSet());
-    return AlertState.firingIn(progress).stream()
-        .map(alertOf)
-        .map(
-            alert ->
-                delivered.contains(alert.incident())
-                    ? json(alert, deviceNames)
-                    : json(alert, deviceNames).put("undelivered", true))
-        .toList();
+    List<ObjectNode> firing = new ArrayList<>();
+    for (AlertTrack track : AlertState.firingIn(progress)) {
+      Alert alert = alertOf.apply(track);
+      ObjectNode json = json(alert, deviceNames);
+      if (!delivered.contains(alert.incident())) {
+        json.put("undelivered", true);
+      } else if (progress.containsRefusals(track.getKey())) {
+        json.put("no_route", progress.getRefusalsOrThrow(track.getKey()));
+      }
+      firing.add(json);
+    }
+    return firing;
   }
 
   private static ObjectNode json(Alert alert, Map<Integer, String> deviceNames) {

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.alert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -83,6 +84,20 @@ final class RuleOutbox {
     return raised;
   }
 
+  /** Notes which of {@link #alerts} got no routes. A note lasts until its alert is next sent. */
+  void noteRefusals(Map<String, String> byIncident) {
+    AlertProgress.Builder progress = requireNonNull(afterAlerts).toBuilder();
+    for (Alert alert : alerts) {
+      String reason = byIncident.get(alert.incident());
+      if (reason != null && alert.firing() && alert.isAboutKey()) {
+        progress.putRefusals(alert.track().getKey(), reason);
+      } else {
+        progress.removeRefusals(alert.track().getKey());
+      }
+    }
+    afterAlerts = progress.build();
+  }
+
   /** The destination has accepted all of {@link #alerts}. */
   void accepted() {
     delivered = afterAlerts == null ? delivered : afterAlerts;
@@ -135,13 +150,17 @@ final class RuleOutbox {
       }
     }
     keepLastStates(rule);
-    state.queries().find(rule.getQuery()).ifPresent(this::noteTraffic);
+    state.queries().find(rule.getQuery()).ifPresent(query -> noteTraffic(rule, query));
   }
 
-  private void noteTraffic(StoredQuery query) {
-    TrafficNotes notes = new TrafficNotes(epoch -> query.planned().query());
+  /** A lease whose traffic an edit has changed is renewed at once, so that its routes follow. */
+  private void noteTraffic(AlertRule rule, StoredQuery query) {
+    TrafficNotes notes = new TrafficNotes(epoch -> query.at(epoch).query());
     alerts.replaceAll(notes::addTo);
-    afterAlerts = afterAlerts == null ? null : notes.addTo(afterAlerts);
+    if (afterAlerts != null) {
+      afterAlerts = notes.addTo(afterAlerts);
+      owesRenewal |= TrafficNotes.differ(delivered(rule), afterAlerts);
+    }
   }
 
   private void keepLastStates(AlertRule rule) {
@@ -167,8 +186,8 @@ final class RuleOutbox {
     if (from.getFinished()) {
       return null;
     }
-    Optional<PlannedQuery> planned =
-        state.queries().find(rule.getQuery()).map(StoredQuery::planned);
+    Optional<StoredQuery> saved = state.queries().find(rule.getQuery());
+    Optional<PlannedQuery> planned = saved.map(StoredQuery::planned);
     if (planned.isEmpty()) {
       // It was cancelled so long ago that its answers are gone.
       skippedEpochs.accept(1);
@@ -182,8 +201,8 @@ final class RuleOutbox {
       return null;
     }
     Query query =
-        planned
-            .map(PlannedQuery::query)
+        saved
+            .map(Payloads::queryOf)
             .orElseGet(() -> QueryJson.parse(rule.getQueryOutline().getBytes(UTF_8)));
     long lastEpoch =
         Math.min(rule.getLastEpoch(), planned.map(PlannedQuery::lastEpoch).orElse(-1L));
@@ -214,7 +233,8 @@ final class RuleOutbox {
     if (position >= lastPosition && !awaitsRevisions) {
       alerts.addAll(follower.finishIfEnded());
     }
-    afterAlerts = follower.progress().setPosition(position).build();
+    afterAlerts =
+        follower.progress().setPosition(position).putAllRefusals(from.getRefusalsMap()).build();
     return follower;
   }
 

@@ -2,7 +2,9 @@ package org.highwater.coordinator.alert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.function.LongFunction;
 import org.highwater.core.query.Query;
 import org.highwater.core.route.KeyTraffic;
@@ -23,6 +25,17 @@ final class TrafficNotes {
    */
   TrafficNotes(LongFunction<Query> queryAt) {
     this.queryAt = queryAt;
+  }
+
+  /** Whether a key that both have notes for stands for other traffic now. */
+  static boolean differ(AlertProgress before, AlertProgress after) {
+    Map<String, String> notes = new HashMap<>();
+    before.getTracksList().stream()
+        .filter(AlertTrack::hasTraffic)
+        .forEach(track -> notes.put(track.getKey(), track.getTraffic()));
+    return after.getTracksList().stream()
+        .filter(track -> track.hasTraffic() && notes.containsKey(track.getKey()))
+        .anyMatch(track -> !track.getTraffic().equals(notes.get(track.getKey())));
   }
 
   AlertProgress addTo(AlertProgress progress) {

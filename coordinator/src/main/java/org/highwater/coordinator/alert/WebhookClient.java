@@ -12,22 +12,44 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpResponse.BodySubscriber;
+import java.net.http.HttpResponse.BodySubscribers;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
+import org.highwater.core.json.QueryJson;
 import org.highwater.state.message.AlertDestination;
 
 /** Makes one attempt to hand alerts to a destination. It follows no redirects. */
 public final class WebhookClient {
   /** The time that Prometheus allows Alertmanager by default. */
   private static final long TIMEOUT_SECONDS = 10;
+
+  /** The type of a reply from {@code mitigate}: why alerts got no routes, by their incidents. */
+  public static final String REFUSALS_TYPE = "application/vnd.highwater.refusals+json";
+
+  /** A request has about 900 alerts at most, and a reason is one sentence. */
+  private static final int MAX_REFUSALS_BYTES = 1 << 20;
+
+  /** Reasons are saved in the log. */
+  private static final int MAX_REASON_CHARS = 300;
+
+  /**
+   * How an attempt ended.
+   *
+   * @param trouble what went wrong, or nothing. Viewers see it, so it omits the URL
+   * @param refusals why accepted alerts got no routes, by their incidents
+   */
+  record Result(String trouble, Map<String, String> refusals) {
+    static Result failed(String trouble) {
+      return new Result(trouble, Map.of());
+    }
+  }
 
   /** By the certificates that they trust. */
   private final Map<String, HttpClient> clients = new HashMap<>();
@@ -57,8 +79,7 @@ public final class WebhookClient {
     return (certificates.isEmpty() ? client : client.sslContext(trusting(certificates))).build();
   }
 
-  /** Completes with what went wrong, if anything did. Viewers see that, so it omits the URL. */
-  synchronized CompletableFuture<Optional<String>> send(
+  synchronized CompletableFuture<Result> send(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
     boolean isWebhook = to.getKind() == AlertDestination.Kind.WEBHOOK;
     String url = isWebhook ? to.getUrl() : to.getUrl().replaceAll("/+$", "") + "/api/v2/alerts";
@@ -75,18 +96,34 @@ public final class WebhookClient {
       request.header("Authorization", "Bearer " + to.getBearerToken());
     }
     HttpClient http = clients.computeIfAbsent(to.getCaCertificates(), WebhookClient::client);
-    CompletableFuture<HttpResponse<Void>> sent =
-        http.sendAsync(request.build(), BodyHandlers.discarding());
-    return sent.thenApply(HttpResponse::statusCode)
+    CompletableFuture<HttpResponse<byte[]>> sent =
+        http.sendAsync(request.build(), WebhookClient::onlyRefusals);
+    return sent.thenApply(WebhookClient::resultOf)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .handle(
-            (status, failure) -> {
-              if (failure != null) {
-                sent.cancel(true);
-                return Optional.of(describe(failure));
-              }
-              return status / 100 == 2 ? Optional.empty() : Optional.of("it replied " + status);
+        .exceptionally(
+            failure -> {
+              sent.cancel(true);
+              return Result.failed(describe(failure));
             });
+  }
+
+  private static BodySubscriber<byte[]> onlyRefusals(HttpResponse.ResponseInfo reply) {
+    return reply.headers().allValues("Content-Type").contains(REFUSALS_TYPE)
+        ? BodySubscribers.limiting(BodySubscribers.ofByteArray(), MAX_REFUSALS_BYTES)
+        : BodySubscribers.replacing("{}".getBytes(UTF_8));
+  }
+
+  private static Result resultOf(HttpResponse<byte[]> reply) {
+    if (reply.statusCode() / 100 != 2) {
+      return Result.failed("it replied " + reply.statusCode());
+    }
+    Map<String, String> refusals = new HashMap<>();
+    for (var refusal : QueryJson.readTree(reply.body()).properties()) {
+      String reason = refusal.getValue().asText();
+      refusals.put(
+          refusal.getKey(), reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)));
+    }
+    return new Result("", refusals);
   }
 
   private static String describe(Throwable failure) {

@@ -753,6 +753,7 @@ components:
         rate: {type: number, description: "The estimate a second, unless it is a distinct count."}
         rate_unit: {enum: [bps, pps]}
         undelivered: {type: boolean, description: "In the list, if its destination has not accepted it."}
+        no_route: {type: string, description: "In the list, why `highwater mitigate` gave it no route."}
     AlertDestination:
       type: object
       required: [name, kind]

@@ -128,12 +128,8 @@ public final class AlertState {
     destinations.put(destination.getName(), destination);
   }
 
-  /**
-   * Takes with it the ended rules whose last alerts it does not accept.
-   *
-   * @param awaitsResolution false for a command of a release that also took those that it would
-   */
-  void removeDestination(String name, QueryState queries, boolean awaitsResolution) {
+  /** Takes with it the ended rules whose last alerts it does not accept. */
+  void removeDestination(String name, QueryState queries) {
     List<AlertRule> users =
         rules.values().stream().filter(rule -> rule.getDestination().equals(name)).toList();
     for (AlertRule rule : users) {
@@ -151,7 +147,7 @@ public final class AlertState {
           sendsLeasesTo(name)
               || !sentOf(rule).isEmpty()
               || progressOf(rule).getTracksList().stream().anyMatch(AlertTrack::getFiring);
-      if (awaitsResolution && isFiring && !isFailing) {
+      if (isFiring && !isFailing) {
         throw new CommandRejectedException(
             Code.CONFLICT,
             "the alerts of "

@@ -261,8 +261,7 @@ final class RequestApplier {
       case NAME_DEVICES -> parts.cluster.name(command.getNameDevices().getNamesList());
       case PUT_DESTINATION -> parts.alerts.put(command.getPutDestination());
       case REMOVE_DESTINATION ->
-          parts.alerts.removeDestination(
-              command.getRemoveDestination(), parts.queries, command.getCaller().getRules() >= 4);
+          parts.alerts.removeDestination(command.getRemoveDestination(), parts.queries);
       case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());
       case REVOKE_TOKEN -> parts.tokens.revoke(command.getRevokeToken(), nowMs);
       case ENROL -> {

@@ -86,9 +86,29 @@ class FilteredMitigationIT {
               VICTIM + "[protocol: ==udp][source-port: ==0]",
               VICTIM + "[protocol: ==udp][fragment: =is-fragment&!first-fragment]");
 
+      assertThat(desk(cluster, "query edit ntp", "SELECT dst_ip WHERE in_if = 0" + HEAVY).err())
+          .contains("the rule a-1", "cannot match in_if");
+      desk(cluster, "query edit ntp", "SELECT dst_ip WHERE proto = tcp" + HEAVY).ok();
+      assertThat(speaker.await(RIB, rib -> rib.contains(VICTIM + "[protocol: ==tcp]")))
+          .doesNotContain("==123");
+
       desk(cluster, "alert remove a-1").ok();
       desk(cluster, "alert remove a-2").ok();
       speaker.await(RIB, rib -> rib.contains("not in table"));
+
+      // A coordinator cannot know that this kind announces routes, so only mitigate can refuse.
+      Run.on(
+              cluster,
+              "alert destination set bgp --alertmanager",
+              url,
+              "--bearer-token-file=" + mitigate.secret(),
+              "--destination-ca=" + tls.authority())
+          .ok();
+      desk(cluster, "alert add edge --to bgp").ok();
+      while (!desk(cluster, "alert firing").ok().out().contains("cannot match device")) {
+        Thread.sleep(200);
+      }
+      assertThat(speaker.ask(RIB)).contains("not in table");
     }
   }
 

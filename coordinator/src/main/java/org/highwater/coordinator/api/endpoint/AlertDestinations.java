@@ -11,6 +11,7 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Role;

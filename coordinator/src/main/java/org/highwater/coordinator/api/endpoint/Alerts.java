@@ -12,6 +12,7 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
+import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertProgress;
@@ -48,7 +49,7 @@ final class Alerts {
             query ->
                 Payloads.firing(
                     rule,
-                    query.planned().query(),
+                    Payloads.queryOf(query),
                     alerts.progressOf(rule),
                     backend.state().deviceNames()))
         .orElse(List.of());

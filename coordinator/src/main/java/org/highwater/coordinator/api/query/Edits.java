@@ -139,8 +139,11 @@ public final class Edits {
   }
 
   private Query patched(Call call, StoredQuery stored) {
-    return QueryBody.patch(
-        call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
+    Query query =
+        QueryBody.patch(
+            call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
+    RouteRules.checkEdit(backend.state().alerts(), stored.number(), query);
+    return query;
   }
 
   private StoredQuery find(Call call) {

@@ -1,4 +1,4 @@
-package org.highwater.coordinator.api.endpoint;
+package org.highwater.coordinator.api.query;
 
 import java.util.Map;
 import org.highwater.coordinator.api.call.Problem;
@@ -18,7 +18,7 @@ import org.highwater.state.model.StoredQuery;
  * is there to announce. So an operator learns of it before an attack. Safety does not rest on this:
  * {@code highwater mitigate} checks every alert itself.
  */
-final class RouteRules {
+public final class RouteRules {
   private static final Map<AlertDestination.Kind, RouteAction> ACTIONS =
       Map.of(
           AlertDestination.Kind.BLACKHOLE,
@@ -28,12 +28,12 @@ final class RouteRules {
 
   private RouteRules() {}
 
-  static boolean announcesRoutes(AlertDestination.Kind kind) {
+  public static boolean announcesRoutes(AlertDestination.Kind kind) {
     return ACTIONS.containsKey(kind);
   }
 
   /** For a destination that is being set. */
-  static void checkDestination(ClusterState state, AlertDestination destination) {
+  public static void checkDestination(ClusterState state, AlertDestination destination) {
     for (AlertRule rule : state.alerts().rules()) {
       if (AlertState.isStanding(rule) && rule.getDestination().equals(destination.getName())) {
         state
@@ -45,7 +45,18 @@ final class RouteRules {
     }
   }
 
-  static void check(AlertDestination destination, AlertRuleOrBuilder rule, Query query) {
+  /**
+   * For an edit. The owner of a query need not own its rules, and must not disable them unawares.
+   */
+  static void checkEdit(AlertState alerts, long number, Query edited) {
+    for (AlertRule rule : alerts.rules()) {
+      if (AlertState.isStanding(rule) && rule.getQuery() == number) {
+        alerts.destination(rule.getDestination()).ifPresent(to -> check(to, rule, edited));
+      }
+    }
+  }
+
+  public static void check(AlertDestination destination, AlertRuleOrBuilder rule, Query query) {
     RouteAction action = ACTIONS.get(destination.getKind());
     if (action == null) {
       return;
