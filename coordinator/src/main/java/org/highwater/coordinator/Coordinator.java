@@ -1,5 +1,6 @@
 package org.highwater.coordinator;
 
+import org.highwater.identity.NodeCertificate;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -29,6 +30,7 @@ import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
+import org.highwater.coordinator.monitor.CertificateMeters;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
 import org.highwater.core.catalog.DiskRoom;
@@ -156,6 +158,7 @@ public final class Coordinator implements AutoCloseable {
     owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, mayAlert, metrics));
 
     owned(new PeriodicGc());
+    CertificateMeters.register(config, metrics);
 
     Runnable raiseEnvelopes =
         () -> {
@@ -218,7 +221,7 @@ public final class Coordinator implements AutoCloseable {
   private MemberCertificate ownCertificate() throws IOException {
     return MemberCertificate.newBuilder()
         .setName(config.name())
-        .setSerial(config.tls().serial().toString(16))
+        .setSerial(NodeCertificate.read(config.tls().certificate()).identity().serial().toString(16))
         .setLog(config.self().logAddress())
         .build();
   }

@@ -37,13 +37,4 @@ public record Credentials(Path authority, Path certificate, Path key) {
         .build();
   }
 
-  /** The serial number of the certificate that the file holds now. */
-  public BigInteger serial() throws IOException {
-    try (InputStream pem = Files.newInputStream(certificate)) {
-      return ((X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem))
-          .getSerialNumber();
-    } catch (CertificateException e) {
-      throw new IOException(certificate + " holds no certificate", e);
-    }
-  }
 }
