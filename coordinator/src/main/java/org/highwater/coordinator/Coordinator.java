@@ -1,6 +1,5 @@
 package org.highwater.coordinator;
 
-import org.highwater.identity.NodeCertificate;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -37,6 +36,7 @@ import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
+import org.highwater.identity.NodeCertificate;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.store.Store;
@@ -221,7 +221,8 @@ public final class Coordinator implements AutoCloseable {
   private MemberCertificate ownCertificate() throws IOException {
     return MemberCertificate.newBuilder()
         .setName(config.name())
-        .setSerial(NodeCertificate.read(config.tls().certificate()).identity().serial().toString(16))
+        .setSerial(
+            NodeCertificate.read(config.tls().certificate()).identity().serial().toString(16))
         .setLog(config.self().logAddress())
         .build();
   }

@@ -4,13 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.io.InputStream;
-import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 
 /** PEM files: the cluster's authority, and this node's certificate and PKCS #8 key. */
 public record Credentials(Path authority, Path certificate, Path key) {
@@ -36,5 +30,4 @@ public record Credentials(Path authority, Path certificate, Path key) {
         .applicationProtocolConfig(WireVersion.NEGOTIATION)
         .build();
   }
-
 }
