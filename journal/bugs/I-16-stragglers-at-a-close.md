@@ -1,6 +1,6 @@
 # I-16. A pipe dropped packets that were slightly out of order across a close
 
-**Open.** A packet that reaches a pipe over 500 ms after its epoch's close, and later than any disorder that is recent or has recurred, comes after the seal. It is dropped and counted as `records_late`, and its epoch's `ok` answers lack it. *No fix is possible.*
+**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** A first packet that reaches another writer's pipe over 500 ms after its epoch's close, and behind later ones, is in no answer.
 
 ## How it showed
 
@@ -35,3 +35,7 @@ A longer wait would only move the limit, and by under a second if the switch is 
 ## Cost
 
 A pipe's switch seals 500 ms after the close, so first answers that wait for it are up to that much later. With an `export_delay_ms` of over about a second it is only in a revision. Its input buffer can take up to three times the queue's 8,192 records.
+
+## How it was closed
+
+In [the switch's own capture](../own-capture.md), an epoch ends only when every ring has been read past its close. For other writers, `PipeLimitsTest.aFirstStragglerLooksLikeNoPacketUntilItComesAndThenGuardsLaterEpochs` plays both histories. Writing it showed that the pipe did not always count such a packet as `records_late`; it now does.

@@ -1,6 +1,6 @@
 # I-17. softflowd keeps its switch `missing` on a quiet link
 
-**Open.** On a link with under about 50 packets a second, softflowd exports too late, and its switch is `missing` from most or all epochs. No answer is wrong. *No fix is possible.*
+**Fixed for the switch's own capture, and open for softflowd.** On a link with under about 50 packets a second, softflowd exports too late, and its switch is `missing`. No answer is wrong.
 
 ## How it showed
 
@@ -29,3 +29,7 @@ No switch can fix the slow link. A report is of use for 30 s after the close, an
 ## Cost
 
 One more process beside softflowd, and up to 3 kB in the switch's `.streams` file.
+
+## Since then
+
+The guide now sends Linux hosts to [the switch's own capture](../own-capture.md), whose empty rings prove an idle link (`CaptureIT.anIdleLinkIsProvenIdle`). softflowd's own test stays marked. Its exports come once a minute, so it can pass only once revisions wait that long.

@@ -1,6 +1,6 @@
 # I-18. An exporter can lose packets before it counts them
 
-**Open.** `ok` answers lack packets that an exporter loses before any of its counters while it keeps to its timeouts, and a loss of sFlow samples that is too small to tell from chance. For a softflowd or pmacct that the switch can inspect, that leaves frames which it skips (two VLAN tags, and for pmacct's flows, later fragments without their first), a hold-up of under half a second with a small buffer, one while the switch is held up too, one that looks like waiting because the kernel does not show where it sleeps, and drops at the card that are counted too late.
+**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** `ok` answers lack packets that a probe drops or skips without counting them.
 
 ## How it showed
 
@@ -50,3 +50,8 @@ On real processes the first case gave three `ok` answers with 5,554 to 7,346 of 
 ## Cost
 
 Such a hold-up, or one drop at the card, costs a listener of flows about eight epochs. All of the card's frames count, so a probe with a filter can be `missing` after a pause in which it lost nothing. That was seen once, with the documented buffer on a busy loopback.
+
+## How it was closed
+
+The switch no longer inspects a local softflowd or pmacct in `/proc`. That was a guess with five known holes, and [the switch's own capture](../own-capture.md) has none of them. This has a cost: a local probe that is held up between two exports until its buffer overflows was noticed, and is now as unseen as a remote one. The guide no longer offers those probes.
+`FlowExportLimitsTest.packetsThatAProbeDropsOrSkipsUncountedLookLikeLessTraffic` plays both histories. `CaptureIT` has frames with two tags, and a reader that is held up.

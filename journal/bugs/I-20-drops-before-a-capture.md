@@ -1,6 +1,6 @@
 # I-20. pcap does not record what was dropped before the capture
 
-**Open.** If the switch cannot inspect the capture, as behind `ssh`, `ok` answers lack packets that the network card drops, and those that the kernel drops from a buffer that is smaller than documented or full of frames that leave. If it can, they still lack a card's first drops in a minute, and those of its first relapse, if its driver counts them only after the seal. *No fix is possible.*
+**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** `ok` answers lack what is dropped before a remote tcpdump that keeps up, and a card's first drops if its driver counts them after the seal.
 
 ## How it showed
 
@@ -55,3 +55,8 @@ These ran on real processes and a pair of virtual cards, once each, at a load of
 A local tcpdump without `-s 160 -B 65536` is `missing` from epochs with bursts that fill about a third of its buffer. With neither option, that is 12 frames in a millisecond. A local dumpcap with its default buffer is `missing` when it is held up for about a second.
 With `-Q in` and no `inbound`, a switch is `missing` if 150,000 frames leave between two of its looks, as while it is paused. By calculation that is at about 2 million a second, or at 150,000 if the driver counts them only once a second.
 One drop at the card costs its epoch, the one before if that is not yet sealed, and the first answer of the next.
+
+## How it was closed
+
+`LocalCapture` is gone. A local tcpdump or dumpcap now stops the switch, with the line that sets [the switch's own capture](../own-capture.md). That reads the kernel's count and the card's, and puts both in the bound; `highwater capture` carries them to another host. The waits for a late driver are unchanged.
+`PipeLimitsTest.dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic` and `LiveCaptureRulesTest.firstDropsThatADriverCountsAfterTheSealLookLikeNoneAndThenGuardLaterEpochs` play the two pairs of histories.

@@ -1,6 +1,6 @@
 # I-29. IPFIX in a live pipe was taken at face value
 
-**Open.** In a live pipe, nothing shows that an IPFIX exporter holds flows over a close, or samples, until a record or its options say so. The `ok` answers of epochs that were sealed before that lack the held traffic, or are not scaled. Send exports to a listener, which waits for that evidence.
+**Fixed.**
 
 ## How it showed
 
@@ -26,3 +26,7 @@ What stays open: until that first sign, the stream is that of a writer which hol
 ## Cost
 
 A pipe from a real flow cache is now `missing` nearly always. Each record of a live pipe is read once more; that was not timed.
+
+## How it was closed
+
+Live IPFIX in a pipe now goes through `Collector`, and its source must state how long the writer holds a flow. [One path for each piped format](../one-path-for-each-pipe.md) has the rules. `PipedExportsTest.theFirstFlowThatWasHeldBackIsInItsEpochs` replaces the marked test.

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** If the card of a probe or a capture has receive offload on, as Linux has by default, merged packets count as one, and `ok` answers have too few. So it is with segmentation offload, for what the host itself sends. A switch notices only if they average over 9,216 bytes in a record of softflowd's over IPFIX, or exceed `max_packet_bytes` in sampled input. Run `ethtool -K CARD gro off lro off tso off gso off tx-udp-segmentation off`, and for a veth or tap run it at the sending end too. Offloads for tunnels and SCTP, and `rx-gro-hw`, have switches of their own, and were not tried.
+**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** Packets that an offload merges before a remote tcpdump or a probe count as one, if none is then longer than a jumbo frame.
 
 ## How it showed
 
@@ -33,3 +33,8 @@ With `tso off gso off`, both probes were right about their host's own stream in 
 ## Cost
 
 softflowd needs a higher `max_packet_bytes` where packets really are longer, as on a loopback device with other addresses. While offload is on, any sender can make the switch `missing`.
+
+## How it was closed
+
+Linux tells [the switch's own capture](../own-capture.md) each merged frame's segment size, so offloads may stay on. For other meters, a packet that no link carries is now acted on in every export and in live pipes, and not only in softflowd's TCP. The healthy loopback link that ruled this out before is excepted by its addresses.
+`twoSegmentsThatWereMergedLookLikeAJumboFrame`, in `PipeLimitsTest` and `FlowExportLimitsTest`, plays both histories.

@@ -1,6 +1,6 @@
 # I-39. Captures on Linux's `any` device lost traffic
 
-**Open.** On Linux's `any` device, if a mirror port truncates jumbo frames, `ok` answers lack the rare untagged packets whose own bytes look like a VLAN tag and an IP header: some IPv4 of exactly 2,048 bytes, and IPv6 of 24 to 28 kB whose flow label ends in 0x86DD. Capture on a named card.
+**Fixed.**
 
 ## How it showed
 
@@ -36,3 +36,8 @@ On real processes, tcpdump with 802.1ad, tcpdump with two 802.1Q tags, and pmacc
 ## Cost
 
 pmacct's sFlow from `any` keeps its switch `missing`. Name the card. Each cooked frame takes a few more comparisons, which were not timed.
+
+## How it was closed
+
+A live capture on `any` is now refused, since it also sees a packet again at each bridge, bond and VLAN. In a file, where the lengths do not decide, the IPv6 reading whose addresses are both routable wins. If that does not decide either, the switch is `missing` from the epoch (`frames_ambiguous`), and does not guess.
+The marked test passes unchanged, and `aTruncatedFrameThatFitsBothReadingsSpoilsItsEpochInAFile` has the other case.

@@ -1,6 +1,6 @@
 # I-40. dumpcap's outgoing packets count as having entered
 
-**Open.** With `edge_interfaces`, a pcapng packet that has no direction flag is taken to have entered. dumpcap flags none, so `ok` answers count the packets that leave by a listed card too. Give dumpcap `-f inbound`.
+**Fixed** for live input. A file is by definition the traffic that entered.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ The guide now says to give dumpcap that filter.
 ## Cost
 
 None, since the code is unchanged.
+
+## How it was closed
+
+A live pcapng packet must now be flagged, or its interface must have the filter `inbound`. Otherwise the switch stops at that packet, and says what to change. Packets that are flagged outbound are left out even without `edge_interfaces`. `LiveCaptureRulesTest.aPacketWithoutADirectionIsRefusedAndNotCounted` replaces the marked test.

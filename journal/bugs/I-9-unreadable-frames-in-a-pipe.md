@@ -1,6 +1,6 @@
 # I-9. A pipe's switch counted frames that it could not read, and still contributed
 
-**Open.** Drops that a pcapng capture declares only at its end, as dumpcap does, or before it has shown that it writes statistics regularly, come after the seal, and `ok` answers lack those packets unless the switch can inspect the capture. *No fix is possible.*
+**Fixed.**
 
 ## How it showed
 
@@ -35,3 +35,8 @@ Five cases of `PipeGapsTest` fail without the fix, and `aFrameThatWasMalformedOn
 
 A sender on the link itself can take the switch out with more VLAN or MPLS tags than the captured 160 bytes hold.
 A pipe with a quiet IPFIX domain, or with statistics every few seconds, is only in a revision. One whose domain is gone for good is `missing` until the switch restarts.
+
+## How it was closed
+
+"No fix is possible" assumed that a pcapng without statistics must be served. It need not be. Live pcapng is now sealed only after every interface at the edge has declared its drops, and those widen the bound. dumpcap is refused at its first block, and any other writer after 26 s without a count. [One path for each piped format](../one-path-for-each-pipe.md) has the rules.
+`LiveCaptureRulesTest.dropsThatAreDeclaredOnlyAtTheEndComeBeforeTheSeal` replaces the marked test.

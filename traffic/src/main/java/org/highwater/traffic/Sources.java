@@ -35,6 +35,21 @@ public final class Sources {
     this.clock = clock;
   }
 
+  /**
+   * Throws IllegalArgumentException, with the line to change, if the source could not start with
+   * these options. It opens nothing.
+   */
+  public static void check(String spec, SourceOptions options) {
+    ExportSettings.check(spec, options);
+    require(
+        !spec.startsWith(CAPTURE)
+            || (options.shiftMs() == 0
+                && options.edges().isAll()
+                && options.exports().samplingRate() <= 1),
+        spec
+            + " counts every packet as it enters those cards; remove shift_ms, edge_interfaces and sampling_rate");
+  }
+
   /** Opens a source that may be sampled at any rate, and that keeps nothing across a restart. */
   public RecordSource open(String spec, SourceOptions options) throws IOException {
     return open(spec, options, Integer.MAX_VALUE, null);
@@ -53,9 +68,7 @@ public final class Sources {
       String spec, SourceOptions options, int maxSamplingRate, @Nullable Path streamsFile)
       throws IOException {
     if (spec.startsWith(CAPTURE)) {
-      require(
-          options.equals(SourceOptions.DEFAULTS),
-          spec + " counts all that enters those cards, and has no settings; keep only 'from'");
+      check(spec, options);
       return new CaptureSource(
           spec, List.of(spec.substring(CAPTURE.length()).split(",", -1)), clock);
     }

@@ -253,6 +253,8 @@ class LiveSourcesIT {
         .hasMessageContaining("must name its exporters");
     assertThatThrownBy(() -> sources.open("sflow://127.0.0.1:0", byName))
         .hasMessageContaining("ifIndex");
+    assertThatThrownBy(() -> Sources.check("capture://eth1", byName))
+        .hasMessageContaining("edge_interfaces");
     assertThatThrownBy(() -> sources.open("udp://127.0.0.1:0", SourceOptions.DEFAULTS))
         .hasMessageContaining("must begin with");
   }

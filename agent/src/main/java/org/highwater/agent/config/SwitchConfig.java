@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.highwater.traffic.ExportSettings;
 import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.Sources;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.ConfigException;
 import org.highwater.wire.config.PemFiles;
@@ -98,7 +98,7 @@ public record SwitchConfig(
     SourceOptions options;
     try {
       options = options(source);
-      ExportSettings.check(source.apply("from").text(), options);
+      Sources.check(source.apply("from").text(), options);
     } catch (ConfigException placed) {
       throw placed;
     } catch (IllegalArgumentException e) {

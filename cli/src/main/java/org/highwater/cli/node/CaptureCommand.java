@@ -1,7 +1,9 @@
 package org.highwater.cli.node;
 
+import java.io.Console;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.core.time.Clock;
@@ -27,7 +29,7 @@ public final class CaptureCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (System.console() != null && System.console().isTerminal()) {
+    if (Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()) {
       throw new CommandException(ExitCode.USAGE, "pcapng is not text; send it to a pipe or a file");
     }
     try (Capture capture = Capture.open(cards, Clock.SYSTEM)) {

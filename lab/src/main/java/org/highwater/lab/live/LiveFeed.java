@@ -165,7 +165,7 @@ public final class LiveFeed {
     long untilMs = System.currentTimeMillis() - delayMs;
     traffic.skipTo(untilMs);
     exporter.sendTemplates();
-    if (!holdsFlows) {
+    if (isExported(id) && !holdsFlows) {
       exporter.sendActiveTimeout(ACTIVE_TIMEOUT_SECONDS);
     }
     RecordBatch batch = new RecordBatch();
