@@ -52,6 +52,12 @@ The offsets are kept in the mark, so they outlast a restart of the observer. A m
 
 The last two are not in the model, whose faults never erase the last copy of a commit. `ScriptedFaultsTest` has them.
 
+## A leader that could not apply
+
+The test of L-47 failed once for another reason. A node that had not caught up, and could not apply, won an election and kept the lead for good. Only caught-up nodes checked whether they held up the log, as at `d24b93b8`.
+Every node now does. One that steps down for that reason also stands aside, for longer than the others withhold their votes. The test was not changed.
+`MembershipIT.norDoesOneThatHasYetToCatchUp` has the case.
+
 ## Wrong guesses, found by reading
 
 - An empty disk gave up its claim whenever a poll failed. But a claim makes the others sync, so on slow disks its first poll would always fail.

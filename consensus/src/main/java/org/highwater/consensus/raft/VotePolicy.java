@@ -143,10 +143,13 @@ public final class VotePolicy {
     return 0;
   }
 
-  /** This node gives up its lead of that term, and lets another win the next. */
+  /**
+   * This node gives up its lead of that term, and lets another win the next, however patient the
+   * others are.
+   */
   synchronized void onResigned(long term) {
     resignedTerm = term;
-    asideUntilMs = clock.monotonicMs() + STAND_ASIDE_MS;
+    asideUntilMs = clock.monotonicMs() + patienceMs() + STAND_ASIDE_MS;
   }
 
   synchronized boolean hasResigned(long term) {

@@ -79,8 +79,17 @@ final class RaftMaintenance {
       if (excluded && transfer.isDone()) {
         resign();
       }
-      transferIfSlow();
       changeMembers(wanted, polling);
+    }
+    giveWayIfSlow();
+  }
+
+  /**
+   * The one part of the work that a node needs before it has caught up, since it may be elected.
+   */
+  void giveWayIfSlow() throws IOException {
+    if (server.info().isLeaderReady()) {
+      transferIfSlow();
     } else if (server.info().isLeader()) {
       stepDownIfStuck();
     } else {
@@ -191,7 +200,7 @@ final class RaftMaintenance {
     if (stuck(now) && node.followers().successor().isPresent()) {
       LOG.warn("This node was elected but cannot apply the log, so it steps down");
       appliedMs = now;
-      node.transferLeadership();
+      node.resign();
     }
   }
 

@@ -331,6 +331,7 @@ final class RaftSupervisor {
     running.followers().review();
     running.votes().lowerMinLog(recovery.minLog());
     if (!isServing()) {
+      maintenance.giveWayIfSlow();
       passBarrier(running);
     } else if (running.server().members().listeners().containsKey(name)
         && !running.server().info().isListener()) {

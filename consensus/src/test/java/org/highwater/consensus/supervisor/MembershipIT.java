@@ -215,4 +215,27 @@ class MembershipIT {
       cluster.assertNothingLost();
     }
   }
+
+  @Test
+  void norDoesOneThatHasYetToCatchUp() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node sound = cluster.leader();
+      List<Node> jammed = cluster.others(sound);
+      cluster.write(sound, 5, 0);
+      jammed.forEach(Node::kill);
+      sound.freeze();
+      for (Node node : jammed) {
+        node.start();
+        node.ask("jam true").join();
+      }
+      Cluster.await(
+          "a jammed leader",
+          () -> jammed.stream().anyMatch(node -> node.ask("leader").join().equals(node.name)));
+
+      sound.thaw();
+      cluster.write(sound, 5, 0);
+      jammed.forEach(node -> node.ask("jam false").join());
+      cluster.assertNothingLost();
+    }
+  }
 }
