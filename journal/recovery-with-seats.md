@@ -1,7 +1,7 @@
 # Recovery with fixed seats
 
 **Outcome.** Recovery no longer guesses who died, which machine is a voter, who the voters are, or which history wins. [docs/recovery.md](../docs/recovery.md) has the rules.
-The main code of `consensus` went from 9,860 lines to 8,730. The price: with three voters, a reboot beside an absent voter waits, and the number of voters changes only in a planned stop.
+The main code of `consensus` went from 9,860 lines to 8,770. The price: with three voters, a reboot beside an absent voter waits, and the number of voters changes only in a planned stop.
 
 ## The problem, and how we knew
 
@@ -99,4 +99,4 @@ At `5fd9157d`, 40,000 histories of 60 steps each, with two to five seats, lost n
 | displacement | yes | yes | yes |
 | monotonic time | yes | yes | no |
 
-On real processes, the test of L-24 fails without the check of clocks, and that of L-47 without its fix. Failover and append times were not measured again.
+On real processes, the test of L-24 fails without the check of clocks, and that of L-47 without its fix. `RandomFaultsIT` passed ten rounds with five voters, with and without reboots. Failover and append times were not measured again.
