@@ -1,7 +1,5 @@
 # I-19. Packet samples are counted when they arrive
 
-**Open.** sFlow samples that are steadily late, because their agent sends them in regular batches or because their way is long, are counted in the epoch of their arrival. When traffic changes, `ok` answers show that so much later. Steady traffic can also be wrong by up to a batch, if the batches have no regular beat, if a close falls inside one, if one holds samples back for the next, if counters keep coming while two or more are held over a close, or if the error is within three standard deviations of the sampling. No fix is possible for a long way. For batches, a bound that allows for samples too many has not been tried.
-
 ## How it showed
 
 Found by an independent review of what the journal and the docs admitted, as part of K-2.
@@ -86,3 +84,8 @@ A batch that slips over a close widens the bounds of two epochs, or keeps the sw
 An agent whose beat does not divide 5 s is `missing` from each epoch with a batch too many or too few, which at a fine sampling rate can be every epoch. So is a prompt agent whose whole traffic comes in such bursts, with or without counters, which is open in [I-22](I-22-traffic-that-comes-and-goes.md).
 An agent with counters whose regular batches stop, one to two beats before a close, can be `missing` from that epoch.
 A lone packet between a prompt agent's regular bursts can cost it two epochs. That too is open in I-22, and `aLonePacketBetweenRegularBurstsCostsNoEpoch` is marked as expected to fail.
+
+## How it was closed
+
+It is not fixed, but is now [a stated limit](../../docs/reference/input-limits.md#sflow): a sample belongs to its arrival unless something shows a hold-up. `SflowTwinHistoriesTest` gives a long path, and eight kinds of batches, the same bytes and times as a prompt agent's.
+`BatchBeat` and the rule for a batch that slips took that prompt agent out, and [are deleted](../sflow-checks.md#a-samples-time-is-its-arrival). A hold that the uptime, a silence or the port counters show still costs its epochs.

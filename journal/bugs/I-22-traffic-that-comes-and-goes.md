@@ -1,7 +1,5 @@
 # I-22. sFlow traffic that comes and goes keeps a healthy switch `missing`
 
-**Open.** Where all of an sFlow agent's traffic stops and starts every few seconds, its switch is `missing` from about one epoch in twenty, or from most if the agent is silent meanwhile, as pmacct is. A pmacct that the switch can inspect is `missing` less often, mainly where a silence lasts for 3 s after a close. If all of the traffic comes in regular bursts, 250 to 1,250 ms apart at a pace that does not divide 5 s, and is finely sampled, the switch can be `missing` from every epoch. At any such pace, a lone packet between the last burst and a close costs two epochs, if counters come next. No answer is wrong.
-
 ## How it showed
 
 Found by a second reader of earlier fixes ([record](../runs/review-of-live-input.md)).
@@ -37,3 +35,8 @@ So is `aLonePacketBetweenRegularBurstsCostsNoEpoch`. I-19 says what was tried fo
 ## Cost
 
 An excused epoch can have a wider bound and lower estimates.
+
+## How it was closed
+
+A silence of up to 1.5 s is believed unless a backlog follows, and a longer one if the port counters around it balance ([design](../sflow-checks.md)). The three marked tests pass unchanged, in `SflowHoldUpsTest`.
+An agent without counters that falls silent for over 1.5 s, against its habit, is still `missing` from that epoch. That silence is the only trace that a hold-up leaves.

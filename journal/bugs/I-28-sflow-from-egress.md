@@ -1,7 +1,5 @@
 # I-28. sFlow samples from egress were counted a second time
 
-**Open.** An sFlow sample from egress still counts twice in `ok` answers if it names no input port, or if its packet leaves by the port that it came in by. So does one whose output is not its sampler, while its input port has given no sample of its own, as between two bundles; with `edge_interfaces`, only if its sampler is listed and its output, such as that port's bundle, is not. They lack the traffic of an edge port that is not sampled on ingress, in an epoch in which none of it is seen leaving. With `edge_interfaces`, they also lack the first 1,000 samples after a port's sampling has left its ingress, or moved from a bundle to its members. A router that samples both ways, and names a bundle as the input in one direction and its member in the other, is `missing`. Sample every edge port on ingress, and none on egress.
-
 ## How it showed
 
 Found by an independent tester of clients and inputs, at `b8e48d7c`.
@@ -61,3 +59,14 @@ A router that samples on egress is `missing` until that is turned off or `edge_i
 If a router's sampling is moved from a bundle to its members, restart the switch, which would take the members' samples to be from egress.
 With `edge_interfaces`, a router that samples both ways loses the epochs in which an edge port's packets are seen leaving before that port's first sample. By reasoning, that is about one for each quiet port after the switch starts, and more if its packets are flooded.
 It stays `missing` if it names a listed bundle as the input only on egress or only on ingress, and often is if it copies one port's packets to hundreds of sampled ports. A router that samples only ingress pays nothing.
+
+## How it was closed
+
+[Port counters](../sflow-checks.md#counters-are-a-gate) now show a double count, a moved sampler and an unsampled edge port (`SflowPortCountersTest`). Three traces in the samples themselves are also used:
+
+- A packet that turns round at a port which is known to sample on egress is in the bound, and is not counted.
+- A port that samples for itself, after other ports were taken for its members, spoils that epoch.
+- Thirty unicast packets in a row that are seen only at their output are enough, where it took 1,000.
+
+What leaves no trace is [a stated limit](../../docs/reference/input-limits.md#sflow), with its twins in `SflowTwinHistoriesTest`. A router that samples both ways now contributes without a list of edge ports.
+One that names a bundle in one direction and its member in the other is still `missing`, and says why. Its samples also fit a router that samples only on egress. Its counters could tell the two apart, but that was not built.

@@ -39,3 +39,5 @@ So does an sFlow agent that gives any input another format, which sFlow does not
 
 A listener now puts a flow from interface 0 into the bound of each epoch that it spans: as packets of unknown key, or as lost samples if the router samples. So a router's own packets cost a little accuracy, and edge traffic is never left out unseen.
 `ExportedCountsTest.edgeTrafficWhoseInterfaceIsSometimesUnknownIsNotLeftOut` checks the bound, for IPFIX and v5. A live pipe takes the same path. A file is by definition the traffic that its records state, and is unchanged.
+
+So it is with sFlow's inputs 0 and 0x3FFFFFFF, unless the second was sampled at its output, as the device's own packets are. `SflowWithoutInputsTest.aPacketThatMayHaveEnteredAtTheEdgeIsInTheBound` checks that.

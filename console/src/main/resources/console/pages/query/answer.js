@@ -59,7 +59,7 @@ export function AnswerFigures({ answer, query, units }) {
         ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}
       <//>
       <${Figure} label="Contributors" value="${whole(contributors)} of ${whole(contributors + answer.missingCount)}" tone=${answer.missingCount ? 'warn' : ''}>
-        ${answer.missingCount ? `${whole(answer.missingCount)} missing` : 'every switch'}${answer.sampled && ` · ${whole(countIds(answer.sampled))} by packet samples`}
+        ${answer.missingCount ? `${whole(answer.missingCount)} missing` : 'every switch'}${answer.sampled && ` · ${whole(countIds(answer.sampled))} by samples or with lost packets`}
       <//>
       <${Figure} label="Published after" value=${duration(answer.delayMs)} tone=${answer.revision ? 'revised' : answer.late ? 'warn' : ''}>
         epoch ${answer.epoch}, revision ${answer.revision}

@@ -122,6 +122,29 @@ class RealCapturesIT {
     assertThat(losses).isEqualTo(Map.of(Counter.RECORDS_UNKNOWN_DIRECTION, 3_901));
   }
 
+  /** A real switch, with the times at which its datagrams arrived. */
+  @Test
+  void sflowBalancesAtThePortThatSamplesItsIngressAndNotAtTheOther() throws Exception {
+    assertThat(replaySflow("47")).containsOnlyKeys("exporter_arrivals", "records_not_edge");
+    assertThat(replaySflow("47", "48")).containsKey("ports_unbalanced");
+  }
+
+  private static Map<String, Long> replaySflow(String... edgePorts) throws Exception {
+    DrivenCollector driven = new DrivenCollector() {};
+    driven.expectSflow();
+    driven.edges = new EdgeInterfaces(List.of(edgePorts));
+    driven.start();
+    Object[] arguments =
+        ("-T fields -E occurrence=f -e frame.time_relative -e udp.payload -r "
+                + capture("export-sflow5.pcap"))
+            .split(" ", 10);
+    for (String line : Programs.run("tshark", arguments)) {
+      String[] columns = line.split("\t", 2);
+      driven.send(epochMs(columns[0]), HexFormat.of().parseHex(columns[1]));
+    }
+    return driven.counters.snapshot();
+  }
+
   @Test
   void ciscoIpfixAgreesWithTshark() throws Exception {
     assertFlowsAgree(capture("export-ipfix-cisco-mpls.pcap"), 748);

@@ -110,6 +110,14 @@ class SflowSampleNumbersTest extends DrivenSflowCollector {
   }
 
   @Test
+  void aBatchMayShareOneNumber() {
+    renumber(1, place -> place / 5);
+
+    assertThat(packetsIn(2)).isEqualTo(100);
+    assertThat(counters.snapshot()).containsOnlyKeys("exporter_arrivals");
+  }
+
+  @Test
   void aGapShowsInNumbersThatRunThroughAllSamplers() {
     renumber(3, place -> place < 250 ? place : place + 2);
 

@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.ScriptedSflowAgent.NO_INTERFACE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -76,6 +77,40 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         });
     for (int epoch = 1; epoch <= 8; epoch++) {
       assertThat(packetsIn(epoch)).isEqualTo(flowed[epoch]);
+    }
+  }
+
+  /** Two batches slip over a close, while datagrams without port counters keep coming. */
+  @Test
+  void batchesHeldBehindEmptyDatagramsOrTrafficInBursts() {
+    LongPredicate due = ms -> ms == 25_200 || (ms % 1_000 == 700 && (ms < 23_000 || ms > 25_000));
+    List<byte[]> held = new ArrayList<>();
+    int[] waiting = {0};
+    assertTwins(
+        "",
+        ms -> {
+          agent.enter(1, 5);
+          held.addAll(agent.unsent);
+          agent.unsent.clear();
+          if (due.test(ms)) {
+            agent.unsent.addAll(held);
+            held.clear();
+          }
+          pollNothingEverySecond(ms);
+        },
+        ms -> {
+          waiting[0] += 5;
+          if (due.test(ms)) {
+            agent.enter(1, waiting[0]);
+            waiting[0] = 0;
+          }
+          pollNothingEverySecond(ms);
+        });
+  }
+
+  private void pollNothingEverySecond(long ms) {
+    if (ms % 1_000 == 100) {
+      agent.unsent.add(Sflow.tagged(2, Octets.big().ints(4, 0, 1, 0)));
     }
   }
 

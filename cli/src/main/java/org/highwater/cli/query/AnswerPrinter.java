@@ -158,7 +158,7 @@ final class AnswerPrinter {
             answer.contributors().size() + answer.missing().size(),
             answer.sampled().isEmpty()
                 ? ""
-                : " (" + answer.sampled().size() + " by packet samples)");
+                : " (" + answer.sampled().size() + " by samples or with lost packets)");
   }
 
   private static List<String> warnings(Answer answer) {

@@ -124,8 +124,14 @@ final class Routers {
    * begin with the present epoch, so each later one has the same samples in every run.
    */
   static void sflow(Datagrams output, int... hosts) throws IOException, InterruptedException {
+    sflowAt(1_024, output, hosts);
+  }
+
+  /** The same at 1 in so many. */
+  static void sflowAt(int rate, Datagrams output, int... hosts)
+      throws IOException, InterruptedException {
     SplittableRandom random = new SplittableRandom(SEED);
-    SflowAgent agent = new SflowAgent(output, 1_024);
+    SflowAgent agent = new SflowAgent(output, rate);
     RecordBatch[] flows = new RecordBatch[hosts.length];
     double[] dueMs = new double[hosts.length];
     long firstMs = System.currentTimeMillis();
@@ -137,7 +143,7 @@ final class Routers {
     for (long ms = 0; ; ms += 2) {
       sleepUntil(startMs + ms);
       for (int at = 0; at < hosts.length; at++) {
-        double gapMs = 1_024.0 * PACKET_BYTES / (125_000.0 * hosts[at]);
+        double gapMs = (double) rate * PACKET_BYTES / (125_000.0 * hosts[at]);
         for (; dueMs[at] < ms; dueMs[at] += gapMs * random.nextExponential()) {
           if (startMs + ms >= firstMs) {
             agent.add(flows[at], 0, PACKET_BYTES);

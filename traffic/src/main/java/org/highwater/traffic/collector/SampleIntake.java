@@ -9,6 +9,7 @@ import org.highwater.traffic.collector.SampleSilences.Silence;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.sflow.PortBalances;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,7 @@ final class SampleIntake extends StreamIntake {
     Silence silence = silences.take(drainedMs);
     // A stream that carries flows, or no traffic, is not judged here.
     if (silence != null && passedMs >= silence.fromMs()) {
-      if (silence.backlog()) {
+      if (silence.backlog() || stream.portBalances() == null) {
         spoil(Counter.EXPORTER_STALLS);
       } else {
         unexplained.add(silence);
@@ -75,10 +76,14 @@ final class SampleIntake extends StreamIntake {
 
   @Override
   @Nullable Doubt doubt(long drainedMs) {
-    if (stream.countersAwaitSamples()) {
+    PortBalances ports = stream.portBalances();
+    if (ports == null) {
+      return null;
+    }
+    if (ports.lacksSamples()) {
       return new Doubt(Counter.PORTS_UNBALANCED, id, router.delay.patienceMs());
     }
-    unexplained.removeIf(each -> stream.countersAccountFor(each.fromMs(), each.untilMs()));
+    unexplained.removeIf(each -> ports.accountFor(each.fromMs(), each.untilMs()));
     return unexplained.stream().anyMatch(each -> Epochs.at(each.fromMs()) <= epochs.first())
         ? new Doubt(Counter.EXPORTER_STALLS, id, router.delay.patienceMs())
         : null;

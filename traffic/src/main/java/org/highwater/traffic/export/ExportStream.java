@@ -1,6 +1,8 @@
 package org.highwater.traffic.export;
 
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.sflow.PortBalances;
+import org.jspecify.annotations.Nullable;
 
 /** The datagrams that share one sequence: those of an observation domain, or of an sFlow agent. */
 public interface ExportStream {
@@ -27,14 +29,9 @@ public interface ExportStream {
    */
   default void join(ExportStream sibling) {}
 
-  /** Whether the exporter's port counters have risen by far more than its samples so far. */
-  default boolean countersAwaitSamples() {
-    return false;
-  }
-
-  /** Whether the exporter's port counters show that no sample of this time is lacking. */
-  default boolean countersAccountFor(long fromMs, long untilMs) {
-    return false;
+  /** Null unless the exporter sends its ports' counters. */
+  default @Nullable PortBalances portBalances() {
+    return null;
   }
 
   /** The same with each stream from the same address, whatever its port, version and domain. */

@@ -17,6 +17,7 @@ import org.highwater.traffic.sflow.SampleDirections.Direction;
 import org.highwater.traffic.sflow.Samplers;
 import org.highwater.traffic.sflow.UptimeLag;
 import org.highwater.traffic.sflow.Xdr;
+import org.jspecify.annotations.Nullable;
 
 /** sFlow version 5 from one sub-agent. Each flow sample is one packet, and has no time. */
 final class SflowStream implements ExportStream {
@@ -93,13 +94,8 @@ final class SflowStream implements ExportStream {
   }
 
   @Override
-  public boolean countersAwaitSamples() {
-    return balances.lacksSamples();
-  }
-
-  @Override
-  public boolean countersAccountFor(long fromMs, long untilMs) {
-    return balances.accountFor(fromMs, untilMs);
+  public @Nullable PortBalances portBalances() {
+    return balances.arePolled() ? balances : null;
   }
 
   @Override

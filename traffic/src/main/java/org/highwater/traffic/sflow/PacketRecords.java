@@ -67,7 +67,8 @@ public final class PacketRecords {
           case 13 -> LinkType.MPLS;
           default -> LinkType.UNKNOWN;
         };
-    long frameBytes = xdr.u32() - xdr.u32(); // less those that the agent stripped
+    long frameBytes = xdr.u32();
+    frameBytes -= xdr.u32(); // stripped by the agent
     long length = xdr.u32();
     int at = xdr.skip(length);
     int end = at + (int) length;

@@ -28,6 +28,7 @@ public final class PortBalances {
   private long nowMs = Long.MAX_VALUE;
   private long lostSamples;
   private long coarsestRate;
+  private boolean polled;
 
   public PortBalances(EdgeInterfaces edges) {
     this.edges = edges;
@@ -74,7 +75,13 @@ public final class PortBalances {
     lostSamples += samples;
   }
 
+  /** Whether the agent has sent any port's counters. */
+  public boolean arePolled() {
+    return polled;
+  }
+
   public void counted(PortCounters counters) {
+    polled = true;
     PortBalance port = port(counters.port());
     if (port != null && pending.size() < SampleDirections.MAX_PORTS) {
       pending.add(new Pending(counters.port(), port, port.read(counters, lostSamples, nowMs)));

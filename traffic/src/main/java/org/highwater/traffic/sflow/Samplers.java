@@ -17,6 +17,12 @@ public final class Samplers {
   private static final int MAX_OVERTAKEN = 16;
 
   /**
+   * Chosen, not measured: so many different numbers in a row show that an equal one is a repeat. An
+   * agent may also leave its numbers at 0, or give one to a whole batch.
+   */
+  private static final int PROVING_CHANGES = 32;
+
+  /**
    * What a sample shows of the time since its sampler's last, which arrived at {@code sinceMs}.
    *
    * @param skipped the numbers between the two
@@ -37,8 +43,8 @@ public final class Samplers {
     long drops;
     long heardMs;
 
-    /** Whether its number has ever changed. Some agents leave it at 0. */
-    boolean numbered;
+    /** How often in a row its number has changed, up to {@link #PROVING_CHANGES}. */
+    int changes;
   }
 
   /** The one that has been silent for longest is first. */
@@ -92,13 +98,16 @@ public final class Samplers {
   }
 
   private int step(Sampler sampler, int number) {
-    sampler.numbered |= number != sampler.number;
+    boolean numbered = sampler.changes == PROVING_CHANGES;
+    if (!numbered) {
+      sampler.changes = number == sampler.number ? 0 : sampler.changes + 1;
+    }
     if (oneSeries && last != null && last != sampler) {
       oneSeries = number - last.number > 0;
       if (oneSeries) {
         return number - last.number;
       }
     }
-    return sampler.numbered ? number - sampler.number : 1;
+    return numbered || number != sampler.number ? number - sampler.number : 1;
   }
 }
