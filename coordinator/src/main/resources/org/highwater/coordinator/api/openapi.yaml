@@ -935,7 +935,7 @@ components:
         missing: {type: string}
         sampled:
           type: string
-          description: Contributors whose packet samples it rests on, if any. The total and a share's threshold are then estimates.
+          description: Contributors whose packet samples it rests on, or for a share whose lost packets its total may lack. The total and a share's threshold are then estimates.
         total: {type: [integer, "null"]}
         threshold: {type: number}
         epsilon: {type: number}
