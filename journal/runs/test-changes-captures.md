@@ -52,4 +52,4 @@ The new tests are in `PipedExportsTest`.
 | `aWriterThatDoesNotNumberItsRecordsShowsNoGap` | None. Such a writer is now `missing`, as at a listener |
 
 `AwkwardInputIT` and the lab's live feed state `sampling_rate: 1` for their pipes. The feed also states a delay and no active timeout, and repeats its templates while it is idle.
-In `lab/promises/live_input.py`, tcpdump writes through `cat`, and pcapng has flags and statistics.
+In `lab/promises/live_input.py`, tcpdump writes through `cat` as a remote one would, so its traffic goes on for 2 s after the last epoch. Its pcapng has flags and statistics, and late drops are declared before the writer would be refused.
