@@ -59,6 +59,15 @@ The same check lets a router that marks both directions count without a list of 
 A router that repeats its flows' first start, and whose flows last under 25 s, was never late, and so was spread wrongly without a word. `RepeatedStartDetector` now proves it, and a stated timeout then takes the place of the setting.
 Its first form took any record of a second for a candidate, and fired on flows that differ in a field which is not read.
 
+## Results
+
+26 generated routers each fed a real switch for 12 judged epochs, at `4619be83` and a load of about 100. None gave a wrong answer, and every control was `ok` in all 12.
+Samplers in another domain were right in all. Half of a flow declared as lost was `degraded` and right. Flow sampling and whole seconds were `missing`.
+Healthy routers with timeouts of 30 or 60 s are still `missing`, and one with options every 60 s is in half its epochs. One with options every 30 s lost 2 epochs of 12 in an earlier run.
+
+The real exports in akvorado's and pmacct's tests were also decoded again. IOS XE's records got 1 in 10, 100 and 1,000 with no setting, over v9 and IPFIX. Huawei's and Cisco's IPv4 in SRv6 read as IPv6.
+Of 13 files, only Huawei's was judged to be in whole seconds.
+
 ## Not done
 
 Nokia's physical interface (element 252) is not read in place of the ifIndex. A list of logical numbers would then match nothing, and all traffic would pass for transit without a word.
