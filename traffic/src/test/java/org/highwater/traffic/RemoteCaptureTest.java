@@ -1,0 +1,68 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ByteArrayOutputStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.highwater.core.flow.InputLoss;
+import org.highwater.traffic.capture.Frame;
+import org.highwater.traffic.capture.PcapngWriter;
+import org.highwater.traffic.decode.Counter;
+import org.junit.jupiter.api.Test;
+
+/** A switch learns from the pcapng of {@code highwater capture} all that the capture knows. */
+class RemoteCaptureTest extends DrivenPipe {
+  private final ByteArrayOutputStream output = new ByteArrayOutputStream();
+  private final PcapngWriter capture = new PcapngWriter(output, List.of("eth1", "eth2"));
+
+  private void accountUntil(long untilMs) throws Exception {
+    for (long ms = nowMs; ms <= untilMs; ms += 500) {
+      nowMs = ms;
+      capture.accounted(ms - 50);
+      write(output.toByteArray());
+      output.reset();
+      awaitReader();
+    }
+  }
+
+  @Test
+  void aTrainComesAsItsPackets() throws Exception {
+    accountUntil(6_000);
+    Frame frame = new Frame();
+    byte[] bytes = Frames.ethernet(Frames.TCP_V4, 0x0800);
+    System.arraycopy(bytes, 0, frame.bytes, 0, bytes.length);
+    frame.capturedBytes = bytes.length;
+    frame.wireBytes = bytes.length;
+    frame.timeMs = 5_990;
+    capture.packets(frame, 3);
+    accountUntil(11_000);
+    readUntil(() -> isSealedWhole(1));
+    assertThat(given).hasSize(3).containsOnly(Frames.tcpV4Row(5_990));
+    assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
+  }
+
+  @Test
+  void eachLossWidensTheEpochThatItBelongsTo() throws Exception {
+    accountUntil(8_000);
+    capture.lost(0, Counter.CARD_DROPS, 7_950, 7_950, InputLoss.dropped(2, 3_000));
+    capture.lost(1, Counter.CAPTURE_DROPS, 7_950, 7_950, InputLoss.dropped(3, 4_500));
+    // The capture reads frames ahead of its accounts.
+    capture.lost(1, Counter.CARD_MERGES, 11_000, 11_000, InputLoss.dropped(40, 60_000));
+    accountUntil(21_000);
+    readUntil(() -> isSealedWhole(1) && isSealedWhole(2) && isSealedWhole(3));
+    assertThat(
+            LongStream.of(1, 2, 3).map(epoch -> source.quality(epoch).loss().dropped().packets()))
+        .containsExactly(5L, 40L, 0L);
+  }
+
+  @Test
+  void aGapSpoilsItsEpochsAndNoOthers() throws Exception {
+    accountUntil(12_000);
+    capture.gap(Counter.CARD_DOWN, 11_950, 16_000);
+    accountUntil(26_000);
+    readUntil(() -> isSealedWhole(4));
+    assertThat(LongStream.of(1, 2, 3).mapToObj(this::isSealedWhole))
+        .containsExactly(true, false, false);
+  }
+}
