@@ -126,6 +126,47 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   }
 
   @Test
+  void aSmallLossBeforeTheSamplerOrFramesThatAreNeverSampled() {
+    int ipPackets = 20;
+    int pauseFrames = 1;
+    assertTwins(
+        "",
+        ms -> {
+          agent.count(1, ipPackets);
+          agent.sample(1, 1, 9, ipPackets - 1);
+          pollEverySecond(ms, 1);
+        },
+        ms -> {
+          agent.enter(1, ipPackets - 1);
+          agent.count(1, pauseFrames);
+          pollEverySecond(ms, 1);
+        });
+  }
+
+  @Test
+  void aSamplerThatStoppedAfterTheLastPollOrTrafficThatDid() {
+    assertTwins(
+        "",
+        ms -> {
+          agent.enter(1, 5);
+          agent.count(3, 5);
+          agent.sample(3, 3, 9, ms < 33_000 ? 5 : 0);
+          pollEveryHalfMinute(ms);
+        },
+        ms -> {
+          agent.enter(1, 5);
+          agent.enter(3, ms < 33_000 ? 5 : 0);
+          pollEveryHalfMinute(ms);
+        });
+  }
+
+  private void pollEveryHalfMinute(long ms) {
+    if (ms % 30_000 == 300) {
+      agent.poll(1, 3);
+    }
+  }
+
+  @Test
   void aPauseOfASecondThatLosesEverythingOrAnIdleSecond() {
     assertTwins(
         "",

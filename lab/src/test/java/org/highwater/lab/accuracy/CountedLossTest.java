@@ -98,7 +98,7 @@ class CountedLossTest {
   void answersAreTrueOfWhatFlowed(long seed) throws UnknownHostException {
     RandomCase scene = new RandomCase(seed, 4, 2_000);
     SplittableRandom random = new SplittableRandom(seed);
-    int oneIn = 3 << 2 * (seed % 3);
+    int oneIn = 3 << (2 * (seed % 3));
     List<Link> links = new ArrayList<>();
     for (List<Row> rows : scene.switches) {
       Link link = new Link();
