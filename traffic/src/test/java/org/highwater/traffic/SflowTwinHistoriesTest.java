@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.ScriptedSflowAgent.NO_INTERFACE;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
@@ -79,6 +80,40 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
     }
   }
 
+  /** Two batches slip over a close, while datagrams without port counters keep coming. */
+  @Test
+  void batchesHeldBehindEmptyDatagramsOrTrafficInBursts() {
+    LongPredicate due = ms -> ms == 25_200 || (ms % 1_000 == 700 && (ms < 23_000 || ms > 25_000));
+    List<byte[]> held = new ArrayList<>();
+    int[] waiting = {0};
+    assertTwins(
+        "",
+        ms -> {
+          agent.enter(1, 5);
+          held.addAll(agent.unsent);
+          agent.unsent.clear();
+          if (due.test(ms)) {
+            agent.unsent.addAll(held);
+            held.clear();
+          }
+          pollNothingEverySecond(ms);
+        },
+        ms -> {
+          waiting[0] += 5;
+          if (due.test(ms)) {
+            agent.enter(1, waiting[0]);
+            waiting[0] = 0;
+          }
+          pollNothingEverySecond(ms);
+        });
+  }
+
+  private void pollNothingEverySecond(long ms) {
+    if (ms % 1_000 == 100) {
+      agent.unsent.add(Sflow.tagged(2, Octets.big().ints(4, 0, 1, 0)));
+    }
+  }
+
   @Test
   void packetsLostBeforeASamplerThatSendsNoCountersOrFewerPackets() {
     assertTwins(
@@ -88,6 +123,47 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           agent.sample(1, 1, 9, 3);
         },
         ms -> agent.enter(1, 3));
+  }
+
+  @Test
+  void aSmallLossBeforeTheSamplerOrFramesThatAreNeverSampled() {
+    int ipPackets = 20;
+    int pauseFrames = 1;
+    assertTwins(
+        "",
+        ms -> {
+          agent.count(1, ipPackets);
+          agent.sample(1, 1, 9, ipPackets - 1);
+          pollEverySecond(ms, 1);
+        },
+        ms -> {
+          agent.enter(1, ipPackets - 1);
+          agent.count(1, pauseFrames);
+          pollEverySecond(ms, 1);
+        });
+  }
+
+  @Test
+  void aSamplerThatStoppedAfterTheLastPollOrTrafficThatDid() {
+    assertTwins(
+        "",
+        ms -> {
+          agent.enter(1, 5);
+          agent.count(3, 5);
+          agent.sample(3, 3, 9, ms < 33_000 ? 5 : 0);
+          pollEveryHalfMinute(ms);
+        },
+        ms -> {
+          agent.enter(1, 5);
+          agent.enter(3, ms < 33_000 ? 5 : 0);
+          pollEveryHalfMinute(ms);
+        });
+  }
+
+  private void pollEveryHalfMinute(long ms) {
+    if (ms % 30_000 == 300) {
+      agent.poll(1, 3);
+    }
   }
 
   @Test
