@@ -18,7 +18,7 @@ public enum Profile {
   private static final int SAMPLED_ONE_IN = 4_096;
 
   /** Gives the mean router 4.1 million packets a second, and so 1,000 samples. */
-  private static final int SAMPLED_TRAIN_FACTOR = 65;
+  private static final int SAMPLED_TRAIN_FACTOR = 70;
 
   private final int switches;
   private final int meanRecordsPerSecond;
