@@ -13,16 +13,16 @@ jobs:
     runs-on: ubuntu-latest
     # .ci/run needs Debian's packages, and root with the right to make network namespaces and mounts.
     container:
-      image: debian:bookworm
+      image: debian:trixie
       options: --privileged --init
-    # 32 cores take up to an hour. With fewer than 16 the tests on real processes run one by one.
+    # With few cores the tests run one by one, which takes hours.
     timeout-minutes: 360
     steps:
       - name: Install the JDK and Maven
         run: |
           apt-get update -q
           apt-get install -q -y --no-install-recommends \
-            ca-certificates curl git maven openjdk-17-jdk-headless procps
+            ca-certificates curl git maven openjdk-25-jdk-headless procps
       - uses: actions/checkout@v4
       - run: git config --global --add safe.directory "$GITHUB_WORKSPACE"
       - run: .ci/run
