@@ -29,7 +29,7 @@ From `MixedRatesTest`. The victim has 13 Gbps at the other four switches, and an
 | 1 in 1,024 | 1 in 65,536 | 400 | 1 | 2.52 | 12.1 | 5.2 |
 | unsampled | 1 in 65,536 | 400 | 1 | 2.46 | 13.0 | 5.2 |
 
-The answer stays `degraded`, rightly: the coarse router may have missed another key. `CoarseRouterIT` has the alert on real processes.
+The answer stays `degraded`, rightly: the coarse router may have missed another key. `CoarseRouterIT` has the alert on real processes, and fails without the new bound.
 
 ## Cost
 

@@ -30,5 +30,6 @@ sFlow allows any hold of up to a second. Covering that would add about 20% to ev
 The plain rule, that any silence of over 1.5 s spoils its epoch and no shorter one does, was not taken. It would keep out quiet agents and those with a batch every 2 s, and bring back [I-7](bugs/I-7-exporter-stalls.md)'s pause of 0.9 s over a close, whose backlog is a trace.
 A real pmacct that was paused for a second sent 34 datagrams in a burst, where its bursts had 5 to 7. So `SampleSilences` keeps two rules: a silence that is unusual for the stream shows a hold-up if it is over 1.5 s, or if a backlog follows it.
 Every sFlow test of I-7 passes unchanged, and the three marked tests of [I-22](bugs/I-22-traffic-that-comes-and-goes.md) pass.
+On real processes at 10,000 packets a second, pmacct was `missing` from just the epochs of its pauses: 2.5 s and 1 s over a close, and 1 s inside an epoch.
 
 What is given up: a pause of under 1.5 s that loses everything, at an agent without counters, used to be guessed at. It is the same input as an idle second, and now counts as one.
