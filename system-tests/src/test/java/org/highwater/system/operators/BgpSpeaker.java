@@ -38,9 +38,10 @@ record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
 
   /** Asks until the reply meets the condition, or the test times out. */
   String await(String words, Predicate<String> condition) throws IOException, InterruptedException {
-    String reply;
-    while (!condition.test(reply = ask(words))) {
+    String reply = ask(words);
+    while (!condition.test(reply)) {
       Thread.sleep(100);
+      reply = ask(words);
     }
     return reply;
   }
