@@ -286,7 +286,9 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("Q-16: an offer holds no room, and the next estimates can pass its margin")
+  @ExpectedToFail(
+      value = "Q-16: an offer holds no room, and the next estimates can pass its margin",
+      withExceptions = AssertionError.class)
   void everyOfferOfAnEpsilonIsAdmittedAfterAnotherSample() {
     network.carry(400_000);
     for (int port = 0; port < 40_000; port += 1_000) {

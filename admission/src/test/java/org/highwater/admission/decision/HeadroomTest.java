@@ -143,7 +143,9 @@ class HeadroomTest {
   }
 
   @Test
-  @ExpectedToFail("PF-6: where every switch waits for exports, nobody knows of a storm yet")
+  @ExpectedToFail(
+      value = "PF-6: where every switch waits for exports, nobody knows of a storm yet",
+      withExceptions = AssertionError.class)
   void anEnvelopeCoversAStormThatNoSwitchHasReported() {
     assertThat(envelopeAfter(0, 1, 1, 1, 1, 3))
         .isGreaterThanOrEqualTo(3.0 * CALM * TestNetwork.SWITCHES);
@@ -181,7 +183,9 @@ class HeadroomTest {
 
   /** The link is full of large packets. Half as large, twice as many fit it and the envelope. */
   @Test
-  @ExpectedToFail("K-16: a full link has no processor time reserved for smaller packets")
+  @ExpectedToFail(
+      value = "K-16: a full link has no processor time reserved for smaller packets",
+      withExceptions = AssertionError.class)
   void aFullLinkHasTheProcessorTimeForTwiceThePackets() {
     long records = 62_500_000;
     TestNetwork network = new TestNetwork().carry(records);

@@ -110,7 +110,9 @@ class StatsCoverageTest implements Fleet {
 
   /** A storm may have begun meanwhile. The switches' newer statistics have yet to be read. */
   @Test
-  @ExpectedToFail("Q-17: a coordinator that wakes from a pause takes its old picture for whole")
+  @ExpectedToFail(
+      value = "Q-17: a coordinator that wakes from a pause takes its old picture for whole",
+      withExceptions = AssertionError.class)
   void aPictureFromBeforeAPauseIsNotWholeJustAfterIt() {
     hear(0, SWITCHES, 100);
     after(0);

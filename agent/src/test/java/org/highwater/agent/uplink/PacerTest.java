@@ -79,7 +79,9 @@ class PacerTest {
   }
 
   @Test
-  @ExpectedToFail("PF-7: without the native transport, retransmissions are not charged")
+  @ExpectedToFail(
+      value = "PF-7: without the native transport, retransmissions are not charged",
+      withExceptions = AssertionError.class)
   void soIsWhatLeavesOneThatCannotSayWhatItSent() {
     LossySocket socket = new LossySocket();
     socket.tells = false;

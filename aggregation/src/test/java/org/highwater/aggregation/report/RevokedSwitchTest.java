@@ -58,7 +58,9 @@ class RevokedSwitchTest {
   }
 
   @Test
-  @ExpectedToFail("K-7: a false declaration of error cannot be told from a flood")
+  @ExpectedToFail(
+      value = "K-7: a false declaration of error cannot be told from a flood",
+      withExceptions = AssertionError.class)
   void untilItIsRevokedItDegradesNoAnswer() {
     sealWithFalseSlack();
 

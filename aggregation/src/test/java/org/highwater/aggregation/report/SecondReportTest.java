@@ -45,7 +45,9 @@ class SecondReportTest {
   }
 
   @Test
-  @ExpectedToFail("K-7: once the first home has restarted, every revision takes the second report")
+  @ExpectedToFail(
+      value = "K-7: once the first home has restarted, every revision takes the second report",
+      withExceptions = AssertionError.class)
   void norDoesASecondReportAfterThatRestart() {
     ReportNodeFixture cluster = new ReportNodeFixture(THREE);
     reportAtTheSecondNode(cluster);

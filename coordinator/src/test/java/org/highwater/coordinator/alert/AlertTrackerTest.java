@@ -274,7 +274,9 @@ class AlertTrackerTest {
   }
 
   @Test
-  @ExpectedToFail("A-36: the keys of ended incidents take the room of a new key")
+  @ExpectedToFail(
+      value = "A-36: the keys of ended incidents take the room of a new key",
+      withExceptions = AssertionError.class)
   void aNewKeyAmongThemGetsItsOwnAlert() {
     AlertTracker tracker = tracker();
     acceptUntil(tracker, 2, 60);

@@ -206,7 +206,9 @@ class RevisionFollowerTest {
   }
 
   @Test
-  @ExpectedToFail("A-30: the first late epoch is raised before those that join it to the incident")
+  @ExpectedToFail(
+      value = "A-30: the first late epoch is raised before those that join it to the incident",
+      withExceptions = AssertionError.class)
   void norIfItsLateBeginningIs() {
     RevisionFollower follower = afterAFloodIn(4, 5);
     for (int epoch = 0; epoch <= 3; epoch++) {

@@ -13,7 +13,9 @@ class NewLeaderTest {
   private static final int INITIAL_WINDOW_BYTES = 14_480;
 
   @Test
-  @ExpectedToFail("K-16: a commit is allowed no time for the slow start of a new leader's links")
+  @ExpectedToFail(
+      value = "K-16: a commit is allowed no time for the slow start of a new leader's links",
+      withExceptions = AssertionError.class)
   void aCommitHasTheTimeToSendAnEpochsAnswersOnLinksThatHaveCarriedLittle() {
     TimeBudget budget = TimeBudget.DEFAULT;
     int roundTrips = 0;

@@ -117,7 +117,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Q-8: the uplink is reserved for a whole epoch, and a late burst cannot use it")
+  @ExpectedToFail(
+      value = "Q-8: the uplink is reserved for a whole epoch, and a late burst cannot use it",
+      withExceptions = AssertionError.class)
   void aLateBurstOfLongKeysIsAnsweredAsAsked() {
     assertThat(degradedByABurstOfLongKeys(STEPS - 1)).isEmpty();
   }
@@ -134,7 +136,9 @@ class InsideEnvelopeTest {
 
   /** The first query's traffic does not change, and no packet of the flood matches it. */
   @Test
-  @ExpectedToFail("Q-8: a count is charged for the long keys of others in the same pack")
+  @ExpectedToFail(
+      value = "Q-8: a count is charged for the long keys of others in the same pack",
+      withExceptions = AssertionError.class)
   void aSteadyCountIsAnsweredAsAskedWhenOthersKeysTurnToIpv6() {
     long tcp = Header.of(false, 1, 2, 6, 0);
     Supplier<Row> steady = () -> new Row(0, 1, 0, anyAddress(), tcp, 1, 500);
@@ -158,7 +162,9 @@ class InsideEnvelopeTest {
 
   /** Every key is just above the local threshold, which costs more than keys that come once. */
   @Test
-  @ExpectedToFail("Q-8: the most expensive shape of traffic is not reserved")
+  @ExpectedToFail(
+      value = "Q-8: the most expensive shape of traffic is not reserved",
+      withExceptions = AssertionError.class)
   void aBotnetOfTheMostExpensiveSizeIsAnsweredAsAsked() {
     admit(1, id -> rows(100_000, () -> v6(random.nextLong(200))), sourcesAboveAShare());
     long[] bots = random.longs(12_000).toArray();
@@ -168,7 +174,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Q-8: a query is charged only where its traffic enters today")
+  @ExpectedToFail(
+      value = "Q-8: a query is charged only where its traffic enters today",
+      withExceptions = AssertionError.class)
   void customersThatAllMoveToOneSwitchAreAnsweredAsAsked() {
     IntFunction<Row> ofCustomer = id -> Row.v4(((id + 1L) << 24) + random.nextInt(1 << 20), 7, 500);
     String form =
@@ -186,7 +194,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("K-12: a query is not assessed again when a router begins to sample")
+  @ExpectedToFail(
+      value = "K-12: a query is not assessed again when a router begins to sample",
+      withExceptions = AssertionError.class)
   void aRouterThatBeginsToSampleDegradesNothing() {
     admit(4, this::fewSources, Stream.of("SELECT src_ip HAVING SUM(packets) > 1000 WITHIN 10%"));
     inputRate = 1_000;
@@ -195,7 +205,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("K-12: admission allows only for a little more than the recent loss of samples")
+  @ExpectedToFail(
+      value = "K-12: admission allows only for a little more than the recent loss of samples",
+      withExceptions = AssertionError.class)
   void norDoesOneThatBeginsToLoseSamples() {
     inputRate = 1_000;
     admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
@@ -205,7 +217,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Q-9: too few samples cannot tell a share, whatever a switch does")
+  @ExpectedToFail(
+      value = "Q-9: too few samples cannot tell a share, whatever a switch does",
+      withExceptions = AssertionError.class)
   void aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked() {
     inputRate = 1_000;
     admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
@@ -231,7 +245,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail("Q-9: under a full plan, switches of a large fleet count on each other's traffic")
+  @ExpectedToFail(
+      value = "Q-9: under a full plan, switches of a large fleet count on each other's traffic",
+      withExceptions = AssertionError.class)
   void soAreSharesThatLeaveNothingSpare() {
     loseMostOfALargeFleet(withOwnFilters("SUM(bytes) > 0.5% WITHIN 10%").limit(30));
   }
@@ -268,7 +284,9 @@ class InsideEnvelopeTest {
 
   /** The storm goes on for a tenth of its last epoch, whose pairs are 86% of the envelope. */
   @Test
-  @ExpectedToFail("Q-9: a distinct count is taken to be beyond its envelope if it was last epoch")
+  @ExpectedToFail(
+      value = "Q-9: a distinct count is taken to be beyond its envelope if it was last epoch",
+      withExceptions = AssertionError.class)
   void theEpochInWhichAStormEndsIsAnsweredAsAsked() {
     admit(
         1,

@@ -81,7 +81,9 @@ class SheddingTest {
   }
 
   @Test
-  @ExpectedToFail("S-7: what the flooded counts send inside their envelopes takes all the room")
+  @ExpectedToFail(
+      value = "S-7: what the flooded counts send inside their envelopes takes all the room",
+      withExceptions = AssertionError.class)
   void soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount() {
     aBystanderIsAnsweredAsAskedThoughAllItsPairsFollowTheBurst(16, 3_500);
   }

@@ -73,7 +73,9 @@ class ShortOfProcessorsTest {
 
   /** Most seeds fail. */
   @Test
-  @ExpectedToFail("R-17: a merge that is far slower than the last ones loses most switches")
+  @ExpectedToFail(
+      value = "R-17: a merge that is far slower than the last ones loses most switches",
+      withExceptions = AssertionError.class)
   void aMergeThatIsUnexpectedlySlowCostsNoSwitchThatWasOnTime() {
     for (long seed = 1; seed <= 20; seed++) {
       timeline = new Timeline(null);
@@ -156,7 +158,9 @@ class ShortOfProcessorsTest {
   }
 
   @Test
-  @ExpectedToFail("R-10: slow merges alone can make a second late switch's revision late")
+  @ExpectedToFail(
+      value = "R-10: slow merges alone can make a second late switch's revision late",
+      withExceptions = AssertionError.class)
   void soIsItWheneverItReturns() {
     start(Scenario.STANDARD, 7);
     assertRevisedInTime(213, 10_538, 15_463);
@@ -327,7 +331,9 @@ class ShortOfProcessorsTest {
 
   /** About a third of the seeds fail, and which ones changes with any timing. */
   @Test
-  @ExpectedToFail("R-10: amid stalls, the epoch in which the leader is lost can be late")
+  @ExpectedToFail(
+      value = "R-10: amid stalls, the epoch in which the leader is lost can be late",
+      withExceptions = AssertionError.class)
   void aLeaderThatIsLostAmidStallsCostsNoDeadline() {
     for (long seed = 1; seed <= 40; seed++) {
       for (boolean killed : new boolean[] {true, false}) {

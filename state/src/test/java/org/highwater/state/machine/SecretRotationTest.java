@@ -82,7 +82,9 @@ class SecretRotationTest {
   }
 
   @Test
-  @ExpectedToFail("PF-18: a switch that is cut off cannot hear of the secret after a revocation")
+  @ExpectedToFail(
+      value = "PF-18: a switch that is cut off cannot hear of the secret after a revocation",
+      withExceptions = AssertionError.class)
   void alsoIfACertificateIsRevokedMeanwhile() {
     runWithRotations(15);
     HashSecrets known = secrets();
@@ -101,7 +103,9 @@ class SecretRotationTest {
   }
 
   @Test
-  @ExpectedToFail("PF-19: the secret after a revocation begins by its command's old timestamp")
+  @ExpectedToFail(
+      value = "PF-19: the secret after a revocation begins by its command's old timestamp",
+      withExceptions = AssertionError.class)
   void soDoesOneThatFollowsARevocation() {
     runWithRotations(15);
     replica.request(Command.newBuilder().setRevokeCertificate("ab"));

@@ -120,7 +120,8 @@ class LiveTrafficIT {
 
   @Test
   @ExpectedToFail(
-      "K-18: the test above takes the planned rate for the truth, which a stall changes")
+      value = "K-18: the test above takes the planned rate for the truth, which a stall changes",
+      withExceptions = AssertionError.class)
   void theRateIsStillThePlannedOneIfTheSenderStallsAcrossAClose() throws Exception {
     long epoch = Epochs.at(System.currentTimeMillis()) + 1;
     long closeMs = Epochs.closeMs(epoch);

@@ -135,7 +135,9 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("K-11: a contributor's reports get to the disk only after its first answer")
+  @ExpectedToFail(
+      value = "K-11: a contributor's reports get to the disk only after its first answer",
+      withExceptions = AssertionError.class)
   void norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer() {
     start(Scenario.STANDARD);
     submit("src_ip");
@@ -336,7 +338,9 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-3: the switches may not hear that a list's first epoch has been fixed")
+  @ExpectedToFail(
+      value = "PF-3: the switches may not hear that a list's first epoch has been fixed",
+      withExceptions = AssertionError.class)
   void aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch() {
     Runnable change =
         () -> {
@@ -354,7 +358,9 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-18: a switch cannot label traffic by a list that has not reached it")
+  @ExpectedToFail(
+      value = "PF-18: a switch cannot label traffic by a list that has not reached it",
+      withExceptions = AssertionError.class)
   void alsoIfTheListWasReplacedMeanwhile() {
     assertThat(missingAfterASwitchIsCutOff(() -> putList("acme"))).isEmpty();
   }
