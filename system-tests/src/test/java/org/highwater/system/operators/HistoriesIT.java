@@ -206,7 +206,8 @@ class HistoriesIT {
             text.replaceFirst("voter: true", "voter: false")
                 .replaceFirst("voter: true", "voter: false"));
     String stray = operator.recover(C);
-    operator.start(C);
+    cluster.restart(C);
+    operator.awaitWords(C, "/v1/status", "\"leader\":\"" + C);
     assertThat(operator.idOf(C)).isEqualTo(stray);
     cluster.useToken(token);
 
@@ -291,8 +292,11 @@ class HistoriesIT {
   }
 
   private void assertWaitsUntilItsClockIsRight(JsonNode query) throws Exception {
-    Path output = Path.of(cluster.process(C).log());
-    await("the switches' clocks", () -> Files.readString(output).contains("Clocks disagree"));
+    await(
+        "the switches' clocks",
+        () ->
+            Math.abs(operator.read(C, "/v1/status").path("clock_disagreement_ms").asLong())
+                > 20_000);
     assertThat(operator.get(C, "/readyz").status()).isEqualTo(503);
     assertThat(operator.get(C, path(query)).status()).isEqualTo(503);
     cluster.setClockOffset(C, 0);
