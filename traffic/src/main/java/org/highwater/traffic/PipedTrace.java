@@ -160,7 +160,7 @@ final class PipedTrace implements RecordSource {
   private long capturedUntilMs(long nowMs) {
     PipeInput pipe = requireNonNull(input);
     long quietMs = nowMs - delayMs;
-    long closeMs = Epochs.closeMs(Epochs.at(reachedMs()));
+    long closeMs = Epochs.closeMs(Math.max(firstEpoch, Epochs.at(reachedMs())));
     if (!pipe.isDrainedFor(0)) {
       return passedMs;
     }

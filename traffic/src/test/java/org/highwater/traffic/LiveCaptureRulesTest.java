@@ -100,6 +100,15 @@ class LiveCaptureRulesTest extends DrivenPipe {
   }
 
   @Test
+  void aWriterThatHasJustBegunIsNotCalledSilent() throws Exception {
+    nowMs = 101_000;
+    write(section(false), rawInterface(false));
+    awaitReader();
+    assertThat(source.completeUntilMs(nowMs)).isLessThanOrEqualTo(nowMs);
+    assertThat(source.counters()).isEmpty();
+  }
+
+  @Test
   void everyInterfaceMustGiveStatistics() throws Exception {
     write(section(false), rawInterface(false), rawInterface(false));
     countAt(1_000, 0, 0);
