@@ -9,7 +9,7 @@ Entries describe the code as it was at the commits that they name. Older ones us
 ## Bugs
 
 [bugs/](bugs/) has one file for each bug that was known at `71beb445` or has been found since: how it showed, its cause, its fix, its test and what the fix cost. Those that are still open say so under
-their titles, and are in [the known issues](../README.md#known-issues). An id's letters name the area: L the log, I input, R reports and the merge, S the switch, Q admission and the clients,
+their titles, and are in [the known issues](../docs/known-issues.md). An id's letters name the area: L the log, I input, R reports and the merge, S the switch, Q admission and the clients,
 A the API and alerts, PF promises under faults, and K what the documents had admitted.
 
 ## Counting on a switch
@@ -44,13 +44,20 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 - [The log's transport](log-transport.md), against Ratis's own
 - [Elections and hand-overs](log-elections.md)
-- [Recovery from empty, old and corrupt disks](log-recovery.md)
+- [Recovery with fixed seats, runs and a mark in memory](recovery-with-seats.md), and [the design that it replaced](log-recovery.md)
+- [A forced start, a restore or a resize makes a new cluster](new-clusters.md)
+- [Time needs two witnesses](cluster-time.md)
+- [A full disk costs time](full-disks.md)
 - [The replicated state: time, repeats, retention and lost histories](replicated-state.md)
 
 ## Real input, and attackers
 
 - [Epochs from live exports](live-exports.md)
 - [Answers from routers' packet samples](sampled-input.md)
+- [The switch's own capture](own-capture.md), and [one path for each pipe](one-path-for-each-pipe.md)
+- [Facts about a router are stated or proven](router-facts.md)
+- [Counted losses in the bound](counted-losses.md), and [sampling rates counted apart](sampling-rates-apart.md)
+- [sFlow against its own numbers and counters](sflow-checks.md)
 - [Stolen keys, floods and switches that lie](hostile-input.md)
 
 ## For operators
@@ -59,13 +66,19 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 - [One validator for two forms of a query](query-language.md)
 - [The console: 500 live queries in one tab](console.md)
 - [Alerts: from stored answers to a BGP route](alerts.md)
+- [Editing a standing query](query-edits.md)
+- [A route matches only what its query counted](routes-match-the-query.md)
+- [Alerts that catch up](alerts-catch-up.md)
+- [A console that says what it knows](console-says-what-it-knows.md)
 
 ## The lab and the code
 
 - [Generated traffic, an exact oracle and a fair rival](benchmark-method.md)
+- [Recorded loads: the whole fleet on one machine](recorded-loads.md)
 - [The simulation, and what it found](simulation.md)
 - [Fault tests: a record from outside](fault-tests.md)
 - [Modules, tiers of tests and static checks](code-layout.md)
+- [Java 25, and CI in lanes](test-lanes.md)
 - [The field's words, and a recipe that was tried](plain-names.md)
 
 ## Records of runs

@@ -160,10 +160,6 @@ class CoordinatorTest {
     assertThat(response.statusCode()).as(response.body()).isEqualTo(status);
   }
 
-  private void start(int node) throws IOException {
-    running.add(Coordinator.start(configs.get(node)));
-  }
-
   private void startAll() throws IOException {
     for (CoordinatorConfig config : configs) {
       running.add(Coordinator.start(config));
