@@ -22,6 +22,19 @@ The first version took positions to be consecutive. They jump after a forced sta
 
 A request still holds about 500 alerts. So a webhook that takes 10 s cannot keep up with over 250 an epoch.
 
+## Measured
+
+Three coordinators and four switches shared two cores of a 32-core machine. Each figure is from one run. The machine's load average was 2 to 10 before, and 80 to 100 after.
+
+| trial | `d24b93b8` | with the shared reader |
+| --- | --- | --- |
+| Among 2,500 queries, a webhook with ten rules is down for 22 s, and then takes 7 s a request. Seconds behind, in each request | 33, 35, 37, 40, 47, 49, 51 | 34, 1, 3, 5, 3, 5, 2 |
+| 1,000 rules follow five answers of 5,000 keys. Seconds from the close to another rule's alert | 0.5 to 50.5 | 0.2 to 1.5 |
+| The alerting thread's share of a core in that trial | 83% | 25% |
+
+Another run of the first trial gave 34, 1, 3, and then its traffic ran out, because a build had slowed its start. The gain in the second trial is from sharing the parse and from
+building a key's text without streams; the two were not measured apart. Each rule still looks at every listed key.
+
 ## Alerts that nobody accepts
 
 The list of firing alerts came from the progress of delivery, so it said "Nothing is firing" during a flood whose webhook was down. Listing the alerts of the failing request
