@@ -101,8 +101,9 @@ final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--oracle-seconds",
       paramLabel = "S",
-      description = "How long to go on checking whole answers after the run.")
-  int oracleSeconds = 30;
+      description =
+          "How long to go on checking whole answers after the run. Default: 30, but a recording is counted to its end.")
+  Integer oracleSeconds;
 
   @Option(names = "--json", paramLabel = "FILE", description = "Default: bench.json in DIR.")
   Path json;
@@ -283,7 +284,9 @@ final class BenchCommand implements Callable<Integer> {
         or(epochs, scenario.defaults().epochs()),
         !noChurn,
         dead(workload),
-        Duration.ofSeconds(oracleSeconds),
+        recorded && oracleSeconds == null
+            ? RecordedBench.UNTIL_ALL_ARE_COUNTED
+            : Duration.ofSeconds(or(oracleSeconds, 30)),
         clusterFile != null,
         fault,
         System.err::println);

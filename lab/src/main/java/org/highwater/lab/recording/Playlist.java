@@ -1,11 +1,13 @@
 package org.highwater.lab.recording;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.disk.DurableFiles;
 
 /**
  * Which recorded epoch is played in each real one.
@@ -27,9 +29,7 @@ public record Playlist(long firstEpoch, long eventEpoch, long eventEpochs) {
   }
 
   public void write(Path file) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    Files.writeString(draft, firstEpoch + " " + eventEpoch + " " + eventEpochs);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    DurableFiles.write(file, (firstEpoch + " " + eventEpoch + " " + eventEpochs).getBytes(UTF_8));
   }
 
   static Playlist read(Path file) throws IOException {

@@ -1,23 +1,25 @@
 package org.highwater.lab.bench.recorded;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.highwater.core.json.QueryJson;
 import org.highwater.lab.oracle.Oracle;
-import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.oracle.Question;
 import org.highwater.lab.oracle.Truth;
+import org.highwater.wire.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * for a query that is not there yet, or whose answer lists a key that has not been counted.
  */
 final class KeptTruths {
-  /** Bounds the oracle's memory, which holds every item of each large distinct count. */
-  private static final int QUERIES_PER_ROUND = 250;
+  /** Records times queries in one replay, which then takes about 15 s on 32 cores. */
+  private static final double WORK_PER_ROUND = 2e10;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -63,33 +65,36 @@ final class KeptTruths {
             : new HashMap<>();
   }
 
-  /** For each claim in turn, a truth that has all the keys that it lists. */
-  List<Truth> about(List<Claim> claims, Consumer<String> progress) throws IOException {
-    List<Question> questions =
-        claims.stream().map(claim -> Question.about(claim.query(), claim.answer())).toList();
-    List<Question> open = questions.stream().filter(question -> !isSettled(question)).toList();
-    for (int from = 0; from < open.size(); from += QUERIES_PER_ROUND) {
+  /**
+   * Counts what these questions still need, in a random order, and begins no round after the limit.
+   */
+  void settle(List<Question> questions, Duration limit, Consumer<String> progress)
+      throws IOException {
+    List<Question> open = new ArrayList<>(questions);
+    open.removeIf(question -> truth(question).isPresent());
+    Collections.shuffle(open);
+    long records =
+        load.enrolled().stream().mapToLong(id -> load.workload().records(id, epoch)).sum();
+    int perRound = (int) Math.min(questions.size(), Math.ceil(WORK_PER_ROUND / records));
+    Instant deadline = Instant.now().plus(limit);
+    for (int from = 0; from < open.size() && Instant.now().isBefore(deadline); from += perRound) {
       progress.accept(
           "counting recorded epoch %d exactly: %d queries to go"
               .formatted(epoch, open.size() - from));
-      List<Question> round = open.subList(from, Math.min(open.size(), from + QUERIES_PER_ROUND));
+      List<Question> round = open.subList(from, Math.min(open.size(), from + perRound));
       List<Truth> truths = Oracle.of(load.workload()).truths(epoch, load.enrolled(), round);
       for (int i = 0; i < round.size(); i++) {
         byQuery.put(nameOf(round.get(i)), Kept.of(truths.get(i)));
       }
-      Path draft =
-          Files.write(
-              file.resolveSibling(file.getFileName() + ".new"), JSON.writeValueAsBytes(byQuery));
-      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.write(file, JSON.writeValueAsBytes(byQuery));
     }
-    return questions.stream()
-        .map(question -> requireNonNull(byQuery.get(nameOf(question))).truth())
-        .toList();
   }
 
-  private boolean isSettled(Question question) {
-    Kept kept = byQuery.get(nameOf(question));
-    return kept != null && kept.truth().values().keySet().containsAll(question.keys());
+  /** Empty unless the query and every key that is asked about have been counted. */
+  Optional<Truth> truth(Question question) {
+    return Optional.ofNullable(byQuery.get(nameOf(question)))
+        .map(Kept::truth)
+        .filter(truth -> truth.values().keySet().containsAll(question.keys()));
   }
 
   private static String nameOf(Question question) {

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.Bench;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
  * stopped.
  */
 public final class RecordedBench {
+  /** The time for the oracle that stands for no limit. */
+  public static final Duration UNTIL_ALL_ARE_COUNTED = Duration.ofDays(365);
+
   /**
    * Each has a connection to every holder of its reports, and a process has limited descriptors.
    */
@@ -138,7 +143,7 @@ public final class RecordedBench {
     CoreAssignment.pinThisProcess(cores.all());
     Played run = requireNonNull(played);
     settings.progress().accept("checking " + run.dues().size() + " answers");
-    var check = new RecordingCheck(store, load, recording, run.playlist(), settings.progress());
+    var check = new RecordingCheck(store, load, recording, run.playlist(), settings);
     Outcome outcome =
         new Outcome(
             load.workload(),
@@ -161,7 +166,8 @@ public final class RecordedBench {
         true,
         cores.cores().size() + " cores, Java " + Runtime.version().feature(),
         cores.coordinators(),
-        Check.promises(outcome, figures),
+        Stream.concat(Check.promises(outcome, figures).stream(), Stream.of(check.extent()))
+            .toList(),
         scenario.recordedCriteria(outcome, figures),
         figures);
   }

@@ -7,15 +7,17 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.query.Query;
+import org.highwater.lab.bench.Bench;
+import org.highwater.lab.bench.score.Check;
 import org.highwater.lab.oracle.Clauses;
 import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.oracle.Oracle.Wrong;
+import org.highwater.lab.oracle.Question;
 import org.highwater.lab.oracle.Truth;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.recording.Playlist;
@@ -27,12 +29,41 @@ import org.highwater.wire.codec.Messages;
  * of its own contributors' recorded reports. That shares code with the coordinators, so its answers
  * over all switches are held to the oracle's exact counts.
  */
-record RecordingCheck(
-    Recordings store,
-    Load load,
-    FleetRecording recording,
-    Playlist playlist,
-    Consumer<String> progress) {
+final class RecordingCheck {
+  private final Recordings store;
+  private final Load load;
+  private final FleetRecording recording;
+  private final Playlist playlist;
+  private final Bench.Settings settings;
+  private int recordedAnswers;
+  private int countedExactly;
+
+  RecordingCheck(
+      Recordings store,
+      Load load,
+      FleetRecording recording,
+      Playlist playlist,
+      Bench.Settings settings) {
+    this.store = store;
+    this.load = load;
+    this.recording = recording;
+    this.playlist = playlist;
+    this.settings = settings;
+  }
+
+  /**
+   * How much of the recording {@link #check} held to exact counts, which a time limit can cut
+   * short.
+   */
+  Check extent() {
+    boolean limited = !settings.oracleTime().equals(RecordedBench.UNTIL_ALL_ARE_COUNTED);
+    return Check.of(
+        "the recording counted exactly" + (limited ? ", as far as time allowed" : ""),
+        limited || countedExactly == recordedAnswers,
+        "%,d of its %,d answers",
+        countedExactly,
+        recordedAnswers);
+  }
 
   List<Wrong> check(List<Claim> claims) {
     Map<Long, List<Claim>> byRecordedEpoch =
@@ -96,17 +127,26 @@ record RecordingCheck(
         answers.stream()
             .map(answer -> new Claim(queries.get((int) answer.query() - 1), answer))
             .toList();
-    List<Truth> truths;
+    List<Question> questions =
+        claims.stream().map(claim -> Question.about(claim.query(), claim.answer())).toList();
+    KeptTruths truths;
     try {
-      truths =
-          new KeptTruths(load, epoch, store.truthFile(load.workload(), epoch))
-              .about(claims, progress);
+      truths = new KeptTruths(load, epoch, store.truthFile(load.workload(), epoch));
+      long epochs = load.lastEpoch() - FleetRecording.FIRST_CALM_EPOCH + 1;
+      truths.settle(questions, settings.oracleTime().dividedBy(epochs), settings.progress());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return IntStream.range(0, claims.size())
-        .mapToObj(i -> new Wrong(claims.get(i), Clauses.faults(answers.get(i), truths.get(i))))
-        .filter(each -> !each.faults().isEmpty())
-        .toList();
+    List<Wrong> wrong = new ArrayList<>();
+    for (int i = 0; i < claims.size(); i++) {
+      Optional<Truth> truth = truths.truth(questions.get(i));
+      if (truth.isPresent()) {
+        countedExactly++;
+        wrong.add(new Wrong(claims.get(i), Clauses.faults(answers.get(i), truth.get())));
+      }
+    }
+    recordedAnswers += claims.size();
+    wrong.removeIf(each -> each.faults().isEmpty());
+    return wrong;
   }
 }
