@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
  */
 final class Lanes {
   private static final String FIRST_TIER = "first-tier";
-  private static final int FIRST_TIER_CORES = 6;
+  private static final int FIRST_TIER_CORES = 5;
 
   /** A new job starts early, in case it is long. */
   private static final long UNKNOWN_JOB_SECONDS = 100;
