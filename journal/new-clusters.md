@@ -68,4 +68,5 @@ A default expiry is checked by the coordinator's own clock while the cluster's t
 
 - A sealed state's refusal lacked the request's digest, so the API called it a reused idempotency key, a 409 in place of a 503. `RunbookIT` found that.
 - `RunbookIT` failed twice more on a resize. Once the switches never came back, and once an epoch stayed without their traffic. Two faults were then found by reading. A successor looks like a stranger until it has loaded its state, and the switch dropped its answer to a probe and waited for that for ever. And a successor named only the last sealed cluster, so a switch that had missed that one dropped its reports.
+- `EarlierReleasesIT` at first compared a rule's count of firing alerts, and failed twice with 0 recorded and 6 and 14 found. That count follows new answers, and now includes alerts that the destination has not accepted, so it is no longer compared.
 - In one try, 71beb445 admitted no query after its own forced start. The cause was not sought. The recording script now restarts the switches too, and the next try worked.

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(240)
 class EarlierReleasesIT {
   /** These tell of the moment of the request, and not of what was saved. */
-  private static final Set<String> PASSING = Set.of("traffic", "next_epoch", "trouble");
+  private static final Set<String> PASSING = Set.of("traffic", "next_epoch", "trouble", "firing");
 
   /** A restore gives these anew. */
   private static final Set<String> RESTARTED = Set.of("first_epoch", "from_epoch");
