@@ -70,6 +70,22 @@ class MisleadingFramesTest {
     assertThat(withoutLength(frame)).isEqualTo(Outcome.NOT_IP);
   }
 
+  /** Read as IPv6, the session's number or the second label would begin a routable address. */
+  @Test
+  void soIsOneThatCarriesPppoeOrLabels() {
+    byte[] packet = anyV4();
+    for (byte[] inner :
+        List.of(
+            ethernet(packet, 0x8100, 5, 0x8100, 6, 0x8864, 0x1100, 0x2345, packet.length + 2, 0x21),
+            ethernet(packet, 0x8100, 5, 0x8847, 1, 0x0040, 1, 0x2140))) {
+      byte[] frame =
+          labelled(ByteBuffer.wrap(inner).put(HexFormat.of().parseHex("6c9ced001f40")).array());
+
+      assertThat(read(frame, frame.length)).isEmpty();
+      assertThat(withoutLength(frame).hasRecord()).isFalse();
+    }
+  }
+
   @Test
   void soIsOneBetweenAnyAddresses() {
     for (int trial = 0; trial < 20_000; trial++) {

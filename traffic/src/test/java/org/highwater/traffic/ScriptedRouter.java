@@ -21,6 +21,7 @@ abstract class ScriptedRouter extends DrivenCollector {
   static final class Fields {
     private final Octets layout = Octets.big();
     private final Octets values = Octets.big();
+    private int count;
 
     Fields with(int element, long value) {
       return with(element, Octets.big().ints(4, value).bytes());
@@ -33,6 +34,14 @@ abstract class ScriptedRouter extends DrivenCollector {
     Fields with(int element, byte[] value) {
       layout.ints(2, element, value.length);
       values.add(value);
+      count++;
+      return this;
+    }
+
+    /** An element of a biflow's other direction. */
+    Fields reverse(int element, long value) {
+      with(0x8000 | element, value);
+      layout.ints(4, 29_305);
       return this;
     }
 
@@ -82,7 +91,7 @@ abstract class ScriptedRouter extends DrivenCollector {
   byte[] datagram(int domain, int template, Fields... records) {
     byte[] layout = records[0].layout.bytes();
     boolean options = template >= OPTIONS;
-    Octets head = Octets.big().ints(2, template, netflow && options ? 4 : layout.length / 4);
+    Octets head = Octets.big().ints(2, template, netflow && options ? 4 : records[0].count);
     if (options) {
       head.ints(2, netflow ? layout.length - 4 : 1);
     }

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -350,5 +351,69 @@ class VendorRecordsTest extends ScriptedRouter {
         });
     assertThat(LongStream.range(2, 20).map(epoch -> counted(epoch, VICTIM))).containsOnly(5_000L);
     assertThat(counted(21, VICTIM)).isZero();
+  }
+
+  @Test
+  void ipv4ThatIsRepeatedAsMappedIpv6IsNoTunnel() {
+    byte[] source = Octets.big().ints(4, 0, 0, 0xffff).address(OTHER).bytes();
+    byte[] destination = Octets.big().ints(4, 0, 0, 0xffff).address(VICTIM).bytes();
+    run(
+        30,
+        ms -> {
+          Fields addresses =
+              new Fields().with(27, source).with(28, destination).with(8, OTHER).with(12, VICTIM);
+          export(1, FLOWS, addresses.with(4, 17).with(2, 1).with(1, 100).from(ms, ms));
+        });
+
+    assertThat(counted(3, VICTIM)).isEqualTo(50);
+  }
+
+  @Test
+  void theOtherDirectionOfABiflowFromInterfaceZeroIsInTheBound() {
+    edges = new EdgeInterfaces(List.of("1"));
+    run(
+        30,
+        ms ->
+            export(
+                1, FLOWS, flow(VICTIM, 1).with(10, 1).with(14, 0).reverse(2, 2).reverse(1, 300)));
+
+    assertThat(counted(3, VICTIM)).isEqualTo(50);
+    assertThat(collector.countedLoss(3)).isEqualTo(InputLoss.dropped(100, 15_000));
+  }
+
+  @Test
+  void twoSelectorsInTurnAreNotTakenForOne() {
+    samplingRate = 0;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS + 1, about(301, 7).with(302, 1).with(302, 2));
+          export(1, OPTIONS, about(302, 1).with(34, 10), about(302, 2).with(34, 10));
+          export(1, FLOWS, flow(VICTIM, 1).with(301, 7));
+        });
+
+    assertMissing(3, "records_unknown_rate");
+  }
+
+  @Test
+  void aPromisedRateMayFillAllSixteenBitsOfNetflowV5() {
+    samplingRate = 20_000;
+    run(
+        30,
+        ms -> {
+          Octets header =
+              Octets.big()
+                  .ints(2, 5, 1)
+                  .ints(4, ms, ms / 1_000, ms % 1_000 * 1_000_000, ms / 100)
+                  .ints(2, 0, 20_000);
+          Octets flow =
+              Octets.big()
+                  .address(OTHER)
+                  .address(VICTIM)
+                  .ints(4, 0, 0, 1, 100, ms, ms, 0, 17 << 8, 0, 0);
+          send(ms, header.add(flow.bytes()).bytes());
+        });
+
+    assertThat(counted(3, VICTIM)).isEqualTo(50 * 20_000);
   }
 }

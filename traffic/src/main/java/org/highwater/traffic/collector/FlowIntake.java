@@ -50,6 +50,10 @@ final class FlowIntake extends StreamIntake {
   private final FlowTimeouts timeouts;
   private final RepeatedStartDetector starts = new RepeatedStartDetector();
 
+  // These place the flows of a stream that is stamped by arrival.
+  private final RecordAges byTime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
+  private final RecordAges byUptime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
+
   /** The templates that have had flows from the edge. */
   private final BitSet edgeTemplates = new BitSet();
 
@@ -85,6 +89,8 @@ final class FlowIntake extends StreamIntake {
       samples.end();
     } else if (settings.stampByArrival()) {
       if (headerLagChanged()) {
+        byTime.forget();
+        byUptime.forget();
         mistimed(Counter.EXPORTER_STALLS);
       } else if (stalls.endsInterruption()) {
         spoil(Counter.EXPORTER_STALLS);
@@ -128,6 +134,7 @@ final class FlowIntake extends StreamIntake {
     long lastMomentMs = Epochs.closeMs(epochs.first()) + patienceMs;
     boolean passed =
         passedMs >= router.dueMs()
+            && samples.hasPassedHeldSamples()
             && drainedMs >= stalls.settledMs()
             && drainedMs >= Math.min(stalls.firstRecordByMs(), lastMomentMs);
     return passed ? null : new Doubt(Counter.EXPORTER_SILENCES, id, patienceMs);
@@ -183,7 +190,7 @@ final class FlowIntake extends StreamIntake {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
       return;
     }
-    long endMs = settings.stampByArrival() ? stampMs() : one.timeMs[0];
+    long endMs = settings.stampByArrival() ? stampMs() - idleMs(one, flow) : one.timeMs[0];
     long spanMs = endMs < 0 ? 0 : spanMs(one, flow, endMs);
     if (spanMs == RepeatedStarts.UNKNOWN) {
       spoil(Counter.RECORDS_WITHOUT_START);
@@ -199,6 +206,17 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
+  /** How long before its arrival a flow ended, as far as the stream's own times show that. */
+  private long idleMs(RecordBatch one, ExportedFlow flow) {
+    long idleMs = 0;
+    if (one.timeMs[0] > 0) {
+      idleMs = byTime.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
+    } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
+      idleMs = byUptime.ofUptime(flow.endStamp(), arrival.latestMs());
+    }
+    return flow.inWholeSeconds() && idleMs <= HEADER_ERROR_MS ? 0 : withinOpenEpochs(idleMs);
+  }
+
   /**
    * A flow that is not counted can still show the stream's timeout, or a port without a monitor.
    */
@@ -207,6 +225,7 @@ final class FlowIntake extends StreamIntake {
     super.skipped(flow.samplingRate());
     boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
+    endMs -= settings.stampByArrival() ? idleMs(one, flow) : 0;
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
     if (edgeTemplates.get(flow.template())
         && timed
@@ -291,7 +310,10 @@ final class FlowIntake extends StreamIntake {
 
   /** Whole seconds show which epochs a flow may have touched, but not their parts. */
   private void checkCoarseTimes(long startMs, long endMs) {
-    long laterMs = settings.stampByArrival() ? 0 : HEADER_ERROR_MS - TimeBudget.CLOCK_ERROR_MS;
+    long laterMs =
+        settings.stampByArrival() && endMs == arrival.latestMs()
+            ? 0
+            : HEADER_ERROR_MS - TimeBudget.CLOCK_ERROR_MS;
     long last = Epochs.at(endMs + laterMs);
     if (Epochs.at(startMs) != last) {
       note(Counter.RECORDS_COARSE_TIME);
@@ -378,7 +400,7 @@ final class FlowIntake extends StreamIntake {
           .monitorsOf(id.sender())
           .sawEntering(one, nowMs - SAMPLE_HOLD_MS, nowMs + SAMPLE_HOLD_MS, Math.max(1, rate));
     } else if (fault == null) {
-      boundUnknownInterface(one, arrival.earliestMs(), nowMs, rate);
+      boundUnknownInterface(one, arrival.earliestMs() - samples.ageMs(one), nowMs, rate);
     } else {
       refuse(fault, rate);
     }
@@ -404,6 +426,9 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void lose(Counter why) {
+    if (why == Counter.SEQUENCE_GAPS) {
+      byUptime.forget();
+    }
     spoil(why);
   }
 

@@ -81,7 +81,7 @@ final class Router {
   void bound(long fromEpoch, long toEpoch, long packets, long bytes, Counter why) {
     int rate = epochs.losses().sampling(toEpoch, settings.largestPacketBytes()).rate();
     if (rate > 1) {
-      epochs.losses().loseSamples(Math.max(epochs.first(), fromEpoch), toEpoch, packets, why);
+      epochs.losses().loseSamples(Math.max(epochs.first(), fromEpoch), toEpoch, packets, 0, why);
       // A lost sample stands for packets of the standard length.
       long jumboBytes =
           Math.min(bytes, packets * settings.largestPacketBytes())

@@ -3,29 +3,38 @@ package org.highwater.traffic.collector;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.collector.SampleSilences.Silence;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.live.RecentMaximum;
 import org.highwater.traffic.sflow.PortBalances;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes a stream of packet samples: sFlow, or IPFIX's elements 313 and 315. A sample is exported as
- * its packet passes, and belongs to the moment of its arrival. The stream has passed an epoch once
- * a datagram has arrived after the epoch was due, and no backlog follows it.
+ * Takes a stream of packet samples: sFlow, or IPFIX's elements 313 and 315. A sample belongs to the
+ * time that it states, or else to the moment of its arrival. The stream has passed an epoch once a
+ * datagram has arrived after the epoch was due, and no backlog follows it.
  */
 final class SampleIntake extends StreamIntake {
-  /**
-   * So many samples of an epoch that were cut before their ports or flags go into the bound, as
-   * lost. It is what one datagram holds, which admission leaves room for.
-   */
-  private static final int FEW_CUT_SAMPLES = 18;
+  /** What one datagram holds. Admission leaves room for the loss of so many. */
+  private static final int FEW_SAMPLES = 18;
+
+  /** Ten minutes, as for a sampling rate. */
+  private static final int JUMBOS_REMEMBERED_MS = 600_000;
 
   private final ExportStream stream;
   private final SampleSilences silences = new SampleSilences();
+  private final RecordAges ages = new RecordAges(() -> spoil(Counter.EXPORTER_STALLS));
+
+  /** The ages at which samples that state their time have arrived. */
+  private final RecentMaximum heldMs = new RecentMaximum(Epochs.LENGTH_MS);
+
+  private long lastJumboMs = Long.MIN_VALUE;
 
   /** Those in open epochs that are believed only if the port counters around them balance. */
   private final List<Silence> unexplained = new ArrayList<>();
@@ -47,7 +56,8 @@ final class SampleIntake extends StreamIntake {
 
   @Override
   void end() {
-    if (headerLagChanged()) {
+    boolean heldOverAClose = silences.stamped(stream.stampedMs());
+    if (headerLagChanged() || heldOverAClose) {
       spoil(Counter.EXPORTER_STALLS);
     }
     passedMs = arrival.earliestMs();
@@ -69,9 +79,35 @@ final class SampleIntake extends StreamIntake {
   @Override
   @Nullable Doubt silence(long drainedMs) {
     judgeSilence(drainedMs);
-    return passedMs >= router.dueMs() && !silences.isUndecided()
+    return passedMs >= router.dueMs()
+            && hasPassedHeldSamples()
+            && !silences.isUndecided(router.dueMs())
         ? null
         : new Doubt(Counter.EXPORTER_SILENCES, id, router.delay.patienceMs());
+  }
+
+  /** Whether the first open epoch's samples have come, if they are as old as recent ones. */
+  boolean hasPassedHeldSamples() {
+    return arrival.earliestMs() - heldMs.get() >= Epochs.closeMs(epochs.first());
+  }
+
+  /** How long before its arrival a sample says that it was taken; 0 if it does not say. */
+  long ageMs(RecordBatch one) {
+    if (one.timeMs[0] <= 0) {
+      return 0;
+    }
+    long ageMs =
+        !settings.stampByArrival()
+                && exportMs <= arrival.latestMs() + TimeBudget.CLOCK_ERROR_MS
+                && headerAgrees(0, TimeBudget.CLOCK_ERROR_MS)
+            ? arrival.latestMs() - one.timeMs[0]
+            : ages.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
+    if (ageMs < 0 || ageMs > RecordAges.OLDEST_MS) {
+      return 0;
+    }
+    long unreadMs = arrival.latestMs() - arrival.earliestMs();
+    heldMs.add(ageMs - unreadMs, arrival.latestMs());
+    return withinOpenEpochs(ageMs);
   }
 
   @Override
@@ -93,7 +129,8 @@ final class SampleIntake extends StreamIntake {
   public void packet(RecordBatch one, int statedRate) {
     int rate = rateOf(statedRate);
     silences.sampled();
-    long timeMs = stampMs();
+    long timeMs = stampMs() - ageMs(one);
+    lastJumboMs = isJumbo(one) ? timeMs : lastJumboMs;
     long last = Epochs.at(timeMs);
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
@@ -109,13 +146,13 @@ final class SampleIntake extends StreamIntake {
 
   @Override
   public void cutPacket(RecordBatch one, int statedRate, int cutFields) {
-    long last = Epochs.at(arrival.latestMs());
+    long last = Epochs.at(arrival.latestMs() - ageMs(one));
     int rate = rateOf(statedRate);
 
     if (rate > 1
         && scalingFault(one, rate) == null
         && last >= epochs.first()
-        && losses.lostSamples(last) < FEW_CUT_SAMPLES) {
+        && losses.lostSamples(last) < FEW_SAMPLES) {
       doubtfulPacket(one, statedRate, Counter.FRAMES_FIELDS_CUT);
     } else {
       note(Counter.FRAMES_FIELDS_CUT);
@@ -128,7 +165,7 @@ final class SampleIntake extends StreamIntake {
   @Override
   public void doubtfulPacket(RecordBatch one, int statedRate, Counter why) {
     int rate = rateOf(statedRate);
-    long epoch = Epochs.at(stampMs());
+    long epoch = Epochs.at(stampMs() - ageMs(one));
     Counter fault = scalingFault(one, rate);
     silences.sampled();
     router.counters.add(why);
@@ -139,8 +176,12 @@ final class SampleIntake extends StreamIntake {
     } else {
       router.counters.add(Counter.SAMPLES_LOST);
       losses.sampler(epochs.first(), rate);
-      losses.loseSamples(epoch, epoch, 1, why);
+      losses.loseSamples(epoch, epoch, 1, isJumbo(one) ? 1 : 0, why);
     }
+  }
+
+  private static boolean isJumbo(RecordBatch one) {
+    return one.bytes[0] > InputSampling.STANDARD_PACKET_BYTES;
   }
 
   @Override
@@ -162,7 +203,12 @@ final class SampleIntake extends StreamIntake {
   public void loseSamplesSince(long sinceMs, Counter why, long samples) {
     router.counters.add(why);
     router.counters.add(Counter.SAMPLES_LOST, samples);
-    long first = Math.max(epochs.first(), Epochs.at(sinceMs));
-    losses.loseSamples(first, Epochs.at(arrival.latestMs()), samples, why);
+    long first = Math.max(epochs.first(), Epochs.at(sinceMs - heldMs.get()));
+    // A lone datagram is lost by chance. A run of losses, or one sampler's, may be all of one
+    // flood.
+    boolean mayPickJumbos =
+        why != Counter.SEQUENCE_GAPS && lastJumboMs > sinceMs - JUMBOS_REMEMBERED_MS;
+    long jumbos = mayPickJumbos ? samples : Math.max(0, samples - FEW_SAMPLES);
+    losses.loseSamples(first, Epochs.at(arrival.latestMs()), samples, jumbos, why);
   }
 }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * lost packets that it never counted, and its samples arrive in the wrong epoch.
  *
  * <p>sFlow lets an agent hold a sample for a second. So a silence that is unusual for the stream
- * shows a hold-up only if it is well over that, or if a backlog follows it.
+ * shows a hold-up only if it is well over that, if a backlog follows it, or if datagrams follow
+ * that were stamped during it.
  */
 final class SampleSilences {
   /** A shorter silence moves no more traffic than the error that clocks are allowed. */
@@ -32,6 +33,9 @@ final class SampleSilences {
 
   /** Chosen, not measured: the samples in a datagram are averaged over about so many. */
   private static final int AVERAGED_DATAGRAMS = 8;
+
+  /** Stamps that are closer may be one uptime, which was set against this host's clock anew. */
+  private static final int LEAST_STEP_MS = 20;
 
   /**
    * A silence that shows a hold-up.
@@ -56,6 +60,14 @@ final class SampleSilences {
   /** Waits for the end of the burst that follows it. */
   private @Nullable Gap open;
 
+  /** The last unusual gap, for as long as datagrams that it held up may follow. */
+  private @Nullable Gap recent;
+
+  /** Of the first datagram that was stamped during that gap. */
+  private long firstHeldStampMs;
+
+  private long lastStampMs;
+
   /** Takes a datagram that arrived between these times. {@link #take} must be asked first. */
   void heard(long afterMs, long nowMs) {
     long gapMs = gapsMs.count() == 0 ? 0 : Math.max(0, afterMs - lastMs);
@@ -65,11 +77,32 @@ final class SampleSilences {
       burstDatagrams = 0;
       burstSamples = 0;
       open = unusual(gapMs, nowMs);
+      if (open != null || (recent != null && nowMs > recent.untilMs() + LONG_MS)) {
+        recent = open;
+        firstHeldStampMs = Long.MAX_VALUE;
+      }
     }
     gapsMs.add(open == null ? gapMs : 0, nowMs);
     samplesEach -= samplesEach / AVERAGED_DATAGRAMS;
     burstDatagrams++;
     lastMs = nowMs;
+  }
+
+  /**
+   * Takes the time at which the last datagram was stamped, and says whether it shows that samples
+   * were held over a close. One stale stamp shows nothing, since an uptime may advance in seconds.
+   */
+  boolean stamped(long stampMs) {
+    lastStampMs = stampMs;
+    if (recent == null || stampMs <= recent.fromMs() || stampMs >= lastMs - SHORTEST_MS) {
+      return false;
+    }
+    firstHeldStampMs = Math.min(firstHeldStampMs, stampMs);
+    long stepMs = stampMs - firstHeldStampMs;
+    return stepMs > LEAST_STEP_MS
+        && stepMs < 1_000 - SHORTEST_MS
+        && firstHeldStampMs
+            < Math.min(recent.untilMs(), Epochs.startMs(Epochs.at(lastMs))) - SHORTEST_MS;
   }
 
   /** Takes a sample of the last datagram. */
@@ -96,8 +129,8 @@ final class SampleSilences {
   }
 
   /** Whether a backlog may still show the last gap to have been a hold-up. */
-  boolean isUndecided() {
-    return open != null;
+  boolean isUndecided(long dueMs) {
+    return open != null || (recent != null && lastStampMs < dueMs - SHORTEST_MS);
   }
 
   /**

@@ -3,6 +3,7 @@ package org.highwater.traffic.collector;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
@@ -128,6 +129,12 @@ abstract class StreamIntake implements ExportSink {
       spoil(Counter.LISTENER_STALLS);
     }
     return arrival.latestMs();
+  }
+
+  /** Lowers an age that puts its record in a finalized epoch by no more than clocks may differ. */
+  final long withinOpenEpochs(long ageMs) {
+    long openMs = Math.max(0, arrival.latestMs() - Epochs.startMs(epochs.first()));
+    return ageMs - openMs <= TimeBudget.CLOCK_ERROR_MS ? Math.min(ageMs, openMs) : ageMs;
   }
 
   /** Whether the datagram can have arrived this long after its header's time, if it has one. */

@@ -29,6 +29,11 @@ public interface ExportStream {
    */
   default void join(ExportStream sibling) {}
 
+  /** When the last datagram was stamped, by this host's clock; the largest if not known. */
+  default long stampedMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Null unless the exporter sends its ports' counters. */
   default @Nullable PortBalances portBalances() {
     return null;

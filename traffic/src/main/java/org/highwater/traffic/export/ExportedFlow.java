@@ -22,4 +22,9 @@ public record ExportedFlow(
     int endReason,
     int absentFields,
     boolean mayBeFragment,
-    boolean inWholeSeconds) {}
+    boolean inWholeSeconds) {
+  /** The end on the clock of {@link #startStamp}; negative if the record has no such times. */
+  public long endStamp() {
+    return durationMs == ExportSink.NO_TIME ? ExportSink.NO_TIME : startStamp + durationMs;
+  }
+}

@@ -104,6 +104,21 @@ final class FlowClock {
     return ExportSink.NO_TIME;
   }
 
+  /** When a packet was sampled, or {@link ExportSink#NO_TIME} unless that is stated finely. */
+  static long sampledMs(Template template, byte[] bytes, int at) {
+    long observedMs =
+        fineMs(
+            template,
+            bytes,
+            at,
+            Element.OBSERVED_MS,
+            Element.OBSERVED_MICROS,
+            Element.OBSERVED_NANOS);
+    return observedMs != ExportSink.NO_TIME
+        ? observedMs
+        : fineMs(template, bytes, at, Element.END_MS, Element.END_MICROS, Element.END_NANOS);
+  }
+
   /** {@link ExportSink#NO_TIME} if the record does not say. */
   static long durationMs(Template template, byte[] bytes, int at) {
     long durationMs = template.value(Element.DURATION_MS, bytes, at);
@@ -194,13 +209,21 @@ final class FlowClock {
       Element micros,
       Element nanos,
       Element seconds) {
+    long fineMs = fineMs(template, bytes, at, millis, micros, nanos);
+    return fineMs == ExportSink.NO_TIME && template.has(seconds)
+        ? template.value(seconds, bytes, at) * 1000
+        : fineMs;
+  }
+
+  private static long fineMs(
+      Template template, byte[] bytes, int at, Element millis, Element micros, Element nanos) {
     if (template.has(millis)) {
       return template.value(millis, bytes, at);
     }
     if (template.has(micros) || template.has(nanos)) {
       return ofNtp(template.value(template.has(micros) ? micros : nanos, bytes, at));
     }
-    return template.has(seconds) ? template.value(seconds, bytes, at) * 1000 : ExportSink.NO_TIME;
+    return ExportSink.NO_TIME;
   }
 
   private static long ofNtp(long stamp) {

@@ -279,10 +279,22 @@ final class FlowStream implements ExportStream {
     if (place != null && template.describesTraffic()) {
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
       facts.exportsIpv6 |= Header.isV6(one.header[0]);
-      sink.flow(one, describe(id, template, bytes, at, rate, false, sink), place);
+      sink.flow(
+          one,
+          describe(
+              id,
+              template,
+              bytes,
+              at,
+              rate,
+              FlowClock.durationMs(template, bytes, at),
+              false,
+              sink),
+          place);
       readReverse(id, template, bytes, at, rate, leaving, sink);
     } else if (place != null) {
-      Outcome outcome = template.appendPacket(bytes, at, ExportSink.NO_TIME, one);
+      Outcome outcome =
+          template.appendPacket(bytes, at, FlowClock.sampledMs(template, bytes, at), one);
       if (outcome.hasRecord()) {
         sink.sampledAt(one, rate, place);
       }
@@ -304,22 +316,46 @@ final class FlowStream implements ExportStream {
     if (!template.has(Element.REVERSE_PACKETS) || !template.has(Element.REVERSE_BYTES)) {
       sink.lose(Counter.SETS_UNUSABLE);
     } else if (edges.isAll() && !leaving) {
-      one.size = 0;
-      template.appendReverse(bytes, at, clock.endMs(template, bytes, at), one);
-      sink.flow(one, describe(id, template, bytes, at, rate, true, sink), Place.EDGE);
+      passReverse(id, template, bytes, at, rate, Place.EDGE, sink);
     } else if (!template.has(Element.EGRESS_INTERFACE)
         || edges.contains(template.value(Element.EGRESS_INTERFACE, bytes, at))) {
       // That interface's own monitor may or may not export the same packets.
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
+    } else if (template.value(Element.EGRESS_INTERFACE, bytes, at) == 0) {
+      passReverse(id, template, bytes, at, rate, Place.UNKNOWN_INTERFACE, sink);
     }
+  }
+
+  /** It has the first direction's start and end, unless it states its own. */
+  private void passReverse(
+      int id, Template template, byte[] bytes, int at, int rate, Place place, ExportSink sink) {
+    long forwardEndMs = clock.endMs(template, bytes, at);
+    long durationMs = FlowClock.durationMs(template, bytes, at);
+    long startMs = template.value(Element.REVERSE_START_MS, bytes, at);
+    long endMs = template.value(Element.REVERSE_END_MS, bytes, at);
+    endMs = endMs > 0 ? endMs : forwardEndMs;
+    if (startMs > 0 && endMs > 0) {
+      durationMs = FlowClock.plausible(endMs - startMs);
+    } else if (durationMs >= 0 && forwardEndMs > 0) {
+      durationMs = FlowClock.plausible(durationMs + endMs - forwardEndMs);
+    }
+    one.size = 0;
+    template.appendReverse(bytes, at, endMs, one);
+    sink.flow(one, describe(id, template, bytes, at, rate, durationMs, true, sink), place);
   }
 
   /** Completes the flow that was just appended, and gives the rest of what its record says. */
   private ExportedFlow describe(
-      int id, Template template, byte[] bytes, int at, int rate, boolean reverse, ExportSink sink) {
+      int id,
+      Template template,
+      byte[] bytes,
+      int at,
+      int rate,
+      long durationMs,
+      boolean reverse,
+      ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
     long endMs = one.timeMs[0];
-    long durationMs = FlowClock.durationMs(template, bytes, at);
     long start = FlowClock.startStamp(template, bytes, at, endMs - durationMs);
     StampResolution resolution = resolutions.computeIfAbsent(id, unused -> new StampResolution());
     if (durationMs != ExportSink.NO_TIME

@@ -63,7 +63,9 @@ final class NetflowV5Stream implements ExportStream {
     int uptimeMs = i32(datagram, 4);
     long exportMs = u32(datagram, 8) * 1000 + u32(datagram, 12) / 1_000_000;
     // The two bits above the rate name the sampler's mode, which many exporters leave at 0.
-    int rate = u16(datagram, 22) & 0x3fff;
+    // A rate from 16,384 up runs into them, which only the operator's promise shows.
+    int sampling = u16(datagram, 22);
+    int rate = sampling == sink.promisedRate() ? sampling : sampling & 0x3fff;
     sink.exported(u32(datagram, 8) * 1000);
     if (rate != lastRate) {
       sink.rateChanged(lastRate, rate);

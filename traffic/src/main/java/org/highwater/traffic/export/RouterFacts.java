@@ -30,6 +30,9 @@ final class RouterFacts {
   /** Whether a template of records in any domain has had a place for a sampler. */
   boolean samplersAreNamed;
 
+  /** Whether packets pass several selectors in turn, so that no one selector's rate is theirs. */
+  boolean chainsSelectors;
+
   boolean exportsIpv6;
 
   private boolean namesInterfaces;

@@ -110,6 +110,7 @@ final class SamplingRates {
   void learn(Templates templates) {
     samplersAreNamed |= templates.any(each -> !each.isOptions() && samplerElement(each) != null);
     router.samplersAreNamed |= samplersAreNamed;
+    router.chainsSelectors |= templates.any(Template::chainsSelectors);
     carriesTraffic |= templates.any(each -> each.describesTraffic() || each.describesPackets());
     hasTemplateOfRates =
         templates.any(each -> each.isOptions() && RATES.stream().anyMatch(each::has));
@@ -163,6 +164,9 @@ final class SamplingRates {
     }
     if (rate != UNSTATED_RATE) {
       return rate;
+    }
+    if (router.chainsSelectors) {
+      return UNUSABLE_RATE;
     }
     Statement found = named(template, bytes, at);
     if (found == null && !byTemplate.isEmpty()) {

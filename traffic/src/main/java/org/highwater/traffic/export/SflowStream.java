@@ -99,6 +99,11 @@ final class SflowStream implements ExportStream {
   }
 
   @Override
+  public long stampedMs() {
+    return lag.stampedMs();
+  }
+
+  @Override
   public boolean read(byte[] datagram, int length, ExportSink sink) {
     Xdr xdr = new Xdr(datagram, length);
     readAgent(xdr);

@@ -60,6 +60,9 @@ public enum Element {
   FRAME_SIZE(312),
   IP_SECTION(313, Element.ANY_LENGTH),
   FRAME_SECTION(315, Element.ANY_LENGTH),
+  OBSERVED_MS(323),
+  OBSERVED_MICROS(324, 8),
+  OBSERVED_NANOS(325, 8),
   FLOW_SELECTOR_ALGORITHM(390),
   FLOW_SPACING(397),
   FLOW_TIME_SPACING(399),
@@ -72,7 +75,9 @@ public enum Element {
   IGNORED_FRAMES(433),
   REVERSE_BYTES(Element.REVERSE + 1),
   REVERSE_PACKETS(Element.REVERSE + 2),
-  REVERSE_TCP_FLAGS(Element.REVERSE + 6);
+  REVERSE_TCP_FLAGS(Element.REVERSE + 6),
+  REVERSE_START_MS(Element.REVERSE + 152),
+  REVERSE_END_MS(Element.REVERSE + 153);
 
   /** Added to the number of an element for the other direction of a biflow (RFC 5103). */
   static final int REVERSE = 512;
@@ -81,7 +86,7 @@ public enum Element {
 
   static final int COUNT = values().length;
 
-  private static final Element[] BY_NUMBER = new Element[REVERSE_TCP_FLAGS.number + 1];
+  private static final Element[] BY_NUMBER = new Element[REVERSE_END_MS.number + 1];
 
   static {
     for (Element element : values()) {

@@ -10,14 +10,27 @@ import org.highwater.core.time.TimeBudget;
  * thing explains them: an exporter that cuts all its flows on a timer, as it sends them. A flow
  * that ended before an earlier export rules that out. So do uptimes of whole seconds, and times of
  * whole seconds of which none was ever that of its own export.
+ *
+ * <p>A wrap, a restart or a correction moves a coarse clock to another point of the second too. So
+ * unless a flow's duration has shown a fraction, the proof lapses when stamps keep to one point
+ * again.
  */
 public final class StampResolution {
   private static final int SECOND_MS = 1_000;
   private static final int UNSEEN = -1;
 
-  /** The point in the second of the first stamp. */
+  /** A clock of hundredths gives so many new stamps in a row at one point once in 10 billion. */
+  private static final int LAPSE_STAMPS = 5;
+
+  /** Chosen, not measured: a correction of the clock changes a flow's duration by no more. */
+  private static final int SLEW_MS = 2;
+
+  /** The point in the second of the last stamp. */
   private int phaseMs = UNSEEN;
 
+  private int stampsInPhase;
+  private long newestInPhase;
+  private boolean sawFraction;
   private boolean fine;
   private boolean believedADuration;
   private boolean endedBeforeAnExport;
@@ -34,16 +47,30 @@ public final class StampResolution {
    */
   public boolean observe(long start, long end, boolean uptimes, boolean atExport, long arrivalMs) {
     phaseMs = phaseMs == UNSEEN ? Math.floorMod(start, SECOND_MS) : phaseMs;
-    fine |= Math.floorMod(start, SECOND_MS) != phaseMs || Math.floorMod(end, SECOND_MS) != phaseMs;
+    sawFraction |= Math.floorMod(end - start + SLEW_MS, SECOND_MS) > 2 * SLEW_MS;
+    // Uptimes wrap at 32 bits.
+    int advanceMs = newestEnd == Long.MIN_VALUE ? 1 : (int) (end - newestEnd);
+    if (Math.floorMod(start, SECOND_MS) != phaseMs || Math.floorMod(end, SECOND_MS) != phaseMs) {
+      fine = true;
+      phaseMs = Math.floorMod(end, SECOND_MS);
+      stampsInPhase = 0;
+      newestInPhase = end;
+    } else if (end > newestInPhase && stampsInPhase < LAPSE_STAMPS) {
+      newestInPhase = end;
+      stampsInPhase++;
+      fine &= sawFraction || stampsInPhase < LAPSE_STAMPS;
+    }
     ofUptimes = uptimes;
     endedAtItsExport |= atExport;
     // A fresh stamp that is earlier than the last shows a clock that was set back.
-    if (end > newestEnd || (atExport && end < newestEnd)) {
+    if (advanceMs > 0 || (atExport && advanceMs < 0)) {
       newestEnd = end;
       newestArrivalMs = arrivalMs;
     }
     endedBeforeAnExport |=
-        end < newestEnd || arrivalMs - newestArrivalMs > TimeBudget.CLOCK_ERROR_MS;
+        end != newestEnd || arrivalMs - newestArrivalMs > TimeBudget.CLOCK_ERROR_MS;
+    // Only what is seen at the present point speaks against a timer.
+    endedBeforeAnExport &= !fine || stampsInPhase > 0;
     boolean misjudged = believedADuration && isWholeSeconds();
     believedADuration = !isWholeSeconds() && (believedADuration || end > start);
     return misjudged;

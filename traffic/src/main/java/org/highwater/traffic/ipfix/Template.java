@@ -6,6 +6,7 @@ import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u8;
 
 import java.util.Arrays;
+import java.util.Collections;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -53,6 +54,7 @@ public final class Template {
 
   private final int scopes;
   private final long scopeKind;
+  private final boolean chainsSelectors;
 
   /** Of the record last located. */
   private int scopeBytes;
@@ -67,6 +69,7 @@ public final class Template {
     this.scopeKind = scopeKind;
     this.id = id;
     this.options = options;
+    chainsSelectors = Collections.frequency(Arrays.asList(elements), Element.SELECTOR_ID) > 1;
     Arrays.fill(word, -8);
     boolean varies = false;
     int offset = 0;
@@ -140,6 +143,11 @@ public final class Template {
   /** Whether its options are about the whole exporting device, and not one domain of it. */
   public boolean isAboutDevice() {
     return has(Element.EXPORTER);
+  }
+
+  /** Whether it names several selectors that a packet passes in turn (RFC 5476). */
+  public boolean chainsSelectors() {
+    return chainsSelectors;
   }
 
   /** Whether its records only log address translations, and count no packet. */
@@ -299,6 +307,10 @@ public final class Template {
     if (v4 == 0 || v6 == 0) {
       return v6 != 0 || (v4 == 0 && version == 6);
     }
+    if (isMapped(Element.SRC_V6, Element.SRC_V4, bytes, at)
+        && isMapped(Element.DST_V6, Element.DST_V4, bytes, at)) {
+      return false;
+    }
     // An exporter lists outer headers first.
     boolean v6First = word(Element.SRC_V6) < word(Element.SRC_V4);
     if (version == (v6First ? 6 : 4)) {
@@ -309,6 +321,12 @@ public final class Template {
       case IPV6_INSIDE -> false;
       default -> version == 6 || (version != 4 && v6First);
     };
+  }
+
+  /** Whether the IPv6 address only repeats the IPv4 one, as ::ffff:a.b.c.d. */
+  private boolean isMapped(Element v6, Element v4, byte[] bytes, int at) {
+    return high(v6, bytes, at) == 0
+        && value(v6, bytes, at) == (0xffffL << 32 | value(v4, bytes, at));
   }
 
   private long high(Element address, byte[] bytes, int at) {

@@ -24,6 +24,7 @@ public final class EpochLossTracker {
     long jumboBytes;
     long samples;
     long lostSamples;
+    long lostJumbos;
     long latestEndMs;
 
     @SuppressWarnings("NullAway.Init")
@@ -97,10 +98,14 @@ public final class EpochLossTracker {
     lastRate = Math.max(lastRate, rate);
   }
 
-  public void loseSamples(long first, long last, long samples, Counter why) {
+  /**
+   * @param jumbos how many of them the bound must take for jumbo packets
+   */
+  public void loseSamples(long first, long last, long samples, long jumbos, Counter why) {
     for (long epoch = Math.max(first, last - REMEMBERED_EPOCHS); epoch <= last; epoch++) {
       Entry entry = entry(epoch);
       entry.lostSamples = Math.min(Integer.MAX_VALUE, entry.lostSamples + samples);
+      entry.lostJumbos = Math.min(entry.lostSamples, entry.lostJumbos + jumbos);
       entry.lossCause = why;
     }
   }
@@ -131,8 +136,8 @@ public final class EpochLossTracker {
     }
     Entry entry = find(epoch);
     long lostPackets = entry.lostSamples * rate;
-    long lostJumboBytes =
-        lostMuch(entry) ? (long) Math.min(0x1p61, (double) lostPackets * largestPacketBytes) : 0;
+    long lostJumbos = lostMuch(entry) ? lostPackets : entry.lostJumbos * rate;
+    long lostJumboBytes = (long) Math.min(0x1p61, (double) lostJumbos * largestPacketBytes);
     return new InputSampling(
         rate, largestPacketBytes, entry.jumboBytes + lostJumboBytes, lostPackets);
   }

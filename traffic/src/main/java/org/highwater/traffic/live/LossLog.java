@@ -85,7 +85,8 @@ public final class LossLog {
       case PORTS_UNBALANCED ->
           "sample that port on ingress only, at the rate that its samples state. If it is not at the edge, or its samples name its bundle or its members, leave it out of edge_interfaces and restart the switch";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
-      case EXPORTER_DROPS -> "the agent drops samples; have it sample fewer packets";
+      case EXPORTER_DROPS ->
+          "the agent drops samples, or does not sample at the rate that it states; have it sample fewer packets";
       case EXPORTER_SILENCES ->
           "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
               + " correct streams, delete the switch's .streams file and restart the switch";

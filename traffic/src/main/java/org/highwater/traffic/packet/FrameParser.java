@@ -16,7 +16,7 @@ public final class FrameParser {
 
   static final int IPV4 = 0x0800;
   static final int IPV6 = 0x86dd;
-  private static final int MPLS = 0x8847;
+  static final int MPLS = 0x8847;
   private static final int MPLS_MULTICAST = 0x8848;
 
   public enum Outcome {

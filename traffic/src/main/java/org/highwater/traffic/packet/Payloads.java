@@ -21,6 +21,9 @@ final class Payloads {
   /** Chosen by judgement: the padding of the shortest packet, a checksum and a tap's timestamp. */
   private static final int LONGEST_TRAILER = 64;
 
+  private static final int PPPOE_DISCOVERY = 0x8863;
+  private static final int PPPOE_SESSION = 0x8864;
+  private static final int PPPOE_VERSION_AND_TYPE = 0x11;
   private static final int ARP = 0x0806;
   private static final long ARP_FOR_IPV4_ON_ETHERNET = 0x0001_0800;
 
@@ -96,8 +99,20 @@ final class Payloads {
           u8(bytes, at) >>> 4 == 6
               && (wireEnd == UNKNOWN_END || fills(type, bytes, at, end, wireEnd));
       case ARP -> u32(bytes, at) == ARP_FOR_IPV4_ON_ETHERNET;
+      case PPPOE_DISCOVERY, PPPOE_SESSION ->
+          u8(bytes, at) == PPPOE_VERSION_AND_TYPE
+              && (wireEnd == UNKNOWN_END || fills(at + 6L + u16(bytes, at + 4), wireEnd));
+      case FrameParser.MPLS -> isLabelledIp(bytes, at, end, wireEnd);
       default -> false;
     };
+  }
+
+  private static boolean isLabelledIp(byte[] bytes, int start, int end, long wireEnd) {
+    int at = start + 4;
+    while (at < end && (bytes[at - 2] & 1) == 0) {
+      at += 4;
+    }
+    return at < end && (IpParser.isSoundV4(bytes, at, end) || fills(IPV6, bytes, at, end, wireEnd));
   }
 
   /**
@@ -159,7 +174,10 @@ final class Payloads {
 
   /** Whether the packet leaves only room for padding and a trailer in its frame. */
   private static boolean fills(int type, byte[] bytes, int at, int end, long wireEnd) {
-    long packetEnd = endsAt(type, bytes, at, end);
+    return fills(endsAt(type, bytes, at, end), wireEnd);
+  }
+
+  private static boolean fills(long packetEnd, long wireEnd) {
     return packetEnd <= wireEnd && wireEnd - packetEnd <= LONGEST_TRAILER;
   }
 

@@ -28,6 +28,9 @@ final class PortBalance {
   private static final int FEWEST_READINGS = 3;
   private static final int MOST_READINGS = 128;
 
+  /** Chosen, not measured: a port that has been idle for so long since its fault is out of use. */
+  private static final int IDLE_FAULT_MS = 60_000;
+
   /** Samples' times are remembered to within this. */
   private static final int STEP_MS = 250;
 
@@ -71,6 +74,7 @@ final class PortBalance {
   private long rate;
   private @Nullable PortCounters last;
   private @Nullable String fault;
+  private long faultMs;
 
   /**
    * @param watchedFromMs no sample that arrived since then has been missed
@@ -171,6 +175,7 @@ final class PortBalance {
                     end.accepted - start.accepted,
                     end.arrivalMs - start.arrivalMs,
                     end.sampled - start.sampled);
+        faultMs = end.arrivalMs;
         readings.removeIf(each -> each.arrivalMs < end.arrivalMs);
         return;
       }
@@ -178,7 +183,9 @@ final class PortBalance {
         double due = (end.accepted - start.accepted) / unit;
         boolean agrees =
             Math.abs((end.sampled - start.sampled) / unit - due) <= TOLERANCE * due + 1;
-        fault = agrees ? null : fault;
+        // An idle port, or one whose counters are cached, shows nothing of its sampler.
+        boolean shown = end.sampled > start.sampled || end.arrivalMs - faultMs >= IDLE_FAULT_MS;
+        fault = agrees && shown ? null : fault;
       }
     }
   }

@@ -7,7 +7,9 @@ package org.highwater.traffic.sflow;
  *
  * <p>Two one-sided CUSUM tests (Page 1954) watch the shortfall: one finds a loss of over 10% after
  * about 100 samples, and one a loss of over 1% after about 700. Gaps between random samples are
- * exponential, so by Wald's approximation either is wrong less than once in a billion samples.
+ * exponential, so by Wald's approximation either is wrong less than once in a billion samples. A
+ * third finds a burst of about 30, which is counted. A fourth finds a surplus of over 10%, which
+ * shows that the sampler's rate is finer than it states.
  */
 final class SamplePool {
   private static final double[] ALLOWED_PARTS = {0.1, 0.01};
@@ -16,7 +18,23 @@ final class SamplePool {
   /** An alarm leaves this part of the limit, so that a loss which goes on soon raises the next. */
   private static final double KEPT_PART = 0.8;
 
+  private static final double BURST_ALLOWED_PART = 1;
+  private static final double BURST_LIMIT = 26;
+
+  /**
+   * What one sample's pool shows.
+   *
+   * @param lost the samples that a burst of losses has taken
+   * @param unbalanced whether too few or too many have come for a long time
+   */
+  record Finding(long lost, boolean unbalanced) {
+    static final Finding NONE = new Finding(0, false);
+  }
+
   private final double[] shortfalls = new double[LIMITS.length];
+  private double burst;
+  private double lostInBurst;
+  private double surplus;
   private int lastPool;
   private long lastRate;
   private long lastBreaks = -1;
@@ -26,22 +44,64 @@ final class SamplePool {
   private boolean coarse;
 
   /**
-   * Takes the sampler's next sample, and says whether too few have come.
+   * Takes the sampler's next sample.
    *
    * @param dropped the samples that the agent says it has dropped since the last
    * @param breaks changes whenever datagrams are lost, which is accounted for elsewhere
    */
-  boolean isShort(int pool, long rate, long dropped, long breaks) {
+  Finding follow(int pool, long rate, long dropped, long breaks) {
     accounted += 1 + dropped;
     int packets = pool - lastPool;
     boolean comparable = breaks == lastBreaks && rate == lastRate && rate > 0 && packets >= 0;
     if (comparable && packets == 0) {
       // Some agents read the pool only now and then, and some leave it at 0.
       coarse = true;
+      return Finding.NONE;
+    }
+    Finding finding = Finding.NONE;
+    if (comparable) {
+      boolean tooFew = isShort(packets, rate);
+      boolean tooMany = hasSurplus(packets, rate);
+      finding = new Finding(coarse ? 0 : lostInBurst(packets, rate), tooFew || tooMany);
+    }
+    lastPool = pool;
+    lastRate = rate;
+    lastBreaks = breaks;
+    accounted = 0;
+    return finding;
+  }
+
+  /** Where every packet is a sample, no shortfall is chance. */
+  private long lostInBurst(int packets, long rate) {
+    double missing = (double) packets / rate - accounted;
+    burst = Math.max(0, burst + missing - accounted * BURST_ALLOWED_PART);
+    lostInBurst = burst > 0 ? lostInBurst + missing : 0;
+    if (rate == 1 || burst > BURST_LIMIT) {
+      long lost = (long) Math.ceil(Math.max(lostInBurst, missing));
+      burst = 0;
+      lostInBurst = 0;
+      return lost;
+    }
+    return 0;
+  }
+
+  private boolean hasSurplus(int packets, long rate) {
+    if (packets <= accounted) {
+      // A pool that counts samples or datagrams, and not packets, says nothing about the rate.
       return false;
     }
+    double due = (double) packets / rate;
+    surplus = Math.max(coarse ? -due : 0, surplus + accounted * (1 - ALLOWED_PARTS[0]) - due);
+    if (surplus <= LIMITS[0] + accounted) {
+      return false;
+    }
+    surplus = KEPT_PART * LIMITS[0] + accounted;
+    return true;
+  }
+
+  private boolean isShort(int packets, long rate) {
     boolean tooFew = false;
-    for (int test = 0; comparable && test < LIMITS.length; test++) {
+    for (int test = 0; test < LIMITS.length; test++) {
       double missing = (double) packets / rate - accounted * (1 + ALLOWED_PARTS[test]);
       // The last step of a coarse pool is judged only at the next, when its samples have come.
       double unjudged = coarse ? (double) packets / rate : 0;
@@ -52,10 +112,6 @@ final class SamplePool {
         tooFew = true;
       }
     }
-    lastPool = pool;
-    lastRate = rate;
-    lastBreaks = breaks;
-    accounted = 0;
     return tooFew;
   }
 }

@@ -26,7 +26,7 @@ public final class Samplers {
    * What a sample shows of the time since its sampler's last, which arrived at {@code sinceMs}.
    *
    * @param skipped the numbers between the two
-   * @param dropped by the agent's own count
+   * @param dropped by the agent's own count, or by its pool
    * @param mayBeRepeated whether this sample's number has been passed already
    * @param unbounded why an unknown number of samples may be lacking too; usually null
    */
@@ -80,8 +80,9 @@ public final class Samplers {
     }
     long skipped = Math.max(0, step - 1L);
     long dropped = Math.max(0, sample.drops() - sampler.drops);
-    if (sampler.pool.isShort(sample.pool(), sample.rate(), skipped + dropped, breaks)
-        || sample.drops() < sampler.drops) {
+    SamplePool.Finding pool =
+        sampler.pool.follow(sample.pool(), sample.rate(), skipped + dropped, breaks);
+    if (pool.unbalanced() || sample.drops() < sampler.drops) {
       unbounded = Counter.EXPORTER_DROPS;
     }
     if (byId.size() > MAX_SAMPLERS) {
@@ -89,7 +90,7 @@ public final class Samplers {
       byId.pollFirstEntry();
       unbounded = Counter.SAMPLERS_TOO_MANY;
     }
-    Gap gap = new Gap(sampler.heardMs, skipped, dropped, behind, unbounded);
+    Gap gap = new Gap(sampler.heardMs, skipped, dropped + pool.lost(), behind, unbounded);
     sampler.number = behind ? sampler.number : sample.number();
     sampler.drops = sample.drops();
     sampler.heardMs = nowMs;

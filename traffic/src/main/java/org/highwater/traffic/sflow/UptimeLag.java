@@ -84,6 +84,11 @@ public final class UptimeLag {
     return proven;
   }
 
+  /** When the last datagram's uptime began, by this host's clock; the largest if not known. */
+  public long stampedMs() {
+    return proven ? (long) (uptimeMs + promptestMs) : Long.MAX_VALUE;
+  }
+
   /** The lag of the uptime's new value lies between these two. */
   private void tick(long leastLagMs, long mostLagMs, long nowMs) {
     promptestMs = Math.min(promptestMs, (double) mostLagMs);

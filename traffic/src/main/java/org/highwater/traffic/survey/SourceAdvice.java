@@ -39,7 +39,7 @@ public final class SourceAdvice {
     }
     List<Counter> problems = new ArrayList<>(router.problems());
     if (problems.remove(Counter.FRAMES_WITHOUT_TIME)) {
-      lines.add("  # Its flows have no usable end time, so idle ones will count late.");
+      lines.add("  # Its flows have no usable end time, so they are placed by the promptest one.");
       lines.add("  stamp_by_arrival: true");
     }
     if (streams.stream().anyMatch(each -> each.decoder.cannotShowIpv6())) {

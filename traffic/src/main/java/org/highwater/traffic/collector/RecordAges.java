@@ -1,0 +1,59 @@
+package org.highwater.traffic.collector;
+
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * Tells how long before its arrival a record ended, by a clock that runs right but may show any
+ * time. Nothing arrives before it is stamped, so the promptest stamp so far sets that clock against
+ * this host's. Ages are too low by the delay of that one stamp.
+ */
+final class RecordAges {
+  /** The clocks may drift apart by a millisecond in this long: 100 parts in a million. */
+  private static final int MS_PER_DRIFT_MS = 10_000;
+
+  /** Routers' longest default timeout, and a minute. An older stamp is of another clock. */
+  static final int OLDEST_MS = FlowTimeouts.LONGEST_ABSENCE_MS / 2 + 60_000;
+
+  private final Runnable onMisplaced;
+  private boolean known;
+  private long promptestStamp;
+  private long promptestArrivalMs;
+
+  /**
+   * @param onMisplaced is run when a stamp shows that earlier ages were too low
+   */
+  RecordAges(Runnable onMisplaced) {
+    this.onMisplaced = onMisplaced;
+  }
+
+  /** The exporter may have restarted, or its clock been set. */
+  void forget() {
+    known = false;
+  }
+
+  /** For a time on the clock of the datagram's header, which is cut to seconds. */
+  long ofTime(long timeMs, long headerMs, long arrivalMs) {
+    long mostMs = headerMs + StreamIntake.HEADER_ERROR_MS - timeMs;
+    if (mostMs < 0 || mostMs > OLDEST_MS) {
+      return 0;
+    }
+    ofUptime(Math.max(headerMs, timeMs), arrivalMs);
+    return Math.min(mostMs, ofUptime(timeMs, arrivalMs));
+  }
+
+  /** For a stamp in milliseconds, which may wrap at 32 bits. */
+  long ofUptime(long stamp, long arrivalMs) {
+    long sinceMs = arrivalMs - promptestArrivalMs;
+    int ageMs = (int) (promptestStamp + sinceMs - sinceMs / MS_PER_DRIFT_MS - stamp);
+    if (known && ageMs > 0 && ageMs <= OLDEST_MS) {
+      return ageMs;
+    }
+    if (known && Math.abs((long) ageMs) > TimeBudget.CLOCK_ERROR_MS) {
+      onMisplaced.run();
+    }
+    known = true;
+    promptestStamp = stamp;
+    promptestArrivalMs = arrivalMs;
+    return 0;
+  }
+}
