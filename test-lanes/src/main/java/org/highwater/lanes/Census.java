@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.parsers.DocumentBuilderFactory;
 import javax.xml.parsers.ParserConfigurationException;
@@ -52,12 +53,18 @@ final class Census {
   /** What is wrong, a sentence each. */
   List<String> problems(Collection<TestMethod> discovered) {
     List<String> problems = new ArrayList<>(failures);
-    for (TestMethod test : discovered) {
-      int runs = reportsByMethod.getOrDefault(test.name(), Set.of()).size();
-      if (runs != 1) {
-        problems.add(test.name() + " ran " + runs + " times.");
-      }
-    }
+    // Two classes in different packages may have the same name.
+    discovered.stream()
+        .collect(
+            Collectors.groupingBy(
+                test -> nameOf(test.className(), test.method()), Collectors.counting()))
+        .forEach(
+            (name, tests) -> {
+              int runs = reportsByMethod.getOrDefault(name, Set.of()).size();
+              if (runs != tests) {
+                problems.add(name + " ran " + runs + " times.");
+              }
+            });
     return problems;
   }
 
@@ -65,12 +72,17 @@ final class Census {
     return "%d passed, %d failed, %d skipped".formatted(passed, failures.size(), skipped);
   }
 
+  /** Without the package, which Surefire leaves out for jqwik's tests. */
+  private static String nameOf(String className, String method) {
+    return className.replaceFirst(".*[.$]", "") + "#" + method;
+  }
+
   private static boolean isReport(Path file) {
     return file.getFileName().toString().matches("TEST-.*\\.xml");
   }
 
   private void count(Element testCase, Path report) {
-    String name = testCase.getAttribute("classname") + "#" + testCase.getAttribute("name");
+    String name = nameOf(testCase.getAttribute("classname"), testCase.getAttribute("name"));
     String withoutParameters = name.split("[(\\[{]")[0];
     reportsByMethod.computeIfAbsent(withoutParameters, _ -> new HashSet<>()).add(report);
     if (has(testCase, "failure") || has(testCase, "error")) {

@@ -21,10 +21,6 @@ record TestMethod(
         "\t", uniqueId, className, method, String.join(",", tags), String.valueOf(sharesFixture));
   }
 
-  String name() {
-    return className + "#" + method;
-  }
-
   /** The outermost class, without its package. */
   String simpleClassName() {
     return className.substring(className.lastIndexOf('.') + 1).split("\\$")[0];

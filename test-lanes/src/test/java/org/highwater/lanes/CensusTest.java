@@ -26,7 +26,7 @@ class CensusTest {
   void aTestThatNoJobRanIsAProblem() throws IOException {
     report(testCase("subtracts", ""));
 
-    assertThat(problems()).containsExactly("a.SumTest#adds ran 0 times.");
+    assertThat(problems()).containsExactly("SumTest#adds ran 0 times.");
   }
 
   @Test
@@ -34,15 +34,14 @@ class CensusTest {
     report(testCase("adds", ""));
     report(testCase("adds()", ""));
 
-    assertThat(problems()).containsExactly("a.SumTest#adds ran 2 times.");
+    assertThat(problems()).containsExactly("SumTest#adds ran 2 times.");
   }
 
   @Test
   void failuresAndErrorsAreProblems() throws IOException {
     report(testCase("adds[1]", "<failure/>") + testCase("adds[2]", "<error/>"));
 
-    assertThat(problems())
-        .containsExactly("a.SumTest#adds[1] failed.", "a.SumTest#adds[2] failed.");
+    assertThat(problems()).containsExactly("SumTest#adds[1] failed.", "SumTest#adds[2] failed.");
   }
 
   @Test
@@ -51,7 +50,7 @@ class CensusTest {
         testCase("adds[1]", "<skipped>TestAbortedException: K-3: late</skipped>")
             + testCase("adds[2]", "<skipped>TestAbortedException: needs root</skipped>"));
 
-    assertThat(problems()).containsExactly("a.SumTest#adds[2] was skipped.");
+    assertThat(problems()).containsExactly("SumTest#adds[2] was skipped.");
     assertThat(census.totals()).isEqualTo("0 passed, 1 failed, 1 skipped");
   }
 
