@@ -275,4 +275,27 @@ class FlowExportLimitsTest extends ScriptedRouter {
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(5);
     assertThat(given).allMatch(row -> row.timeMs() % 1_000 == 610);
   }
+
+  /** The second of two line cards exports what it has while it works. */
+  private void exportFromTwoCards(LongPredicate hasTraffic, LongPredicate works) {
+    streams = 2;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (hasTraffic.test(ms) && works.test(ms)) {
+            export(2, FLOWS, flow(VICTIM, 1));
+          }
+        });
+  }
+
+  @Test
+  void aLineCardThatStopsMeteringAndResumesItsNumbersLooksIdle() {
+    LongPredicate outsideTheEpoch = ms -> Epochs.at(ms) != EPOCH;
+
+    assertThat(receivedIn(() -> exportFromTwoCards(ms -> true, outsideTheEpoch)))
+        .isEqualTo(receivedIn(() -> exportFromTwoCards(outsideTheEpoch, ms -> true)));
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(50);
+  }
 }

@@ -181,4 +181,24 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
 
     assertThat(missing(6)).containsExactly(3L, 4L);
   }
+
+  @Test
+  void datagramsThatAlwaysWaitForABatchArePlacedByTheirUptimes() {
+    Queue<byte[]> queue = new ArrayDeque<>();
+    run(
+        "",
+        1,
+        6,
+        ms -> {
+          agent.enter(1, ms / 5_000 == 4 ? 6 : 1);
+          queue.addAll(agent.flush(ms));
+          while (ms % 1_000 == 100 && !queue.isEmpty()) {
+            send(ms, queue.remove());
+          }
+        });
+
+    assertThat(missing(6)).doesNotContain(3L, 4L, 5L, 6L);
+    assertThat(packetsIn(4)).isEqualTo(600);
+    assertThat(packetsIn(5)).isEqualTo(100);
+  }
 }

@@ -416,4 +416,15 @@ class VendorRecordsTest extends ScriptedRouter {
 
     assertThat(counted(3, VICTIM)).isEqualTo(50 * 20_000);
   }
+
+  @Test
+  void aPacketSectionThatStandsForSeveralPacketsIsNotCountedAsOne() {
+    run(
+        30,
+        ms ->
+            export(1, FLOWS, new Fields().with(2, ms == 17_050 ? 20 : 1).with(313, Frames.TCP_V4)));
+
+    assertMissing(3, "sets_unusable");
+    assertThat(counted(4, "198.51.100.2")).isEqualTo(50);
+  }
 }

@@ -1,5 +1,7 @@
 package org.highwater.traffic.capture;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 
@@ -13,6 +15,8 @@ final class DropBounds {
   private static final int MERGED_BYTES = 65_536 + Frame.SNAPSHOT_BYTES;
 
   private static final int BIG_TCP_BYTES = 8 * 65_536;
+
+  private static final int STEP_MS = 100;
 
   /**
    * The counts so far, at one look.
@@ -31,10 +35,14 @@ final class DropBounds {
   private boolean sawShortMerged;
   private int longestBytes;
 
-  /** Captured frames that Linux may have discarded afterwards, and that explain no discard yet. */
-  private long discardable;
+  /** Frames that were captured within {@link #STEP_MS}. */
+  private static final class Step {
+    long lastMs;
+    long frames;
+  }
 
-  private long lastDiscardableMs;
+  /** Captured frames that Linux may have discarded afterwards, and that explain no discard yet. */
+  private final Deque<Step> discardable = new ArrayDeque<>();
 
   void sawMerged(int wireBytes, int shortBytes) {
     sawShortMerged |= wireBytes <= shortBytes;
@@ -43,8 +51,23 @@ final class DropBounds {
 
   /** Notes a frame that is tagged or is not IP. Linux discards such if nothing here wants them. */
   void sawDiscardable(long timeMs) {
-    discardable++;
-    lastDiscardableMs = timeMs;
+    if (discardable.isEmpty() || discardable.getLast().lastMs / STEP_MS != timeMs / STEP_MS) {
+      discardable.add(new Step());
+    }
+    discardable.getLast().frames++;
+    discardable.getLast().lastMs = timeMs;
+  }
+
+  /** Uses up as many recent frames as can explain these discards, and returns their number. */
+  private long explain(long discards, long sinceMs) {
+    discardable.removeIf(step -> step.lastMs < sinceMs);
+    long explained = 0;
+    for (Step step : discardable) {
+      long frames = Math.min(step.frames, discards - explained);
+      step.frames -= frames;
+      explained += frames;
+    }
+    return explained;
   }
 
   /** What the rings had no room for between two looks. */
@@ -60,15 +83,11 @@ final class DropBounds {
    * @param explainedSinceMs a frame that was captured before this explains no discard any more
    */
   InputLoss beforeRings(Counts before, Counts after, long explainedSinceMs) {
-    if (lastDiscardableMs < explainedSinceMs) {
-      discardable = 0;
-    }
+
     long discarded = after.card.discarded() - before.card.discarded();
     long inBacklog =
         Math.clamp(after.card.backlogDrops() - before.card.backlogDrops(), 0, discarded);
-    long explained = Math.min(discardable, discarded - inBacklog);
-    discardable -= explained;
-    long unseen = discarded - explained;
+    long unseen = discarded - explain(discarded - inBacklog, explainedSinceMs);
 
     long missed = after.card.missed() - before.card.missed();
     int packetBytes = Math.max(after.card.mtu(), InputSampling.JUMBO_PACKET_BYTES);

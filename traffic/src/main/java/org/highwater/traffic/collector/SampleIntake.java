@@ -52,12 +52,13 @@ final class SampleIntake extends StreamIntake {
     super.begin(next);
     judgeSilence(next.earliestMs());
     silences.heard(next.earliestMs(), next.latestMs());
+    heldMs.add(0, next.latestMs());
   }
 
   @Override
   void end() {
-    boolean heldOverAClose = silences.stamped(stream.stampedMs());
-    if (headerLagChanged() || heldOverAClose) {
+    boolean misplaced = silences.stamped(stream.stampedMs());
+    if (headerLagChanged() || misplaced) {
       spoil(Counter.EXPORTER_STALLS);
     }
     passedMs = arrival.earliestMs();
@@ -93,21 +94,24 @@ final class SampleIntake extends StreamIntake {
 
   /** How long before its arrival a sample says that it was taken; 0 if it does not say. */
   long ageMs(RecordBatch one) {
-    if (one.timeMs[0] <= 0) {
-      return 0;
-    }
-    long ageMs =
-        !settings.stampByArrival()
-                && exportMs <= arrival.latestMs() + TimeBudget.CLOCK_ERROR_MS
-                && headerAgrees(0, TimeBudget.CLOCK_ERROR_MS)
-            ? arrival.latestMs() - one.timeMs[0]
-            : ages.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
-    if (ageMs < 0 || ageMs > RecordAges.OLDEST_MS) {
+    long ageMs = statedAgeMs(one);
+    if (ageMs <= 0 || ageMs > RecordAges.OLDEST_MS) {
       return 0;
     }
     long unreadMs = arrival.latestMs() - arrival.earliestMs();
     heldMs.add(ageMs - unreadMs, arrival.latestMs());
     return withinOpenEpochs(ageMs);
+  }
+
+  private long statedAgeMs(RecordBatch one) {
+    if (one.timeMs[0] <= 0) {
+      return silences.holdsStampedDatagrams() ? arrival.latestMs() - stream.stampedMs() : 0;
+    }
+    return !settings.stampByArrival()
+            && exportMs <= arrival.latestMs() + TimeBudget.CLOCK_ERROR_MS
+            && headerAgrees(0, TimeBudget.CLOCK_ERROR_MS)
+        ? arrival.latestMs() - one.timeMs[0]
+        : ages.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
   }
 
   @Override

@@ -37,6 +37,9 @@ final class SampleSilences {
   /** Stamps that are closer may be one uptime, which was set against this host's clock anew. */
   private static final int LEAST_STEP_MS = 20;
 
+  /** Chosen, not measured: so long after its last sign, a habit has ended. */
+  private static final int HABIT_MS = 60_000;
+
   /**
    * A silence that shows a hold-up.
    *
@@ -68,6 +71,12 @@ final class SampleSilences {
 
   private long lastStampMs;
 
+  private long burstStampMs;
+  private long lastAfterMs;
+
+  /** Until this time the stream is taken to hold stamped datagrams in each of its batches. */
+  private long holdsStampedUntilMs = Long.MIN_VALUE;
+
   /** Takes a datagram that arrived between these times. {@link #take} must be asked first. */
   void heard(long afterMs, long nowMs) {
     long gapMs = gapsMs.count() == 0 ? 0 : Math.max(0, afterMs - lastMs);
@@ -85,24 +94,43 @@ final class SampleSilences {
     gapsMs.add(open == null ? gapMs : 0, nowMs);
     samplesEach -= samplesEach / AVERAGED_DATAGRAMS;
     burstDatagrams++;
+    lastAfterMs = afterMs;
     lastMs = nowMs;
   }
 
   /**
    * Takes the time at which the last datagram was stamped, and says whether it shows that samples
-   * were held over a close. One stale stamp shows nothing, since an uptime may advance in seconds.
+   * have been given the wrong epoch. One stale stamp shows nothing, since an uptime may advance in
+   * seconds.
    */
   boolean stamped(long stampMs) {
+    burstStampMs = burstDatagrams == 1 ? stampMs : burstStampMs;
+    boolean heldInBatch =
+        recent == null
+            && stampMs < lastAfterMs - SHORTEST_MS
+            && isFineStep(stampMs - burstStampMs - (lastMs - burstFromMs) - BURST_MS);
     lastStampMs = stampMs;
+    if (heldInBatch) {
+      boolean isNew = !holdsStampedDatagrams();
+      holdsStampedUntilMs = lastMs + HABIT_MS;
+      return isNew;
+    }
     if (recent == null || stampMs <= recent.fromMs() || stampMs >= lastMs - SHORTEST_MS) {
       return false;
     }
     firstHeldStampMs = Math.min(firstHeldStampMs, stampMs);
-    long stepMs = stampMs - firstHeldStampMs;
-    return stepMs > LEAST_STEP_MS
-        && stepMs < 1_000 - SHORTEST_MS
+    return isFineStep(stampMs - firstHeldStampMs)
         && firstHeldStampMs
             < Math.min(recent.untilMs(), Epochs.startMs(Epochs.at(lastMs))) - SHORTEST_MS;
+  }
+
+  private static boolean isFineStep(long stepMs) {
+    return stepMs > LEAST_STEP_MS && stepMs < 1_000 - SHORTEST_MS;
+  }
+
+  /** Whether its samples are better placed by their datagram's uptime than by their arrival. */
+  boolean holdsStampedDatagrams() {
+    return lastMs < holdsStampedUntilMs;
   }
 
   /** Takes a sample of the last datagram. */

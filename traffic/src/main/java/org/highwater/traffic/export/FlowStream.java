@@ -292,6 +292,11 @@ final class FlowStream implements ExportStream {
               sink),
           place);
       readReverse(id, template, bytes, at, rate, leaving, sink);
+    } else if (place != null
+        && place != Place.TRANSIT
+        && template.value(Element.PACKETS, bytes, at) > 1) {
+      // The section shows only one of the packets.
+      sink.lose(Counter.SETS_UNUSABLE);
     } else if (place != null) {
       Outcome outcome =
           template.appendPacket(bytes, at, FlowClock.sampledMs(template, bytes, at), one);

@@ -18,8 +18,11 @@ public final class CaptureBacklog {
    */
   private static final int MOST_FRAMES = 100_000;
 
-  /** So few fit in the pipe alone, and a hole after them is a quiet link. */
+  /** So few fit in the pipe alone, and a hole after them may be a quiet link. */
   private static final int FEW_FRAMES = 128;
+
+  /** Random frames leave a hole that is worth so many about once in 500 million. */
+  private static final int FEWEST_MISSED_FRAMES = 20;
 
   /** A hundredth of an epoch. */
   private static final int HOLE_MS = 50;
@@ -43,6 +46,7 @@ public final class CaptureBacklog {
   private final Deque<Step> steps = new ArrayDeque<>();
 
   private final long[] recentReadsMs = new long[FEW_FRAMES + 1];
+  private final long[] recentTimesMs = new long[FEW_FRAMES + 1];
   private long frames;
 
   /** What every frame is late by is the way here, or the writer's clock, and no backlog. */
@@ -69,6 +73,7 @@ public final class CaptureBacklog {
     while (!steps.isEmpty() && (steps.getFirst().readMs < timeMs || steps.size() > 2 * STEPS)) {
       steps.removeFirst();
     }
+    recentTimesMs[(int) (frames % recentTimesMs.length)] = timeMs;
     recentReadsMs[(int) (frames++ % recentReadsMs.length)] = readMs;
     leastLagMs = Math.max(0, Math.min(leastLagMs, readMs - timeMs));
     heldUpUntilMs = readMs - timeMs > leastLagMs + delayMs ? readMs : heldUpUntilMs;
@@ -89,7 +94,16 @@ public final class CaptureBacklog {
   /** Whether frames may have been dropped after the last one, if there is none until this time. */
   public boolean mayHaveDroppedBefore(long nextMs) {
     boolean full = !steps.isEmpty() && frames - steps.getFirst().framesBefore > MOST_FRAMES;
-    boolean hole = lastMs < heldUpUntilMs && Math.min(nextMs, lastReadMs) - lastMs > HOLE_MS;
-    return full || (hole && recentReadsMs[(int) (frames % recentReadsMs.length)] > lastMs);
+    long holeMs = Math.min(nextMs, lastReadMs) - lastMs;
+    boolean hole = lastMs < heldUpUntilMs && holeMs > HOLE_MS;
+    boolean manyWaited = recentReadsMs[(int) (frames % recentReadsMs.length)] > lastMs;
+    return full || (hole && (manyWaited || isBeyondChance(holeMs)));
+  }
+
+  /** With its default snapshot length, tcpdump's buffer is full after a few frames. */
+  private boolean isBeyondChance(long holeMs) {
+    long gaps = Math.min(frames - 1, FEW_FRAMES);
+    long spanMs = lastMs - recentTimesMs[(int) ((frames - 1 - gaps) % recentTimesMs.length)];
+    return gaps >= FEWEST_MISSED_FRAMES && holeMs * gaps >= FEWEST_MISSED_FRAMES * spanMs;
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.traffic.sflow;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Map;
@@ -21,7 +23,9 @@ final class PortBalance {
   /** The second for which sFlow lets an agent hold anything, and the error allowed to clocks. */
   static final int HOLD_MS = 1_250;
 
-  /** Chosen, not measured: a router refreshes its cache of counters at least so often. */
+  /**
+   * Chosen, not measured: counters are no older, unless they have been seen to stand still longer.
+   */
   private static final int STALE_MS = 10_000;
 
   private static final int WINDOW_MS = 60_000;
@@ -56,6 +60,7 @@ final class PortBalance {
     private long sampledByFresh;
     private long sampled;
     private long sampledAfter;
+    private long sampledByHold;
 
     /** The agent's lost samples, at the reading before. */
     private long lostBefore;
@@ -75,6 +80,11 @@ final class PortBalance {
   private @Nullable PortCounters last;
   private @Nullable String fault;
   private long faultMs;
+
+  /** The first reading that had the present count of packets. */
+  private @Nullable Reading lastChange;
+
+  private boolean slowCache;
 
   /**
    * @param watchedFromMs no sample that arrived since then has been missed
@@ -110,6 +120,7 @@ final class PortBalance {
     reading.freshMs = nowMs - STALE_MS;
     reading.sampled = sampled;
     reading.lost = lostSamples;
+    reading.sampledByHold = sampledBefore(nowMs - HOLD_MS);
     Reading before = readings.peekLast();
     if (before != null && last != null && counters.octets() >= last.octets()) {
       long accepted = rise(counters.packets() - last.packets(), sampled - before.sampled);
@@ -129,6 +140,11 @@ final class PortBalance {
     }
     reading.sampledBefore = sampledBefore(reading.freshMs - HOLD_MS);
     reading.sampledByFresh = sampledBefore(reading.freshMs);
+    if (before != null && !readings.isEmpty()) {
+      allowForSlowCache(before, reading);
+    } else {
+      lastChange = reading;
+    }
     last = counters;
     readings.add(reading);
     while (readings.size() > MOST_READINGS
@@ -137,6 +153,25 @@ final class PortBalance {
       readings.removeFirst();
     }
     return reading;
+  }
+
+  /** Counters that stand still while samples come may be older than {@link #STALE_MS}. */
+  private void allowForSlowCache(Reading before, Reading reading) {
+    Reading change = requireNonNull(lastChange);
+    if (reading.accepted != before.accepted) {
+      lastChange = reading;
+      if (slowCache && before.arrivalMs < reading.freshMs) {
+        reading.freshMs = before.arrivalMs;
+        reading.sampledBefore = before.sampledByHold;
+        reading.sampledByFresh = before.sampled;
+      }
+    } else if (reading.sampled > change.sampled) {
+      slowCache |=
+          reading.arrivalMs - change.arrivalMs > STALE_MS && reading.sampled > change.sampledAfter;
+      reading.freshMs = change.freshMs;
+      reading.sampledBefore = change.sampledBefore;
+      reading.sampledByFresh = change.sampledByFresh;
+    }
   }
 
   private long sampledBefore(long timeMs) {

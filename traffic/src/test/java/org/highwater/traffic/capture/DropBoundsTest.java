@@ -61,4 +61,14 @@ class DropBoundsTest {
     assertThat(counts(false, 71, 70, 70, 0).continues(BEFORE)).isTrue();
     assertThat(counts(false, 3, 70, 70, 0).continues(BEFORE)).isFalse();
   }
+
+  @Test
+  void anHourOfArpThatWasNeverDiscardedDoesNotExplainADriversDrops() {
+    for (long ms = 0; ms < 3_600_000; ms += 500) {
+      bounds.sawDiscardable(ms);
+      assertThat(unseen(0, 0, ms - 1_000)).isZero();
+    }
+
+    assertThat(unseen(5_000, 0, 3_599_000)).isEqualTo(4_998);
+  }
 }
