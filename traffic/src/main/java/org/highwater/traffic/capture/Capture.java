@@ -47,7 +47,12 @@ public final class Capture implements AutoCloseable {
   private static final int AHEAD_MS = 1_000;
 
   /** The counts of every card, read between two times of one epoch. */
-  private record Look(long timeMs, long endMs, List<Counts> counts) {}
+  private record Look(long timeMs, long endMs, List<Counts> counts) {
+    boolean hasCardBeneath(Counts upper) {
+      return counts.stream()
+          .anyMatch(each -> upper.card().lowerCards().contains(each.card().index()));
+    }
+  }
 
   private final Clock clock;
   private final ClockSteps clockSteps;
@@ -153,6 +158,8 @@ public final class Capture implements AutoCloseable {
           "the card or its driver dropped packets; see 'ip -s link', and enlarge its ring with 'ethtool -G'";
       case CARD_DOWN ->
           "a card is down, has no carrier or has gone; the capture goes on when it is back";
+      case CARDS_STACKED ->
+          "one of the cards is now beneath another, so its packets would count twice; name only one of them";
       case CARD_MERGES ->
           "packets were merged in a way that cannot be undone; run 'ethtool -K CARD lro off', and if this goes on, 'ethtool -K CARD gro off'";
       case LISTENER_CLOCK_STEPS, RECORDS_EARLY, RECORDS_LATE ->
@@ -295,6 +302,8 @@ public final class Capture implements AutoCloseable {
         sink.gap(Counter.CARD_DOWN, looks.getFirst().timeMs(), next.timeMs());
       } else if (before.card().lro() || after.card().lro()) {
         sink.gap(Counter.CARD_MERGES, last.timeMs(), next.timeMs());
+      } else if (last.hasCardBeneath(before) || next.hasCardBeneath(after)) {
+        sink.gap(Counter.CARDS_STACKED, last.timeMs(), next.timeMs());
       }
     }
     looks.add(next);

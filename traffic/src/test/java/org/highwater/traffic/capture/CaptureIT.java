@@ -344,6 +344,51 @@ class CaptureIT {
   }
 
   @Test
+  void aCardThatLaterJoinsACapturedBridgeIsAGap() throws Throwable {
+    VirtualLink.enter();
+    bridgeSecondPair();
+    source = open("br0,near");
+    run("ip link set dev near master br0");
+    awaitForwarding();
+    catchUp();
+    long epoch = Epochs.at(clock.unixMs()) + 1;
+    readUntil(() -> Epochs.at(clock.unixMs()) >= epoch);
+    sendSyns("far", "0800", 1, 500);
+    catchUp();
+
+    assertThat(counted).as("seen twice").containsEntry(new Key(1, SYN), syns(1_000));
+    assertThat(source.quality(epoch).complete()).isFalse();
+    assertThat(source.counters()).containsKey("cards_stacked");
+  }
+
+  private static void bridgeSecondPair() throws IOException, InterruptedException {
+    VirtualLink.addPair("far2", "near2");
+    run("ip link add name br0 up type bridge mcast_snooping 0; ip link set dev near2 master br0");
+  }
+
+  /** A bridge forwards only once Linux has told it of its ports' carriers. */
+  private static void awaitForwarding() throws IOException, InterruptedException {
+    run("until [ $(bridge link | grep -c forwarding) = 2 ]; do sleep 0.05; done");
+  }
+
+  /** A bridge stands in for the mirror, and cannot pass frames of over 1,000 bytes. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void whatAMirrorDropsLooksLikeLessTraffic(int dropped) throws Throwable {
+    VirtualLink.enter();
+    bridgeSecondPair();
+    run("ip link set dev far mtu 1000 master br0");
+    awaitForwarding();
+    source = open("near");
+    sendSyns("far2", "0800", 1, 500);
+    send("far2", frame("0800", v4(6, tcp(2, ACK, 1_400))), Offload.NONE, dropped);
+    catchUp();
+
+    assertThat(counted).isEqualTo(Map.of(new Key(1, SYN), syns(500)));
+    assertThat(source.counters()).isEmpty();
+  }
+
+  @Test
   void aStepOfTheClockIsAGapAndTheCaptureGoesOnAfterIt() throws Throwable {
     begin("true");
     clockOffsetMs = 3_600_000;
