@@ -7,6 +7,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -274,6 +275,30 @@ class FlowExportLimitsTest extends ScriptedRouter {
         .isEqualTo(receivedIn(() -> exportUptimes(5_600, 0)));
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(5);
     assertThat(given).allMatch(row -> row.timeMs() % 1_000 == 610);
+  }
+
+  /** Each second, the router exports a flow that began so long after a whole second. */
+  private void exportFlowsAfter(long fractionMs, LongUnaryOperator stamp) {
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          if (ms > 5_000 && ms % 1_000 == 50) {
+            long startMs = ms - 4_050 + ms / 1_000 % 2 + fractionMs;
+            export(
+                1,
+                FLOWS,
+                packets(VICTIM, 10)
+                    .from(stamp.applyAsLong(startMs), stamp.applyAsLong(startMs + 2_000)));
+          }
+        });
+  }
+
+  @Test
+  void wholeSecondsThatWanderLookLikeFlowsOnATimer() {
+    assertThat(receivedIn(() -> exportFlowsAfter(700, ms -> ms / 1_000 * 1_000 + ms / 1_000 % 2)))
+        .isEqualTo(receivedIn(() -> exportFlowsAfter(0, ms -> ms)));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
   }
 
   /** The second of two line cards exports what it has while it works. */

@@ -145,6 +145,25 @@ class SflowFaintTracesTest extends DrivenSflowCollector {
     assertThat(collector.sampling(2).jumboBytes()).isEqualTo(100L * 100 * 9_216);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 0", "5, 36"})
+  void aFewDatagramsInARowAreLostByChance(int datagrams, long jumbos) {
+    run(
+        "",
+        100,
+        3,
+        ms -> {
+          agent.enter(1, 2_000);
+          for (int each = 0; ms == 12_000 && each < datagrams; each++) {
+            agent.unsent.clear();
+            agent.poll(1);
+            assertThat(agent.flush(ms)).hasSize(1);
+          }
+        });
+
+    assertThat(collector.sampling(2).jumboBytes()).isEqualTo(jumbos * 100 * 9_216);
+  }
+
   @Test
   void anIdleSpellDoesNotClearADeadSamplerUntilItHasLastedAMinute() {
     run(

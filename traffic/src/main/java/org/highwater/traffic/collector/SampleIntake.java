@@ -24,6 +24,11 @@ final class SampleIntake extends StreamIntake {
   /** What one datagram holds. Admission leaves room for the loss of so many. */
   private static final int FEW_SAMPLES = 18;
 
+  /**
+   * With headers of 128 bytes, so many hold about the 20 jumbo samples that any bound allows for.
+   */
+  private static final int FEW_DATAGRAMS = 3;
+
   /** Ten minutes, as for a sampling rate. */
   private static final int JUMBOS_REMEMBERED_MS = 600_000;
 
@@ -208,11 +213,11 @@ final class SampleIntake extends StreamIntake {
     router.counters.add(why);
     router.counters.add(Counter.SAMPLES_LOST, samples);
     long first = Math.max(epochs.first(), Epochs.at(sinceMs - heldMs.get()));
-    // A lone datagram is lost by chance. A run of losses, or one sampler's, may be all of one
-    // flood.
+    // Datagrams are lost by chance. A long run of losses, or one sampler's, may be of one flood.
+    int byChance = FEW_SAMPLES * (why == Counter.SEQUENCE_GAPS ? FEW_DATAGRAMS : 1);
     boolean mayPickJumbos =
         why != Counter.SEQUENCE_GAPS && lastJumboMs > sinceMs - JUMBOS_REMEMBERED_MS;
-    long jumbos = mayPickJumbos ? samples : Math.max(0, samples - FEW_SAMPLES);
+    long jumbos = mayPickJumbos ? samples : Math.max(0, samples - byChance);
     losses.loseSamples(first, Epochs.at(arrival.latestMs()), samples, jumbos, why);
   }
 }
