@@ -59,8 +59,10 @@ class FullDiskIT {
 
   @Test
   void answersLastTheirRetentionAndThenMakeRoomForThoseThatWaited() throws Exception {
+    Path traces = Files.createDirectory(directory.resolve("traces"));
+    Path trace = Files.createFile(traces.resolve("switch-0.ipfix"));
     LabSpec spec =
-        new LabSpec(disk.resolve("lab"), new SwitchTraffic.Replayed(traces(), 0))
+        new LabSpec(disk.resolve("lab"), new SwitchTraffic.Replayed(traces, 0))
             .coordinators(1)
             .lightLoad()
             .retentionSeconds(RETENTION_MS / 1_000);
@@ -72,7 +74,12 @@ class FullDiskIT {
           new Reader(
               client,
               client.query(client.sendTo(api, submit).orThrow().json().path("id").asText()));
-      long first = reader.query().firstEpoch();
+      // Only an idle network admits a query with so many keys, so the traffic begins now.
+      cluster.kill("switch-0");
+      writeTraffic(trace);
+      cluster.restart("switch-0");
+      cluster.awaitHealthy();
+      long first = reader.nextEpoch();
 
       fillUntil(client, "no_new_queries", RESERVE_BYTES * 14 / 10);
       Request another = Request.post("/v1/queries", new JsonMapper().readTree(QUERY));
@@ -123,12 +130,12 @@ class FullDiskIT {
   }
 
   /** Every source is above the threshold in every epoch, and the addresses do not compress. */
-  private Path traces() throws IOException {
-    Path traces = Files.createDirectory(directory.resolve("traces"));
+  private static void writeTraffic(Path trace) throws IOException {
+    Files.delete(trace);
     SplittableRandom random = new SplittableRandom(1);
     long header = Header.of(true, 9, 53, 17, 0);
     long first = Epochs.at(System.currentTimeMillis());
-    try (IpfixWriter writer = IpfixWriter.create(traces.resolve("switch-0.ipfix"))) {
+    try (IpfixWriter writer = IpfixWriter.create(trace)) {
       RecordBatch batch = new RecordBatch();
       for (long epoch = first; epoch < first + 30; epoch++) {
         for (int source = 0; source < SOURCES; source++) {
@@ -139,6 +146,5 @@ class FullDiskIT {
         }
       }
     }
-    return traces;
   }
 }
