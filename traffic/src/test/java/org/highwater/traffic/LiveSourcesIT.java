@@ -196,7 +196,10 @@ class LiveSourcesIT {
   @ParameterizedTest
   @ValueSource(strings = {"5", "9", "10", "10 -A sec", "10 -A milli", "10 -A micro"})
   void softflowdExportsIntoAListener(String version) throws Exception {
-    long second = System.currentTimeMillis() / 1000 - 3;
+    // Every flow here has the same stamp, which can look like a clock of whole seconds. Read a
+    // millisecond early at an epoch's start, such a stamp would rightly be in doubt.
+    long recent = System.currentTimeMillis() / 1000 - 3;
+    long second = recent * 1000 % Epochs.LENGTH_MS == 0 ? recent - 1 : recent;
     Octets capture = Octets.big().add(pcapHeader(true, false, 1));
     List<Row> expected = new ArrayList<>();
     for (int port = 1; port <= 300; port++) {

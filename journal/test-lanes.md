@@ -1,0 +1,46 @@
+# Java 25, and CI in lanes
+
+**Outcome.** `.ci/run` builds once, and runs about 230 jobs side by side, each on its own cores and in its own network namespace. It took 53 minutes on 32 cores. [The runs](#the-runs) are below.
+
+## The problem
+
+Maven runs a module's tests only after those of the modules that it uses, so most cores were idle for most of an hour. Where tests did run together they shared all cores and ports, and [failed by chance](bugs/K-18-tests-that-fail-by-chance.md).
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| More of Surefire's forks | Not possible any more: with two forks, Surefire loads the test classes in Maven's own JVM. On Java 17 that failed with `UnsupportedClassVersionError`. It would also keep the modules' order, and pins nothing |
+| Fixed lanes, each with its kind of test | Not built. The last lane to finish decides the time, so the split would need tuning whenever tests are added |
+| One pool of cores, and a job takes as many as its kind needs | **Chosen.** The widest and longest jobs start first, and short ones fill the end |
+| A Maven run for each job | Not built. Each would spend seconds on starting. A job calls JUnit's launcher directly, and the shortest takes 2 s |
+| A range of ports for each job | Not built. It would touch every test's helper. A network namespace needs no change to any test, and also keeps packet filters apart |
+
+The README's `mvn verify` is one job, in a copy of the tree, and has the formatter, Error Prone and NullAway. The other jobs are the tests that it leaves out.
+Afterwards every test that JUnit can discover must be in exactly one report. So the runner's idea of the two tiers cannot drift from the build's unnoticed.
+
+`ScenariosIT` asserts the 3 s deadline, and is now tagged `timed`. No test's limit or seed changed for the lanes. But a test now has 2 to 5 cores to itself, where it shared 32, and the processes that it starts size their thread pools by that.
+
+## The runs
+
+All are on one VM with 32 AMD EPYC cores.
+
+| commit | cores | time | result |
+| --- | --- | ---: | --- |
+| `e5ead2d5`, 20 system jobs only | 3, shared with builds | 20 min | `CustomersIT` failed: a restarted switch was missing from its first epoch. Builds were running on its cores, which is the likely cause |
+| `a261c722` | 19, with the other 13 busy | 29 min | **failed**, for the five causes below |
+
+1. The count of tests missed 81. Surefire reports jqwik's tests under their class's simple name.
+2. `EarlierReleasesIT` compared a rule's count of firing alerts, which is not stored.
+3. `FullDiskIT` raced the switch's first statistics, after which its query does not fit. Its traffic now begins after the admission.
+4. `LiveSourcesIT` gave 300 flows one stamp, which fell on an epoch's start, and stepped the clock while the listener was reading them. That looks like a clock of whole seconds, by our reading of the code. The stamp now avoids that one second in five.
+5. Six seeded simulations [had been given other network delays](simulation.md#seeded-tests-that-pass-by-their-seed).
+
+`mvn verify` is the longest job, at 9 to 10.5 minutes with coverage, and keeps only 2.6 cores busy. It is the floor until its modules stop waiting for each other's tests.
+
+## Java 25
+
+- Maven's toolchain finds the JDK, so Maven itself can stay on 17. Its error does not say what to install, so the build first runs `find-java`, which the launch scripts use too.
+- `select-jdk-toolchain` is not marked as thread-safe, in 3.2.0 or 3.3.0, and warned 17 times in each build. `.mvn/jvm.config` hides that.
+- Spotless runs in Maven's JVM, which cannot parse newer syntax. `./format` calls google-java-format on the new JDK. With long strings left alone, as Spotless had it, it changed no file.
+- The workflow in `.github` now names Debian 13, which ships JDK 25. That has not been run.
