@@ -3,6 +3,7 @@ package org.highwater.consensus.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -133,6 +134,24 @@ class ScriptedFaultsTest {
   }
 
   @Test
+  void halfOfFourSeatsThatMissedAReplacementSaveNothingWithAnEmptyDisk() {
+    SimulatedCluster four = new SimulatedCluster(4, 1);
+    List<SimulatedMachine> informed = new ArrayList<>(four.machines.subList(0, 2));
+    List<SimulatedMachine> uninformed = List.copyOf(four.machines.subList(2, 4));
+    uninformed.forEach(SimulatedMachine::kill);
+    informed.add(four.add("c", EMPTY));
+    four.run(SimulatedCluster.PATIENCE_MS);
+
+    informed.forEach(SimulatedMachine::kill);
+    uninformed.forEach(SimulatedMachine::start);
+    informed.getFirst().rebootWith(EMPTY);
+    assertThat(four.saves()).isFalse();
+
+    informed.get(1).start();
+    four.assertAllServe();
+  }
+
+  @Test
   void aCopyFromBeforeAnEmptyDiskIsNotDisplacedOnTheMachineThatRemembersBoth() {
     SimulatedMachine.Disk old = b.disk;
     b.restartWith(EMPTY);
@@ -182,7 +201,26 @@ class ScriptedFaultsTest {
     for (int i = 0; i < disks.size(); i++) {
       cluster.machines.get(i).rebootWith(disks.get(i));
     }
-    assertGoesOn(moreWasSaved);
+    assertGoesOn(cluster, moreWasSaved);
+  }
+
+  /** Limit A again. The two machines that answer are the same in both histories. */
+  @ParameterizedTest(name = "more was saved: {0}")
+  @ValueSource(booleans = {false, true})
+  void anEmptyDiskCannotTellThatTheOnlyOtherSeatHadALaterMachine(boolean moreWasSaved) {
+    SimulatedCluster two = new SimulatedCluster(2, 1);
+    SimulatedMachine replaced = two.machines.get(1);
+    replaced.kill();
+    if (moreWasSaved) {
+      SimulatedMachine successor = two.add("b", EMPTY);
+      two.assertAllServe();
+      successor.kill();
+    }
+    two.machines.get(0).kill();
+    two.run(1_000);
+    two.machines.get(0).rebootWith(EMPTY);
+    replaced.start();
+    assertGoesOn(two, moreWasSaved);
   }
 
   /**
@@ -202,10 +240,10 @@ class ScriptedFaultsTest {
     b.putBack(
         new SimulatedMachine.Image(
             image.disk(), image.mark(), b.clock.monotonicMs(), image.takenMs()));
-    assertGoesOn(moreWasSaved);
+    assertGoesOn(cluster, moreWasSaved);
   }
 
-  private void assertGoesOn(boolean losingData) {
+  private static void assertGoesOn(SimulatedCluster cluster, boolean losingData) {
     if (losingData) {
       assertThatThrownBy(cluster::assertAllServe)
           .hasMessageMatching("(?s).*(was replaced|one leader).*");
