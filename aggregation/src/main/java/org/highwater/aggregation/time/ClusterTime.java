@@ -44,6 +44,16 @@ public final class ClusterTime {
   /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
   private static final int SWITCH_WINDOW_MS = 30_000;
 
+  /** How many switches have vouched for the switches' time, and to whom. */
+  private enum Basis {
+    /** Fewer than half, or none. */
+    FEW,
+    /** Half or more, to a peer. Its word may have been delayed, so a prompter one replaces it. */
+    PEER,
+    /** Half or more, to this node. */
+    OWN
+  }
+
   /** What another coordinator has said of its clock and its switches'. */
   private static final class Reading {
     final ClockOffset own = new ClockOffset(TimeBudget.EXPIRY_MS);
@@ -63,6 +73,7 @@ public final class ClusterTime {
   /** The time that the switches have passed. It runs on while they are away. */
   private final ClockOffset switchesPassed = new ClockOffset(SWITCH_WINDOW_MS);
 
+  private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
   private SwitchClocks homeSwitches = new SwitchClocks();
   private long agreedHereMs = Long.MIN_VALUE / 2;
@@ -147,8 +158,11 @@ public final class ClusterTime {
       reading.switchesMs = now;
       hasPeerWaited |= told.getHasWaited();
       wasAsked |= told.getAsks();
-      if (told.hasPassedUnixMs() && !switchesPassed.isKnown()) {
-        switchesPassed.sample(told.getPassedUnixMs() - now, now);
+      boolean isNews = told.getPassedByFew() ? !switchesPassed.isKnown() : basis != Basis.OWN;
+      if (told.hasPassedUnixMs() && isNews) {
+        long passed = told.getPassedUnixMs() - now;
+        switchesPassed.sample(Math.max(passed, switchesPassed.orElse(passed)), now);
+        basis = told.getPassedByFew() ? Basis.FEW : Basis.PEER;
       }
     }
   }
@@ -162,7 +176,7 @@ public final class ClusterTime {
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
       if (switchesPassed.isKnown()) {
-        readings.setPassedUnixMs(now + switchesPassed.get());
+        readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
       heartbeat.setSwitchClocks(readings);
       isTimeToAsk = false;
@@ -197,9 +211,13 @@ public final class ClusterTime {
       // Once the time has been confirmed, only a majority of voters can move it far ahead.
       byVoters = wasConfirmed ? byVoters : Math.max(byVoters, voters.reached(median));
       long passed = median - byVoters > AGREEMENT_MS ? byVoters : median;
-      // A few switches can vouch for the voters, but cannot undo what most have shown.
-      switchesPassed.sample(
-          areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
+      // A minority may share the voters' wrong time, so it counts only while no more were heard.
+      boolean areHalf = 2 * heard >= catalog.enrolled().size();
+      basis = areHalf ? Basis.OWN : basis;
+      if (areHalf || basis == Basis.FEW) {
+        switchesPassed.sample(
+            areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
+      }
       switchesAheadMs = areMost ? median - passed : 0;
       wasConfirmed |= Math.abs(voters.reached(voters.slowest()) - median) <= AGREEMENT_MS;
     } else if (!switchesPassed.isKnown()) {

@@ -34,6 +34,26 @@ class WrongClocksTest {
     assertThat(cluster.coordinators).allMatch(CoordinatorProcess::knowsTime);
   }
 
+  @ParameterizedTest(name = "the voters restart in turn: {0}")
+  @ValueSource(booleans = {false, true})
+  void oneFastSwitchVouchesForNoFastVotersWhileTheRestAreAway(boolean restart) {
+    start(3);
+    assertThat(cluster.switches).hasSizeGreaterThan(2);
+    cluster.switches.stream().skip(1).forEach(host -> cluster.network.crash(host, false));
+    for (Host host : restart ? cluster.coordinatorHosts() : List.<Host>of()) {
+      cluster.network.crash(host, false);
+      host.start();
+      timeline.runUntil(timeline.nowMs() + 10_000);
+    }
+    cluster.switches.getFirst().stepClock(WRONG_MS);
+    step(mostVoters, WRONG_MS);
+    assertRightTimeFor(70_000);
+
+    step(mostVoters, -WRONG_MS);
+    assertRightTimeFor(4_000);
+    assertThat(cluster.coordinators).allMatch(CoordinatorProcess::knowsTime);
+  }
+
   @Test
   void smallStepsDoNotAddUp() {
     start(3);
@@ -55,6 +75,23 @@ class WrongClocksTest {
       timeline.runUntil(timeline.nowMs() + 10_000);
     }
     assertRightTimeFor(70_000);
+  }
+
+  @ParameterizedTest(name = "{0} switches are left")
+  @ValueSource(ints = {0, 1})
+  void aVoterThatStallsAsItLearnsTheSwitchesTimeIsNotLeftBehind(int left) {
+    start(3);
+    cluster.switches.stream().skip(left).forEach(host -> cluster.network.crash(host, false));
+    Host host = cluster.coordinatorHosts().getFirst();
+    cluster.network.crash(host, false);
+    host.start();
+    for (int stall = 0; stall < 40; stall++) {
+      host.pause(900);
+      timeline.runUntil(timeline.nowMs() + 910);
+    }
+    timeline.runUntil(timeline.nowMs() + 3_000);
+    assertRightTimeFor(1_000);
+    assertThat(cluster.coordinators).allMatch(CoordinatorProcess::knowsTime);
   }
 
   @Test
