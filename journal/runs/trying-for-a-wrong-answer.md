@@ -39,6 +39,7 @@ Four more were found by reading, and not run before their fix:
 - The first fix for jumbo samples took any two lost datagrams in a row for a burst. `RouterExportsIT` then had an admitted query degraded, with ε of 0.178 for 0.15. Three in a row now count as chance, and its worst ε is 0.134.
   Taking every lost sample for a jumbo one would be simplest, but by calculation widens the loss term sixfold on networks that have none.
 - An earlier run of that test failed in three methods, with datagrams dropped and samples late. Two other clusters and two builds shared its three cores.
+- Limiting the credit for discarded frames has a cost. Doubly tagged frames that a full ring drops are also discarded by Linux, and then count as `card_drops` too. That widens an epoch which had losses already; a pause without overflow gave none.
 - Allowing a coarse clock's milliseconds to wander was rejected: an exporter on a real timer sends the same. It is a new limit below.
 
 ## Tried, and not wrong
@@ -51,6 +52,8 @@ Four more were found by reading, and not run before their fix:
 | SRv6 and 6in4 with the inner header first; a rate in another domain that changes; sampler 0; ignored and unsent totals every 10 to 40 s | right or `missing` |
 | I-1 to I-3 with the guide's tcpdump, a buffer of 256 kB and paused listeners; I-4, I-7, I-8 and I-12 with generators | right or `missing`. I-9 to I-11 and I-13 were left to their unit tests, which pass |
 | healthy sFlow with adaptive rates, batches, 1% loss, reordering and idle seconds; element 315 as the guide sets it up | contributes |
+
+On the final code, the first row was repeated with another seed, and none of 1,008 answers was wrong. Of 51 cases of exports, only the card that stops metering (below) was.
 
 No flaw was found in the proofs of counted losses or of separate rates. The older assumption about lost jumbo samples was false for bursts, as above.
 
