@@ -1,6 +1,6 @@
 # L-18. A forced start on a fast clock closed epochs that were still to come
 
-**Fixed.** See [the end](#outcome). At `d24b93b8` this remained. If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
+**Fixed for `coordinator recover` and `coordinator restore`, and [open for a restore through the API](#what-is-open).** At `d24b93b8` this remained. If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
 
 ## How it showed
 
@@ -73,3 +73,13 @@ Three saved messages have new fields. An old log is replayed as it was first app
 ## Outcome
 
 A restore makes [a new cluster](../new-clusters.md), which names no epoch before `Begin`. That waits until the voters' and the switches' clocks agree, and a sole voter waits for a switch. `HistoriesIT.aBackupThatASoleFastClockRestoresBeginsOnceThatIsPutRight` tests it.
+
+## What is open
+
+`POST /v1/restore` still names its first epoch at once, by the cluster's time. A sole voter that has heard no switch is its own second witness, and the restore is often what enrols the switches.
+If its clock is a day fast, the restored queries have no answer for a day, even once the clock is put right. On real processes, `first_epoch` stayed 17,278 epochs ahead, and the present was 410. No answer is wrong. To mend it, empty the data directory and restore again.
+
+**This is worse than `d24b93b8`,** which brought those queries forward. [A second reader](../runs/second-reading-of-restated-tests.md) found it, because its tests had been restated with the offline command.
+`NewClusterTest.aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight` is marked. With the switches heard, the restore is refused until the clock is right (`HistoriesIT.aRestoreThroughTheApiWaits…`).
+
+Two fixes were considered, and neither was built. Having that restore await `Begin` takes the whole API away until a switch connects, with a right clock too, and makes the reply's `first_epoch` false. Refusing it breaks the documented restore into an empty cluster of one.

@@ -49,6 +49,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Testing the fixes for starts and late alerts](testing-the-fixes-for-starts-and-late-alerts.md), where a late revision raised an ended flood again
 - [Testing the fix for unfinished additions](testing-the-fix-for-unfinished-additions.md), where the fix held, a test had a race, and a leader hung for another reason
 - [Tests that were changed after they failed](test-changes.md), and what a second reader made of each change
+- [A second reading of the tests that were restated](second-reading-of-restated-tests.md) for the new recovery and live input, and of the test lanes
 
 ## Benchmarks
 

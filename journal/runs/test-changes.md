@@ -515,3 +515,16 @@ The same reader then [mended a race](testing-the-fix-for-unfinished-additions.md
 
 0a1c37bc has two cases of `UnfinishedChangeTest` wait until the leader has written its entry, before they close it. On a slow disk the marked case could otherwise pass. A reader who wrote neither form checked it.
 **It is as strict.** No assertion, limit or fault changed, and each case now surely starts from the log that its comment describes.
+
+## Six changes that had no entry
+
+A reader who wrote none of them judged each from its commit. None needed restoring in today's code, apart from one bound on forced starts.
+
+| change | verdict |
+| --- | --- |
+| `EpochChecks.suitsFlowRecords`, `fd51bd79` | **Its subject is withdrawn.** `EXPORTS` no longer demands flow exporters in a query on TCP flags. A flow record cannot serve one, so the contract has it refused, and the lab's operator leaves those switches out by a filter. `BOUND` still counts such answers again |
+| `Conditions.overflowed`, `f901ee2f` | **Stricter.** The switch's own counter already excused it since `e910fc04`, and before that every switch was excused. This commit ends the outage at the first reply, and ignores later overflows. The counter is still the product's word, but counts only after all coordinators were stopped for longer than a send buffer is meant to last |
+| `History.mayBeLost`, `09f4ead8` | **It eased nothing,** since the fault came with it, but it was looser than the promise: it excused the old cluster too. `ForcedStarts` replaced it by the founder's disk, and dropped the bound in time. [Both are now required](second-reading-of-restated-tests.md#eased) |
+| `RejoinPolicyTest`, `414aa015` | **As strict.** A stray disk beside two starting voters is admitted into their history, at their last entry, and takes over nothing. The wait is kept where only one of them has a log. Joining without an order has since been withdrawn, and `RollCallTest.aDiskOfAnotherClusterCountsForNothing` took its place |
+| `AdmissionPolicyTest`, `b97d160a` | **As strict.** That commit reserves processor time at the envelope, which is twice the traffic. Both ends of the range doubled, so it is still 4% each way, and the old cost fails it |
+| `LiveSourcesIT`, `066c2ddd` | **As strict.** It only changed the stub's type. The stub came in `a411f07b`, in place of `trust_silence`, and a real tcpdump had its own case. The stub is gone, and the test opens a real pipe |

@@ -108,12 +108,38 @@ class PipedExportsTest extends DrivenPipe {
     assertThat(packetsIn(1)).isEqualTo(5 + 40);
   }
 
-  /** Element 32770 is the reverse packets, 34 the sampling rate, and 61 the direction. */
+  /**
+   * Element 32770 is the reverse packets, 34 the sampling rate, 61 the direction, 161 the duration.
+   */
   @ParameterizedTest
-  @CsvSource({"32770, 0, 105", "32770, 5,", "34, 1, 105", "34, 2,", "61, 0, 105", "61, 1,"})
+  @CsvSource({
+    "32770, 0, 105",
+    "32770, 1,",
+    "34, 1, 105",
+    "34, 2,",
+    "61, 0, 105",
+    "61, 1,",
+    "161, 1000, 105",
+    "161, 1001,"
+  })
   void anEpochIsRightOrIncomplete(int element, long value, Long packets) throws Exception {
     assertThat(epochWith(17, element, value).complete() ? (Long) packetsIn(1) : null)
         .isEqualTo(packets);
+    assertThat(source.problem().isEmpty()).isEqualTo(packets != null);
+    assertThat(finalized(2).complete()).as("the next epoch").isTrue();
+    assertThat(packetsIn(2)).isEqualTo(5);
+  }
+
+  @Test
+  void aFlowThatWasHeldBeyondTheStatedDelayGuardsTheNextEpoch() throws Exception {
+    openWithDelay(1_000);
+    runUntil(8_000, 1);
+    exportFlow(17, DURATION, 4_000);
+    runUntil(18_000, 1);
+    assertThat(isSealedWhole(2)).isFalse();
+    exportFlow(17, DURATION, 4_000);
+    runUntil(30_000, 1);
+    assertThat(finalized(2).complete() ? packetsIn(2) : -1).isIn(5L + 25, -1L);
   }
 
   @Test

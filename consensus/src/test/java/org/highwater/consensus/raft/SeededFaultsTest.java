@@ -91,7 +91,9 @@ class SeededFaultsTest {
     }
 
     private void harmIfBearable(SimulatedMachine machine) {
-      if (inSeat(machine.name).size() > 1 || !isBearableWith(List.of(machine))) {
+      if (inSeat(machine.name).size() > 1
+          || !isBearableWith(List.of(machine))
+          || (cluster.seats().size() == 2 && isLastWitness(machine))) {
         return;
       }
       SimulatedMachine.Image image = images.getOrDefault(machine, machine.image());
@@ -119,12 +121,20 @@ class SeededFaultsTest {
     }
 
     private boolean isBearableWith(List<SimulatedMachine> more) {
+      return seatsHarmedWith(more).size() <= cluster.seats().size() / 2;
+    }
+
+    /** Limit A: some seat's only disk must remember which machines have been replaced. */
+    private boolean isLastWitness(SimulatedMachine machine) {
+      Set<String> seats = seatsHarmedWith(List.of(machine));
+      return cluster.seats().stream()
+          .allMatch(seat -> seats.contains(seat) || inSeat(seat).size() > 1);
+    }
+
+    private Set<String> seatsHarmedWith(List<SimulatedMachine> more) {
       Set<String> seats = new HashSet<>(cloned);
       Stream.concat(harmed.stream(), more.stream()).forEach(machine -> seats.add(machine.name));
-      // Limit A: some seat's only disk must remember which machines have been replaced.
-      return seats.size() <= cluster.seats().size() / 2
-          && cluster.seats().stream()
-              .anyMatch(seat -> !seats.contains(seat) && inSeat(seat).size() == 1);
+      return seats;
     }
 
     /**

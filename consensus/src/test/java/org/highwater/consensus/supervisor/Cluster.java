@@ -102,7 +102,11 @@ final class Cluster implements AutoCloseable {
 
   /** Several elections fit in the time that it is given. */
   static void assertSavesNothing(Node node) {
-    assertThatThrownBy(node.append("unacknowledged", 0, 2_000)::join)
+    assertSavesNothing(node, 2_000);
+  }
+
+  static void assertSavesNothing(Node node, int withinMs) {
+    assertThatThrownBy(node.append("unacknowledged", 0, withinMs)::join)
         .hasMessageContaining("Timeout");
   }
 

@@ -11,6 +11,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class MembershipIT {
@@ -67,8 +69,9 @@ class MembershipIT {
    * L-45. Nothing is committed until the follower is back, so a removal that begins spans an
    * election.
    */
-  @Test
-  void aNonVoterWhoseRemovalSpannedAnElectionCanBeAddedAgain() throws Exception {
+  @ParameterizedTest(name = "with its disk: {0}")
+  @ValueSource(booleans = {true, false})
+  void aNonVoterWhoseRemovalSpannedAnElectionCanBeAddedAgain(boolean keepsDisk) throws Exception {
     try (Cluster cluster = new Cluster(directory, 2).form()) {
       List<Node> voters = List.copyOf(cluster.nodes);
       Node removed = cluster.newNode(false);
@@ -78,10 +81,12 @@ class MembershipIT {
       cluster.want(voters);
       cluster.write(voters.get(0), 3, 0);
 
-      removed.powerOff();
-      removed.wipe();
-      removed.start();
-      awaitWaitingFor(removed, "to add n2");
+      if (!keepsDisk) {
+        removed.powerOff();
+        removed.wipe();
+        removed.start();
+        awaitWaitingFor(removed, "to add n2");
+      }
       cluster.want(cluster.nodes);
       cluster.write(removed, 3, 0);
       cluster.assertNothingLost();

@@ -50,7 +50,7 @@ class MovedVoterIT {
       moved.freeze();
       old.thaw();
       awaitWaitingFor(old, "has been replaced");
-      Cluster.assertSavesNothing(b);
+      Cluster.assertSavesNothing(b, 10_000);
       a.thaw();
       moved.thaw();
       cluster.assertNothingLost();
@@ -78,7 +78,7 @@ class MovedVoterIT {
       old.thaw();
 
       awaitWaitingFor(old, "has been replaced");
-      Cluster.assertSavesNothing(b);
+      Cluster.assertSavesNothing(b, 30_000);
       a.start();
       cluster.assertNothingLost();
     }

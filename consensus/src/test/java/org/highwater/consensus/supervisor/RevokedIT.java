@@ -146,6 +146,68 @@ class RevokedIT {
     }
   }
 
+  /** As after a kill before the revocation was applied. */
+  @Test
+  void aRevocationThatIsOnlyInTheLogOutlastsAStartBesideItsHolder() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node a = cluster.nodes.get(0);
+      Node b = cluster.nodes.get(1);
+      Node revoked = cluster.nodes.get(2);
+      revoked.kill();
+      revoke(a, serialOf(revoked));
+      cluster.write(a, 5, 0);
+      a.kill();
+      b.kill();
+      Files.deleteIfExists(a.disk.resolve("revoked"));
+      revoked.start();
+      a.start();
+      Cluster.await("it to apply its log", () -> Files.exists(a.disk.resolve("revoked")));
+      Cluster.assertSavesNothing(revoked);
+      revoked.kill();
+      b.start();
+      cluster.assertNothingLost();
+      assertThat(a.read()).doesNotContain("unacknowledged");
+      assertThat(a.disk.resolve("revoked")).content().contains(serialOf(revoked));
+    }
+  }
+
+  /** The last entries are left on one disk, which was away when the non-voter was retired. */
+  @Test
+  void aRetiredNonVoterCostsNoNodeItsLog() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node holder = cluster.nodes.get(0);
+      Node behind = cluster.nodes.get(1);
+      Node lost = cluster.nodes.get(2);
+      Node retired = cluster.newNode(false);
+      retired.start();
+      cluster.want(cluster.nodes);
+      cluster.write(holder, 5, 0);
+      cluster.assertNothingLost();
+      behind.kill();
+      holder.kill();
+      holder.start();
+      cluster.assertNothingLost();
+      holder.kill();
+      behind.start();
+      cluster.assertNothingLost();
+
+      retired.powerOff();
+      cluster.nodes.remove(retired);
+      cluster.want(cluster.nodes);
+      revoke(lost, serialOf(retired));
+      cluster.write(lost, 5, 0);
+      behind.read();
+      behind.kill();
+      holder.start();
+      cluster.write(holder, 5, 0);
+      cluster.assertNothingLost();
+      lost.kill();
+      behind.start();
+      cluster.assertNothingLost();
+      assertThat(cluster.nodes).noneMatch(node -> Files.exists(node.disk.resolve("set-aside")));
+    }
+  }
+
   private static void revoke(Node through, String serial) {
     through.append(RecordingState.REVOKE + serial, 0, Cluster.PATIENCE_MS).join();
   }

@@ -19,6 +19,7 @@ import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the API says before and after a forced start's cluster begins. */
 class NewClusterTest extends TwoNodes {
@@ -176,6 +177,28 @@ class NewClusterTest extends TwoNodes {
       fresh.periodicCommands.run();
       fleet.nowMs -= DAY_MS;
       assertIsSoon(fresh.submit().number("first_epoch"));
+    }
+  }
+
+  /** The restore is what enrols the switches, so until then the sole voter is its own witness. */
+  @Test
+  @ExpectedToFail(
+      value =
+          "L-18: a restore through the API keeps the first epoch that a sole fast clock gave it",
+      withExceptions = AssertionError.class)
+  void aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight() throws IOException {
+    a.submit();
+    String backup = a.get("/v1/backup").raw().body();
+    fleet.hasHeardSwitchClocks = false;
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fleet.nowMs += DAY_MS;
+      fresh.send(ADMIN, "POST", "/v1/restore", backup);
+      fleet.nowMs -= DAY_MS;
+      fleet.hasHeardSwitchClocks = true;
+      for (int second = 0; second < 4; second++, fleet.nowMs += 1_000) {
+        fresh.periodicCommands.run();
+      }
+      assertIsSoon(fresh.backend.state().firstUnpublishedEpoch());
     }
   }
 

@@ -16,6 +16,7 @@ final class StillFleet implements Fleet {
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
+  volatile boolean hasHeardSwitchClocks = true;
 
   @Override
   public List<Device> devices() {
@@ -80,6 +81,11 @@ final class StillFleet implements Fleet {
       afterDenyingTime.run();
     }
     return knew;
+  }
+
+  @Override
+  public boolean hasHeardSwitchClocks() {
+    return hasHeardSwitchClocks;
   }
 
   @Override

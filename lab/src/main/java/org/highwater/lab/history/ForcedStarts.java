@@ -16,7 +16,15 @@ public final class ForcedStarts {
   /** A new cluster answers no epoch that starts sooner than this after it began. */
   private static final long NOTICE_MS = 2_500;
 
+  /** How far a follower's disk may trail what clients have read. Chosen by judgement. */
+  private static final long FOLLOWER_LAG_MS = 1_000;
+
   final List<ForcedStart> all = new ArrayList<>();
+  private final List<Fault> faults;
+
+  ForcedStarts(List<Fault> faults) {
+    this.faults = faults.stream().filter(fault -> fault.kind().equals("forced-start")).toList();
+  }
 
   /** The cluster that was running then; empty if there has only been one. */
   public Optional<String> clusterAt(long atMs) {
@@ -34,6 +42,7 @@ public final class ForcedStarts {
             start ->
                 start.atMs() <= atMs
                     && start.predecessor().equals(answer.cluster)
+                    && founderMayHaveMissed(start, answer.firstReadMs)
                     && answer.position > start.disk().lastPosition());
   }
 
@@ -44,6 +53,7 @@ public final class ForcedStarts {
             start ->
                 query.acknowledgedMs() <= start.atMs()
                     && start.atMs() <= atMs
+                    && founderMayHaveMissed(start, query.acknowledgedMs())
                     && !start.disk().envelopes().containsKey(query.id()));
   }
 
@@ -52,7 +62,10 @@ public final class ForcedStarts {
     Envelope left = shown;
     for (ForcedStart start : all) {
       List<Double> saved = start.disk().envelopes().get(query);
-      if (shownMs <= start.atMs() && start.atMs() <= atMs && saved != null) {
+      if (shownMs <= start.atMs()
+          && start.atMs() <= atMs
+          && founderMayHaveMissed(start, shownMs)
+          && saved != null) {
         left =
             new Envelope(
                 Math.min(left.total(), saved.get(0)), Math.min(left.busiestSwitch(), saved.get(1)));
@@ -89,6 +102,22 @@ public final class ForcedStarts {
         .anyMatch(
             start ->
                 epoch >= start.disk().firstUnpublishedEpoch()
-                    && Epochs.startMs(epoch) <= start.readyMs() + NOTICE_MS);
+                    && Epochs.startMs(epoch) <= start.readyMs() + NOTICE_MS
+                    && founderMayHaveMissed(start, Epochs.closeMs(epoch) + Epochs.DEADLINE_MS));
+  }
+
+  /**
+   * The disk is read by the code under test, so its word alone excuses nothing from before the
+   * fault.
+   */
+  private boolean founderMayHaveMissed(ForcedStart start, long savedMs) {
+    // The founder's absence and the others' later one are two faults.
+    long awayFromMs =
+        faults.stream()
+            .filter(fault -> fault.startMs() <= start.atMs() && start.atMs() <= fault.endMs())
+            .mapToLong(Fault::startMs)
+            .min()
+            .orElse(0);
+    return savedMs >= awayFromMs - FOLLOWER_LAG_MS;
   }
 }

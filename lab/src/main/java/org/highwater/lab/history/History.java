@@ -43,7 +43,7 @@ public final class History {
 
   public final Run run;
   public final List<Fault> faults;
-  public final ForcedStarts forcedStarts = new ForcedStarts();
+  public final ForcedStarts forcedStarts;
   public final Map<String, AcknowledgedQuery> queries = new LinkedHashMap<>();
   public final Map<String, List<Sighting>> streams = new TreeMap<>();
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
@@ -62,6 +62,7 @@ public final class History {
   public History(RecordFiles files) throws IOException {
     run = files.readRun();
     faults = files.readFaults();
+    forcedStarts = new ForcedStarts(faults);
     files.readEntries(this::take);
     calls.values().forEach(list -> list.sort(Comparator.comparingLong(Call::sentMs)));
     timeAnswers();

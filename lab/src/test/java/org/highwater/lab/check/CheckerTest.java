@@ -338,6 +338,9 @@ class CheckerTest {
 
   @Test
   void aNewClusterMayLackWhatItsDiskLacked() throws IOException {
+    for (long fromMs : new long[] {CLOSE_MS - 30_000, CLOSE_MS + 9_000}) {
+      faults.add(new Fault(1, "forced-start", fromMs, CLOSE_MS + 12_000, COORDINATORS, null, null));
+    }
     loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
     forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
     assertThat(check().broken()).isEmpty();
@@ -347,6 +350,16 @@ class CheckerTest {
   void butNothingThatItHeld() throws IOException {
     loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
     forceStart("one", "two", CLOSE_MS + 200, 1, Map.of("q-1", List.of(1.0, 1.0)));
+    assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);
+  }
+
+  @Test
+  void aDiskThatLacksWhatWasSavedBeforeTheFaultExcusesNothing() throws IOException {
+    loseTheAnswerAndTheQuery(CLOSE_MS + 20_000);
+    faults.add(
+        new Fault(
+            1, "forced-start", CLOSE_MS + 5_000, CLOSE_MS + 12_000, COORDINATORS, null, null));
+    forceStart("one", "two", CLOSE_MS + 10_000, 0, Map.of());
     assertThat(check().broken()).containsKeys(Promise.QUERY_KEPT, Promise.NO_FALSE_404);
   }
 

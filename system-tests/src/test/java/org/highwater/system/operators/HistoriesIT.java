@@ -166,6 +166,27 @@ class HistoriesIT {
   }
 
   @Test
+  void aRestoreThroughTheApiWaitsWhileTheSwitchesContradictASoleFastClock() throws Exception {
+    JsonNode standing = operator.add(A, "standing");
+    Path backup = directory.resolve("backup");
+    Run.on(cluster, "backup save", backup).ok();
+    operator.close();
+    operator = new Operator(directory.resolve("new"), 1);
+    cluster = operator.cluster;
+    cluster.setClockOffset(A, DAY_MS);
+    cluster.restart(A);
+    await(
+        "the switches' clocks",
+        () -> operator.read(A, "/v1/status").path("clock_disagreement_ms").asLong() > 0);
+    Run.on(cluster, "backup restore --timeout 2s", backup).exits(4);
+
+    cluster.setClockOffset(A, 0);
+    operator.start(A);
+    Run.on(cluster, "backup restore", backup).ok();
+    operator.assertWhole(A, standing, operator.nextEpochWithSwitches(A), operator.idOf(A));
+  }
+
+  @Test
   void aRebootJustAfterAForcedStartCostsNoEpoch() throws Exception {
     JsonNode standing = operator.add(C, "standing");
     String switches = cluster.switchProcesses().get(0).name();

@@ -6,7 +6,11 @@ import static org.highwater.traffic.capture.VirtualLink.run;
 import static org.highwater.traffic.capture.VirtualLink.send;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.StandardProtocolFamily;
+import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
+import java.nio.channels.DatagramChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -15,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputLoss.Amount;
@@ -408,6 +413,37 @@ class CaptureIT {
     catchUp();
     assertThat(counted).as("frames from before the step do not hold it up").hasSize(1);
     assertThat(source.counters()).containsEntry("records_early", 100L);
+  }
+
+  /** A VXLAN card counts an error if only a packet's outer header says that it met congestion. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ip link add name upper type bridge; ip link set dev lower master upper",
+        "ip link add link lower name upper type macvlan"
+      })
+  void dropsAtTheCardBeneathCountToo(String addUpper) throws Throwable {
+    VirtualLink.enter();
+    run("ip link set dev lo up; ip link add name lower type vxlan id 1 dstport 4789");
+    run(addUpper + "; ip link set dev lower up; ip link set dev upper up");
+    run("until ip link show dev upper | grep -q LOWER_UP; do sleep 0.05; done");
+    source = open("upper");
+    catchUp();
+    long first = Epochs.at(clock.unixMs());
+
+    byte[] inner = frame("0800", v4(6, tcp(1, SYN, 0)));
+    byte[] tunnelled =
+        ByteBuffer.allocate(8 + inner.length).putLong(0x0800_0000_0000_0100L).put(inner).array();
+    try (DatagramChannel socket = DatagramChannel.open(StandardProtocolFamily.INET)) {
+      socket.setOption(StandardSocketOptions.IP_TOS, 3);
+      for (int copy = 0; copy < 5; copy++) {
+        socket.send(ByteBuffer.wrap(tunnelled), new InetSocketAddress("127.0.0.1", 4789));
+      }
+    }
+    catchUp();
+    assertThat(source.counters()).containsEntry("card_drops", 5L);
+    assertThat(LongStream.rangeClosed(first, Epochs.at(clock.unixMs())))
+        .anyMatch(epoch -> source.quality(epoch).loss().dropped().packets() >= 5);
   }
 
   @Test
