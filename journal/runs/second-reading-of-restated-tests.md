@@ -73,3 +73,13 @@ Planted tests were run through `TestExecutor` and `Census`. The whole of `.ci/ru
 
 Removing the extra forks changes no test. Maven now runs the system tests one at a time, so the timed ones need no run of their own. In the lanes they share the disk with other jobs, which is harder on them.
 With a pattern, `.ci/lanes` does not check that each selected test ran. `RealCapturesIT` may still skip, as before.
+
+## Three changes after CI's first run
+
+These were read, and not run. Neither of the first two was restored.
+
+| change | verdict |
+| --- | --- |
+| The simulated greeting, `0206592d` | **As strict as `d24b93b8`, but easier than the run that failed.** No assertion or seed changed, and the model is plausible. Yet it changes the timing of fault tests after they failed, so that they pass. The failing schedules were possible ones, and no test keeps them. Nor can a greeting now be delayed or lost apart from its handshake. That the failures are R-10, K-11 and K-3 was not checked |
+| `LiveSourcesIT`'s stamp, `9fff01c4` | **Eased.** It avoids the one second in five in which it failed, and which `d24b93b8` did not avoid. A stamp that close to an epoch's start may rightly be in doubt, but the cause was only read from the code. That second should be a case of its own, which demands the right count or `missing` with its reason |
+| `FullDiskIT`'s set-up, `fc38c5ee` | **As strict.** It removes a race with admission, and keeps the traffic, limits and assertions. It now watches the first epoch with traffic, and not the query's first |
