@@ -1,0 +1,45 @@
+# Recorded loads: the whole fleet on one machine
+
+Traffic generators filled a 32-core machine before the coordinators did, so a regression in storms went unseen.
+`lab bench --recorded` has the product's meters count a load once, in virtual time, and plays their reports to real coordinators ([reference](../docs/reference/bench.md#recorded-loads)).
+
+## Options and wrong guesses
+
+- A prototype had its own uplink, a fixed merge seed and forced sharing of measurements. The rig uses the product's `Uplink`, so pacing, credit and failover are real, with no test hook.
+  That costs 8.2 to 11.3 CPU-s an epoch on `wide`, against 4.8.
+- Frames name measurements by id. So queries go one by one to an idle cluster (with 4,000 switches, 250 ms each: 125 s by arithmetic), and the recorder asks an idle admission which ones share a measurement.
+- The first run submitted nothing: an encoded plan has no query names. Comparing whole measurements failed, so ids and pair sampling are compared.
+- Demanding equal estimates gave 14 false alarms in 909: the merge randomizes distinct counts behind a lossy filter. Those alone now need only agree within their bounds, which is weaker.
+- The oracle is the cost: 50 s for `wide`, against 20 s to record. Hence kept counts and `--oracle-seconds`.
+- `botnet` uses trains of 93 packets, as 7e10 single ones an epoch cannot be generated. `sampled` feeds samples, not datagrams (100 routers: 3 of 100 queries admitted).
+  `carrier` ran only as 100 switches at load 0.05, and passed. `full` has not been run.
+- `lab/plant lab/defects/3-merged.patch` is caught: 86 wrong answers.
+
+## The starting point
+
+A quiet 32-core AMD EPYC VM with 128 GiB; in recorded runs the coordinators have 24 cores. **Each row is a single run**, at `5f836e43`, of `./highwater lab bench`.
+All but e add `--recorded --seed 408117 --oracle-seconds 40`. CPU (the coordinators') and upstream are for an epoch.
+
+| | arguments | verdict | admitted | `ok` | switches: mean; least | wait p50; slowest read | CPU | upstream | flagged wrong | counted exactly | recording |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| a | `storm-up --profile kestrel --fault kill-two` | BROKEN | 475 | 63.5% | 30.9%; 0 | 3,013; 53,887 ms | 109 s | 1,084 MB | **1** of 9,500 | 55 of 1,900 | 126 s |
+| b | `--profile kestrel --coordinators 5 --epochs 8` | FAILED, on admission | 475 | 100% | 100%; 100% | 503; 720 ms | 40 s | 529 MB | 0 | 82 of 950 | 44 s |
+| c | `storm-tenfold --fault kill-one` | BROKEN | 491 | 76.0% | 98.6%; 81.9% | 1,461; 2,279 ms | 41 s | 410 MB | **92** of 8,838 | 556 of 1,964 | 50 s |
+| d | `--profile growth --coordinators 3 --non-voters 3 --epochs 6` | stopped at 600 s | | | | | | | | | 70 s |
+| e | real switches: `storm-up --seed 774013 --warm-up 6 --epochs 9 --start-seconds 65 --oracle-seconds 2` | FAILED | 495 | 95.4% | 88.1%; 13.2% | 285; 2,967 ms | 27 s | 232 MB | 0 | | |
+| f | `botnet` | out of heap, before the cluster started | | | | | | | | | |
+
+- **a reproduces the collapse.** Before the kill the storm's answers took under 2 s. In all nine epochs from it, they had under 2% of the switches, and at most 55% were `ok`.
+- The storm's first epoch had 56% `ok` in c, and 60% in e. The first warm-up epoch of a and b had 1% and 16% of the switches.
+- d began to play at 207 s and never reached the check. The cause is unknown.
+
+Calm `wide`, recorded (`--seed 408117 --warm-up 4 --epochs 8`, 3 coordinators), ran six times, at `4df7f970` and `0e3226d5` in turn: one product, before the new recovery.
+All had 491 admitted, 100% `ok` and contributing, 0 wrong of 5,892, and the whole recording counted exactly.
+Wait p50: 198, 195, 190, 212, 204, 201 ms. Maximum: 413, 936, 221, 825, 234, 413 ms. CPU: 17.1, 18.3, 17.2, 30.2, 17.6, 16.3 s.
+Upstream was 199 MB (231 in the fourth, when the host withheld 30 CPU-s, against 1 to 9). Real switches had given 198 MB and about 20 s.
+
+## Open: the 93 flagged answers
+
+Three were seen, in part. Each differed from the recording in which keys it listed. The suspect is the check: `KeyTable.top` lists any of the keys that tie for the last place,
+under the same bound, and `Differences` excuses a missing key only under a wider one. **That is not confirmed.**
+A rerun of c with ties allowed hit its 275 s limit before the verdict, so the check is unchanged.
