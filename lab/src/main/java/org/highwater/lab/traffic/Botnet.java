@@ -1,5 +1,6 @@
 package org.highwater.lab.traffic;
 
+import java.util.AbstractList;
 import java.util.List;
 import org.highwater.core.flow.Header;
 import org.highwater.core.time.Epochs;
@@ -38,21 +39,41 @@ public final class Botnet {
     return PACKETS_PER_SECOND / ENTRY_POINTS * workload.load() * Epochs.LENGTH_MS / 1000;
   }
 
-  static void addRecords(Workload workload, int id, long epoch, List<PlantedRecord> records) {
+  /**
+   * The given records and then the flood's, which are made when they are read, as they are many.
+   */
+  static List<PlantedRecord> after(
+      List<PlantedRecord> others, Workload workload, int id, long epoch) {
     if (!TrafficPhase.at(workload, epoch).carriesAttack(id)) {
-      return;
+      return others;
     }
     int perSecond = Math.min(MOST_RECORDS_PER_SECOND, workload.profile().meanRecordsPerSecond());
     int trains = (int) Math.ceil(perSecond * workload.load() * Epochs.LENGTH_MS / 1000);
     long packets = Math.round(packetsPerSwitch(workload) / trains);
     long seed = HashRandom.of(workload.seed(), id, epoch);
-    for (int train = 0; train < trains; train++) {
-      long draw = HashRandom.of(seed, train);
-      int bot = id * SOURCES_PER_SWITCH + train % SOURCES_PER_SWITCH;
-      int source = FIRST_SOURCE + (bot * 0x9E3779B1 & 0x0fff_ffff);
-      int victim = FIRST_VICTIM + (int) (draw >>> 54);
-      long header = Header.of(false, (int) draw & 0xffff, (int) draw >>> 16, Services.UDP, 0);
-      records.add(new PlantedRecord(source, victim, header, packets, packets * PACKET_BYTES));
-    }
+    return new AbstractList<>() {
+      @Override
+      public int size() {
+        return others.size() + trains;
+      }
+
+      @Override
+      public PlantedRecord get(int index) {
+        int train = index - others.size();
+        return train < 0
+            ? others.get(index)
+            : train(
+                id * SOURCES_PER_SWITCH + train % SOURCES_PER_SWITCH,
+                HashRandom.of(seed, train),
+                packets);
+      }
+    };
+  }
+
+  private static PlantedRecord train(int bot, long draw, long packets) {
+    int source = FIRST_SOURCE + (bot * 0x9E3779B1 & 0x0fff_ffff);
+    int victim = FIRST_VICTIM + (int) (draw >>> 54);
+    long header = Header.of(false, (int) draw & 0xffff, (int) draw >>> 16, Services.UDP, 0);
+    return new PlantedRecord(source, victim, header, packets, packets * PACKET_BYTES);
   }
 }

@@ -35,6 +35,7 @@ public final class EventRecords {
   private final int id;
   private final long epoch;
   private final List<PlantedRecord> records = new ArrayList<>();
+  private boolean hasBotnet;
 
   private EventRecords(Workload workload, int id, long epoch) {
     this.workload = workload;
@@ -54,7 +55,9 @@ public final class EventRecords {
         planting.plant(event.kind());
       }
     }
-    return planting.records;
+    return planting.hasBotnet
+        ? Botnet.after(planting.records, workload, id, epoch)
+        : planting.records;
   }
 
   private void plant(Event.Kind kind) {
@@ -75,7 +78,7 @@ public final class EventRecords {
           scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : 1_470);
         }
       }
-      case BOTNET -> Botnet.addRecords(workload, id, epoch, records);
+      case BOTNET -> hasBotnet = true;
       case STORM_UP, STORM_DOWN, STORM_TENFOLD -> {}
     }
   }
