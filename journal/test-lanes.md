@@ -33,7 +33,7 @@ All are on one VM with 32 AMD EPYC cores.
 1. The count of tests missed 81. Surefire reports jqwik's tests under their class's simple name.
 2. `EarlierReleasesIT` compared a rule's count of firing alerts, which is not stored.
 3. `FullDiskIT` raced the switch's first statistics, after which its query does not fit. Its traffic now begins after the admission.
-4. `LiveSourcesIT` gave 300 flows one stamp, which fell on an epoch's start, and stepped the clock while the listener was reading them. That looks like a clock of whole seconds, by our reading of the code. The stamp now avoids that one second in five.
+4. `LiveSourcesIT` gave 300 flows one stamp, which fell on an epoch's start, and stepped the clock while the listener was reading them. That looks like a clock of whole seconds, by our reading of the code. Avoiding that second was tried first, and a second reader judged that it eased the test. It now steps the clock only when every flow has been read.
 5. Six seeded simulations [had been given other network delays](simulation.md#seeded-tests-that-pass-by-their-seed).
 
 `mvn verify` is the longest job, at 9 to 10.5 minutes with coverage, and keeps only 2.6 cores busy. It is the floor until its modules stop waiting for each other's tests.

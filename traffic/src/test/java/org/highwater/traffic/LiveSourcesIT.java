@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
@@ -196,10 +197,7 @@ class LiveSourcesIT {
   @ParameterizedTest
   @ValueSource(strings = {"5", "9", "10", "10 -A sec", "10 -A milli", "10 -A micro"})
   void softflowdExportsIntoAListener(String version) throws Exception {
-    // Every flow here has the same stamp, which can look like a clock of whole seconds. Read a
-    // millisecond early at an epoch's start, such a stamp would rightly be in doubt.
-    long recent = System.currentTimeMillis() / 1000 - 3;
-    long second = recent * 1000 % Epochs.LENGTH_MS == 0 ? recent - 1 : recent;
+    long second = System.currentTimeMillis() / 1000 - 3;
     Octets capture = Octets.big().add(pcapHeader(true, false, 1));
     List<Row> expected = new ArrayList<>();
     for (int port = 1; port <= 300; port++) {
@@ -225,7 +223,13 @@ class LiveSourcesIT {
             512,
             new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true));
     nowMs = 0;
-    Clock clock = Clock.of(() -> System.currentTimeMillis() + nowMs);
+    AtomicInteger clockReads = new AtomicInteger();
+    Clock clock =
+        Clock.of(
+            () -> {
+              clockReads.incrementAndGet();
+              return System.currentTimeMillis() + nowMs;
+            });
 
     try (ExportSource source =
         (ExportSource) new Sources(clock).open("ipfix://127.0.0.1:0", options)) {
@@ -236,6 +240,10 @@ class LiveSourcesIT {
       arguments.addAll(List.of(("-v " + version).split(" ")));
       Programs.run("softflowd", arguments.toArray());
       long exportedMs = clock.unixMs();
+      // A step of the clock amid the datagrams would make them look like two exports. There are
+      // under 20, and the listener reads the clock for each, and also whenever it finds none.
+      clockReads.set(0);
+      readUntil(source, () -> clockReads.get() > 100);
       nowMs = 25_000;
       readUntil(source, () -> source.completeUntilMs(0) >= Epochs.closeMs(Epochs.at(exportedMs)));
 
