@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +27,7 @@ class SflowPortCountersTest extends DrivenSflowCollector {
     "1, 1000, 2000, 50",
     "1000000, 30000, 50, 50"
   })
+  @Tag("slow")
   void aHealthyRouterIsInEveryEpoch(int rate, int pollMs, int cacheMs, int batchMs) {
     SplittableRandom random = new SplittableRandom(2);
     long[] level = {1};

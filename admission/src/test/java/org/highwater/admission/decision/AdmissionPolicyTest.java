@@ -27,6 +27,7 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.language.QueryText;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -164,6 +165,7 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  @Tag("slow")
   void anIdleNetworkAdmitsWhateverItsPlanCanHold() {
     IntStream.range(0, 2_000)
         .forEach(n -> assertThat(network.submit(heavy("'src_port':[" + n + "]", 1e-5))).isTrue());

@@ -22,6 +22,7 @@ import org.highwater.core.list.ListLimits;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -120,6 +121,7 @@ class NamesTest extends TwoNodes {
   }
 
   @Test
+  @Tag("slow")
   void aLargeListForALargeFleetGetsTimeToArriveAndListsHaveALimitInAll() {
     a.send(ADMIN, "PUT", "/v1/devices/0-3999", null);
     assertThat(a.send(ADMIN, "PUT", LIST, large(100_001)).status()).isEqualTo(400);

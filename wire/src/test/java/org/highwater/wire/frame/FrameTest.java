@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.LongRange;
 import net.jqwik.api.constraints.Size;
@@ -86,6 +87,7 @@ class FrameTest {
   }
 
   @Property(tries = 200)
+  @Tag("slow")
   void framesAreNumberedAndSmallAndOnlyTheLastIsSealed(@ForAll long seed) {
     Epoch sent = new Epoch(new SplittableRandom(seed), 2_000);
 

@@ -20,6 +20,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -60,6 +61,7 @@ class PairPackTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void everyPairComesOutAsItWentIn(boolean arithmetic) {
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
@@ -148,6 +150,7 @@ class PairPackTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  @Tag("slow")
   void aDamagedPackIsRefusedOrReadAndSpoilsNoOther(boolean arithmetic) {
     SplittableRandom random = new SplittableRandom(1);
     byte[] honest = frames(random, new Slots(100, arithmetic), new ArrayList<>()).get(0);

@@ -20,6 +20,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.InputQuality;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,6 +42,7 @@ class EarlyErrorBudgetTest {
     "TOTAL, 0.005, 0, 0.05",
     "TOTAL, 0.005, 0, 0.5"
   })
+  @Tag("slow")
   void lightKeysTakeFewCounters(
       Threshold.Basis basis, double threshold, int startMs, double heavyPart) {
     Plan plan = plan(new Threshold(basis, threshold));
