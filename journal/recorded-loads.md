@@ -43,3 +43,17 @@ Upstream was 199 MB (231 in the fourth, when the host withheld 30 CPU-s, against
 Three were seen, in part. Each differed from the recording in which keys it listed. The suspect is the check: `KeyTable.top` lists any of the keys that tie for the last place,
 under the same bound, and `Differences` excuses a missing key only under a wider one. **That is not confirmed.**
 A rerun of c with ties allowed hit its 275 s limit before the verdict, so the check is unchanged.
+
+### Second reading: 10 answers remain unexplained
+
+One more run of c with ties allowed (`f5cc9435`, `--oracle-seconds 0`, 244 s) was still BROKEN: 491 admitted, 76.0% `ok`, and **10 flagged, which are unexplained**.
+The fall from 92 suggests that most were ties, but these are two separate runs, and the second counted nothing exactly. Wrong answers are not ruled out.
+
+- Ties are real: `KeyTable.top` ranks by observed sum alone, and the bound allows for the first key left out.
+- Two of the 10 were seen, in part (`volume-9` and `volume-18`, one epoch). Both leave out keys whose lower end is 0, and whose estimates *fall* as their upper ends rise:
+  52,126,364 with 105,663,988, but 52,125,661 with 105,664,046. The product cuts by observed sum, while the check takes the least estimate for the last place.
+  That could flag a right answer. It is a guess, and untested.
+- **`f5cc9435` is not merged.** It shares that assumption, and could be stricter: it excuses a tied key that is dropped with no other in its place, under the same bound.
+
+d was not run again, so its cause is still unknown.
+`botnet`'s records are now made as they are read. That should end f's heap failure, but has not been run at full size.
