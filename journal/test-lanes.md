@@ -29,6 +29,7 @@ All are on one VM with 32 AMD EPYC cores.
 | --- | --- | ---: | --- |
 | `e5ead2d5`, 20 system jobs only | 3, shared with builds | 20 min | `CustomersIT` failed: a restarted switch was missing from its first epoch. Builds were running on its cores, which is the likely cause |
 | `a261c722` | 19, with the other 13 busy | 29 min | **failed**, for the five causes below |
+| `2c2ddf23` | 22, with the other 10 busy | 25 min | passed |
 
 1. The count of tests missed 81. Surefire reports jqwik's tests under their class's simple name.
 2. `EarlierReleasesIT` compared a rule's count of firing alerts, which is not stored.
@@ -37,6 +38,9 @@ All are on one VM with 32 AMD EPYC cores.
 5. Six seeded simulations [had been given other network delays](simulation.md#seeded-tests-that-pass-by-their-seed).
 
 `mvn verify` is the longest job, at 9 to 10.5 minutes with coverage, and keeps only 2.6 cores busy. It is the floor until its modules stop waiting for each other's tests.
+
+On two cores of that machine, with the other 30 busy, `mvn verify` in a fresh clone passed in 11 min 19 s at `9fff01c4`. Ten tests that had taken 80 s then moved to the second tier, but the next run, at `fc81b533`, took 13 min 39 s, with other builds on its cores.
+**The aim of 10 minutes is not shown,** and needs a run on a quiet machine.
 
 ## Java 25
 
