@@ -69,12 +69,12 @@ final class Differences {
     Map<List<Object>, ListedKey> unmatched = byKey(reference);
     for (ListedKey key : streamed.keys()) {
       ListedKey expected = unmatched.remove(key.key());
-      if (expected == null ? !isCutOff(key, reference, streamed) : !isClose(key, expected)) {
+      if (expected == null ? !mayLack(key, reference, streamed) : !isClose(key, expected)) {
         faults.add("it lists %s, and the recording has %s".formatted(key, expected));
       }
     }
     for (ListedKey key : unmatched.values()) {
-      if (!isCutOff(key, streamed, reference)) {
+      if (!mayLack(key, streamed, reference)) {
         faults.add("it leaves out %s, which the recording has".formatted(key));
       }
     }
@@ -85,6 +85,20 @@ final class Differences {
               .formatted(streamed.epsilon(), reference.epsilon()));
     }
     return faults;
+  }
+
+  private static boolean mayLack(ListedKey key, Answer without, Answer with) {
+    return isCutOff(key, without, with) || lostATie(key, without);
+  }
+
+  /**
+   * When room ends among keys with one and the same interval, any of them may be listed. The bound
+   * must then allow for the upper end of those that are not.
+   */
+  private static boolean lostATie(ListedKey key, Answer without) {
+    return !without.keys().isEmpty()
+        && isClose(key, without.keys().getLast())
+        && key.upper() <= (1 + without.epsilon()) * without.threshold() * (1 + TOLERANCE);
   }
 
   /**

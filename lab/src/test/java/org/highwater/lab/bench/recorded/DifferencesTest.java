@@ -44,6 +44,20 @@ class DifferencesTest {
   }
 
   @Test
+  void eitherOfTwoTiedKeysMayBeLastButOnlyUnderABoundThatAllowsForTheOther() {
+    assertThat(faultsWithLastKey(key("c", 130), 0.5)).isEmpty();
+    assertThat(faultsWithLastKey(key("c", 130), 0.35)).hasSize(2);
+    assertThat(faultsWithLastKey(key("c", 129), 0.5)).hasSize(2);
+  }
+
+  private static List<String> faultsWithLastKey(ListedKey last, double epsilon) {
+    return Differences.between(
+        answer("0-3", 10_000, epsilon, LARGE, last),
+        answer("0-3", 10_000, epsilon, LARGE, SMALL),
+        false);
+  }
+
+  @Test
   void aRandomizedCountMayDifferOnlyWithinTheBounds() {
     assertThat(
             Differences.between(
