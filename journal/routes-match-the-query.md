@@ -38,7 +38,10 @@ A destination of the kind `alertmanager` that points at `mitigate` goes on worki
 A query reads an absent port or flag as 0, and Flowspec never matches one. Replacing port 0 by `fragment` would miss floods that really use port 0. So a filter that passes zeros gets up to three rules: the ports, later
 fragments, and the other protocols. `RouteActionTest` holds 288 filters against 840 packets, with one model of a switch and one of a router. The rules drop exactly what the query counts, but for SCTP with ports, which they leave alone.
 
-One case stays wider than the count: a replayed flow trace may put ICMP's type in `dst_port`, and a key with port 0 then drops all ICMP.
+One case stayed wider than the count: a replayed flow trace may put ICMP's type in `dst_port`, and a key with port 0 then dropped all ICMP.
+Clearing such ports in traces would change their true values, which the contract fixes. Matching type 0 and code 0 would be exact for that trace, but would let a captured flood of pings through
+under a route that looks as if it worked. An alert does not say which kind of input counted it. So the third rule is now made only for a query that reads no ports, and a key of ICMP with a port is refused with that advice.
+The test of 288 filters was restated to expect this, and `portZeroNeverDropsAWholeProtocol` is new. The price is that live ICMP or GRE needs a query of its own, such as one by `dst_ip, proto`.
 
 ## Only its own routes
 

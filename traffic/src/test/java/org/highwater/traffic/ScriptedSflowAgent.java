@@ -3,10 +3,12 @@ package org.highwater.traffic;
 import static org.highwater.traffic.Octets.big;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
 
 /** An sFlow agent with random samplers, and true numbers, pools, uptimes and port counters. */
@@ -23,6 +25,9 @@ final class ScriptedSflowAgent {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<Integer, Port> ports = new HashMap<>();
   private final int rate;
+  private final List<Long> skips = new ArrayList<>();
+  private final Queue<Long> luck = new ArrayDeque<>();
+  private double trueRate;
   private int sequence;
 
   /** The samples that wait for a datagram. */
@@ -30,6 +35,7 @@ final class ScriptedSflowAgent {
 
   ScriptedSflowAgent(int rate) {
     this.rate = rate;
+    trueRate = rate;
   }
 
   /** Packets come in by a port that counts and samples them, and leave by port 9. */
@@ -49,6 +55,26 @@ final class ScriptedSflowAgent {
       Octets head = big().ints(4, ++port.number, sampler, rate, port.nextPick, 0, input, output, 1);
       unsent.add(Sflow.tagged(1, head.add(Sflow.RAW_TCP_V4)));
     }
+  }
+
+  /** From now on the samplers pick one packet in so many, whatever rate the samples state. */
+  void pickOneIn(double packets) {
+    trueRate = packets;
+  }
+
+  /** Draws again the gaps that another agent drew, as any sampler at a rate above 1 may. */
+  void drawAs(ScriptedSflowAgent other) {
+    luck.addAll(other.skips);
+  }
+
+  /** The log of how much likelier the gaps drawn so far are at one rate than at the stated one. */
+  double logLikelihoodRatio(double otherRate) {
+    return skips.stream()
+        .mapToDouble(
+            skip ->
+                Math.log(rate / otherRate)
+                    + (skip - 1) * (Math.log1p(-1 / otherRate) - Math.log1p(-1.0 / rate)))
+        .sum();
   }
 
   /** The port's counters as they are now. */
@@ -79,7 +105,11 @@ final class ScriptedSflowAgent {
   }
 
   private long skip() {
-    return 1 + (long) (random.nextExponential() / -Math.log1p(-1.0 / rate));
+    skips.add(
+        luck.isEmpty()
+            ? 1 + (long) (random.nextExponential() / -Math.log1p(-1 / trueRate))
+            : luck.remove());
+    return skips.getLast();
   }
 
   private Port port(int index) {

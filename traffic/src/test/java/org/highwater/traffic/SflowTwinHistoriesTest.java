@@ -143,6 +143,64 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         });
   }
 
+  /**
+   * Both state 1 in 100, with true pools and port counters. The first picks 2% too few or too many.
+   * The second picks the same packets by a chance that is not far-fetched: over a twentieth of the
+   * first's.
+   */
+  @ParameterizedTest
+  @CsvSource({"98", "102"})
+  void aSlightlyWrongRateOrChance(double trueRate) {
+    LongConsumer traffic =
+        ms -> {
+          agent.enter(1, 200);
+          pollEverySecond(ms, 1);
+        };
+    List<String> heard =
+        run(
+            "",
+            100,
+            8,
+            ms -> {
+              agent.pickOneIn(trueRate);
+              traffic.accept(ms);
+            });
+    ScriptedSflowAgent faulty = agent;
+    assertThat(run("", 100, 8, traffic)).as("the wrong rate changes the picks").isNotEqualTo(heard);
+
+    assertThat(
+            run(
+                "",
+                100,
+                8,
+                ms -> {
+                  if (ms == 0) {
+                    agent.drawAs(faulty);
+                  }
+                  traffic.accept(ms);
+                }))
+        .isEqualTo(heard);
+    assertThat(agent.logLikelihoodRatio(trueRate)).isLessThan(Math.log(20));
+    assertThat(missing(8)).isEmpty();
+  }
+
+  /** The first takes 1 in 110, states 100, and derives its pool from that. No counters are sent. */
+  @Test
+  void aWrongRateThatThePoolFollowsOrLessTraffic() {
+    List<String> heard =
+        run(
+            "",
+            100,
+            8,
+            ms -> {
+              agent.count(1, 220);
+              agent.sample(1, 1, 9, 220 * 100 / 110);
+            });
+
+    assertThat(run("", 100, 8, ms -> agent.enter(1, 200))).isEqualTo(heard);
+    assertThat(missing(8)).isEmpty();
+  }
+
   @Test
   void aSamplerThatStoppedAfterTheLastPollOrTrafficThatDid() {
     assertTwins(

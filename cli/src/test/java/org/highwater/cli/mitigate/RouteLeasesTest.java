@@ -95,6 +95,7 @@ class RouteLeasesTest {
           dst_ip=203.0.113.5;src_port=53 then accept   | filter.src_port
           dst_ip=203.0.113.5;proto=132;dst_port=2905   | only of TCP and UDP
           dst_ip=203.0.113.5;proto=1;dst_port=2048     | only of TCP and UDP
+          dst_ip=203.0.113.5;proto=1;src_port=0        | reads no ports
           dst_ip=203.0.113.5;owner=intern              | does not belong to desk
           dst_ip=203.0.113.5;alertname=HighwaterOther  | not about a key
           """)
@@ -105,10 +106,10 @@ class RouteLeasesTest {
   }
 
   @Test
-  void aFlowspecRuleMatchesTheWholeKeyButNoPortOfIcmp() throws IOException {
+  void aFlowspecRuleMatchesTheWholeKey() throws IOException {
     RouteLeases leases = leases(RouteAction.FLOWSPEC);
     leases.accept(alert("dst_ip=2001:db8::1;proto=17;src_port=53", FIRING), NOW);
-    leases.accept(alert(VICTIM + ";proto=1;src_port=0", FIRING), NOW);
+    leases.accept(alert(VICTIM + ";proto=1", FIRING), NOW);
     assertThat(routes)
         .containsExactlyInAnyOrder(
             "match destination 2001:db8::1/128 protocol ==17 source-port ==53 then discard",

@@ -15,8 +15,11 @@ import org.highwater.core.route.RouteMatch.Transport;
  *
  * <p>The two differ on packets that lack a port or a flag. A query reads it as 0, and a Flowspec
  * component never matches it. So a filter that passes zeros needs further rules: one for fragments
- * after the first, and one for the other protocols. SCTP's ports cannot be matched, so the rules
- * leave those packets alone.
+ * after the first, and, if it reads only flags, one for the other protocols.
+ *
+ * <p>A filter that reads ports leaves all but TCP and UDP alone. SCTP's ports cannot be matched. A
+ * replayed flow trace may give ports to any protocol, such as ICMP's type and code, and port 0 is
+ * then only a part of that protocol.
  */
 final class TransportMatches {
   private static final int TCP = 6;
@@ -53,7 +56,7 @@ final class TransportMatches {
             .toList();
     if (rules.isEmpty()) {
       throw new RouteRefusedException(
-          "Flowspec matches ports only of TCP and UDP, and flags only of TCP");
+          "Flowspec matches ports only of TCP and UDP, and flags only of TCP; to drop another protocol, use a query that reads no ports");
     }
     return rules;
   }
@@ -79,9 +82,11 @@ final class TransportMatches {
     }
     IntPredicate hasHeader =
         proto -> proto == TCP || (readsPorts && (proto == UDP || proto == SCTP));
-    return Stream.of(
-        Transport.withoutHeader(among(filter, hasHeader), true),
-        Transport.withoutHeader(among(filter, hasHeader.negate()), false));
+    Transport laterFragments = Transport.withoutHeader(among(filter, hasHeader), true);
+    return readsPorts
+        ? Stream.of(laterFragments)
+        : Stream.of(
+            laterFragments, Transport.withoutHeader(among(filter, hasHeader.negate()), false));
   }
 
   /** Those of these protocols that the filter passes. */

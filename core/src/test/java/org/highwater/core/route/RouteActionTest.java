@@ -97,7 +97,7 @@ class RouteActionTest {
   }
 
   @Test
-  void flowspecDropsExactlyThePacketsThatTheQueryCountsExceptByPortsOfSctp() {
+  void flowspecDropsExactlyThePacketsThatTheQueryCountsExceptByPortsOfOtherProtocols() {
     List<Packet> packets = packets();
     for (String text : filters()) {
       Query query = query("dst_ip", text);
@@ -115,9 +115,28 @@ class RouteActionTest {
           .isEqualTo(
               packets.stream()
                   .filter(packet -> packet.passes(filter))
-                  .filter(packet -> !readsPorts || packet.proto() != 132 || packet.laterFragment())
+                  .filter(
+                      packet ->
+                          !readsPorts
+                              || packet.proto() == 6
+                              || packet.proto() == 17
+                              || (packet.proto() == 132 && packet.laterFragment()))
                   .toList());
     }
+  }
+
+  /** In a flow trace, echo replies may have port 0 while echo requests have port 2048. */
+  @Test
+  void portZeroNeverDropsAWholeProtocol() throws RouteRefusedException {
+    Packet echoRequest = new Packet(1, 0, 2048, 0, false);
+    assertThat(matches(FLOWSPEC, query("dst_ip dst_port", ""), "10.0.0.1 0"))
+        .hasSize(2)
+        .noneMatch(rule -> echoRequest.isDroppedBy(rule.transport()));
+    assertThatThrownBy(() -> matches(FLOWSPEC, query("dst_ip proto dst_port", ""), "10.0.0.1 1 0"))
+        .hasMessageContaining("use a query that reads no ports");
+    assertThat(matches(FLOWSPEC, query("dst_ip proto", ""), "10.0.0.1 1"))
+        .singleElement()
+        .matches(rule -> echoRequest.isDroppedBy(rule.transport()));
   }
 
   private static List<RouteMatch> rulesOrNone(Query query) {
@@ -171,6 +190,7 @@ class RouteActionTest {
           FLOWSPEC  | dst_ip src_ip@as    |                      | 10.0.0.1 10.0.0.2| cannot match src_ip@as
           FLOWSPEC  | dst_ip@c            |                      | 10.0.0.1         | no address or prefix
           FLOWSPEC  | dst_ip              | 'proto': [132], 'dst_port': [80] | 10.0.0.1 | only of TCP and UDP
+          FLOWSPEC  | dst_ip dst_port     | 'proto': [1]         | 10.0.0.1 0       | reads no ports
           FLOWSPEC  | dst_ip              | 'tcp_flags': {'mask': 256, 'value': 0} | 10.0.0.1 | these tcp_flags
           BLACKHOLE | dst_ip              | 'proto': [17]        | 10.0.0.1         | cannot match proto
           BLACKHOLE | dst_ip src_port     |                      | 10.0.0.1 123     | Flowspec can
