@@ -301,6 +301,21 @@ class FlowExportLimitsTest extends ScriptedRouter {
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
   }
 
+  @Test
+  void butFlowsOfManyLengthsAreNotOnOneTimer() {
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          if (ms > 10_000 && ms % 1_000 == 50) {
+            long endMs = ms - 2_050 + ms / 1_000 % 2;
+            export(1, FLOWS, packets(VICTIM, 10).from(endMs - 1_000 - ms % 5_000 + 50, endMs));
+          }
+        });
+
+    assertMissing(EPOCH, "records_coarse_time");
+  }
+
   /** The second of two line cards exports what it has while it works. */
   private void exportFromTwoCards(LongPredicate hasTraffic, LongPredicate works) {
     streams = 2;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,10 @@ class PipeLimitsTest extends DrivenPipe {
   private record Packet(long timeMs, int bytes, long writtenMs) {
     Packet(long timeMs, int bytes) {
       this(timeMs, bytes, timeMs);
+    }
+
+    Packet writtenAt(long laterMs) {
+      return new Packet(timeMs, bytes, laterMs);
     }
 
     byte[] inPcap() {
@@ -71,13 +76,50 @@ class PipeLimitsTest extends DrivenPipe {
     assertThat(
             given.subList(1, given.size() - 1).stream()
                 .map(row -> new Packet(row.timeMs(), (int) row.bytes())))
-        .containsExactlyElementsOf(healthy);
+        .containsExactlyElementsOf(
+            healthy.stream().map(each -> new Packet(each.timeMs(), each.bytes())).toList());
     assertThat(play(fault.apply(traffic.stream()))).isEqualTo(fromHealthy);
   }
 
   @Test
   void dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic() throws Exception {
     assertIndistinguishable(List.of(FIRST, LAST), all -> all.limit(1), List.of(FIRST));
+  }
+
+  /**
+   * Either tcpdump stands still from 7 s to 7.2 s, with a buffer of 8 frames. Or the traffic has a
+   * lull, and ssh's connection loses the last segment before it, which TCP sends again after 200
+   * ms.
+   */
+  @Test
+  void aSmallBufferThatOverflowsInAShortPauseLooksLikeALullAndARetransmission() throws Exception {
+    List<Packet> steady = everyFiveMs(6_500, 7_500).toList();
+    List<Packet> withLull =
+        Stream.of(
+                everyFiveMs(6_500, 7_000),
+                everyFiveMs(7_000, 7_040).map(each -> each.writtenAt(7_200)),
+                everyFiveMs(7_200, 7_500))
+            .flatMap(part -> part)
+            .toList();
+
+    assertIndistinguishable(steady, all -> pause(all.toList(), 7_000, 7_200, 8), withLull);
+  }
+
+  private static Stream<Packet> everyFiveMs(long fromMs, long untilMs) {
+    return LongStream.range(fromMs / 5, untilMs / 5).mapToObj(step -> new Packet(5 * step, 1_500));
+  }
+
+  private static Stream<Packet> pause(List<Packet> all, long fromMs, long untilMs, int buffer) {
+    List<Packet> written = new ArrayList<>();
+    int room = buffer;
+    for (Packet each : all) {
+      if (each.timeMs() < fromMs || each.timeMs() >= untilMs) {
+        written.add(each);
+      } else if (room-- > 0) {
+        written.add(each.writtenAt(untilMs));
+      }
+    }
+    return written.stream();
   }
 
   @Test

@@ -256,20 +256,27 @@ public final class Capture implements AutoCloseable {
     // A frame that was on its way to the ring at a close is stamped as it got there.
     frame.timeMs = Math.max(frame.timeMs, startMs);
     Card card = cards.get(frame.card);
-    if (!frame.isUntaggedIp()) {
+    if (frame.isDiscardable()) {
       card.bounds.sawDiscardable(frame.timeMs);
     }
     if (frame.merging != Merging.NONE) {
       card.bounds.sawMerged(frame.wireBytes, card.shortBytes());
-      if (!segmenter.split(frame, sink::packets)) {
+      if (!segmenter.split(frame, (train, count) -> pass(train, count, card, sink))) {
         loseMerged(sink);
       }
     } else if (frame.wireBytes
         > Math.max(card.state().mtu(), InputSampling.JUMBO_PACKET_BYTES) + Card.LINK_HEADER_BYTES) {
       loseMerged(sink);
     } else {
-      sink.packets(frame, 1);
+      pass(frame, 1, card, sink);
     }
+  }
+
+  private static void pass(Frame train, int packets, Card card, CaptureSink sink) {
+    if (card.state().hasUncountedXdp()) {
+      card.bounds.sawPastXdp(train.timeMs, packets);
+    }
+    sink.packets(train, packets);
   }
 
   private void loseMerged(CaptureSink sink) {

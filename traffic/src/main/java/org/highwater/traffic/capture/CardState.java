@@ -11,9 +11,12 @@ import java.util.Set;
  * @param lowerCards the indexes of the cards beneath it
  * @param gro whether Linux merges the packets that it receives, which can be undone
  * @param lro whether the card itself merges them, which cannot
- * @param missed the packets that the card has had no room for, or has found damaged or too long
+ * @param missed the packets that the card has had no room for, or has found damaged or too long, or
+ *     that its driver says an XDP program has taken
  * @param discarded the frames that its driver or Linux has dropped, before or after a capture
  * @param backlogDrops the frames, of any card, that have found a processor's input queue full
+ * @param offeredToXdp the packets received, if an XDP program runs whose verdicts the driver does
+ *     not count; otherwise {@link #NO_UNCOUNTED_XDP}
  */
 record CardState(
     int index,
@@ -25,8 +28,16 @@ record CardState(
     boolean lro,
     long missed,
     long discarded,
-    long backlogDrops) {
-  static final CardState ABSENT = new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0);
+    long backlogDrops,
+    long offeredToXdp) {
+  static final long NO_UNCOUNTED_XDP = -1;
+
+  static final CardState ABSENT =
+      new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0, NO_UNCOUNTED_XDP);
+
+  boolean hasUncountedXdp() {
+    return offeredToXdp != NO_UNCOUNTED_XDP;
+  }
 
   /** Whether it has been up ever since the earlier state, with its counters running. */
   boolean continues(CardState earlier) {

@@ -3,6 +3,7 @@ package org.highwater.traffic.capture;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.FileInputStream;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.highwater.traffic.capture.NativeSocket.CallException;
 
 /**
@@ -50,10 +53,15 @@ final class CardStates implements AutoCloseable {
   private static final int IFLA_STATS64 = 23;
   private static final int IFLA_CARRIER_CHANGES = 35;
   private static final int IFLA_LINK_NETNSID = 37;
+  private static final int IFLA_XDP = 43;
+  private static final int IFLA_XDP_ATTACHED = 2;
+  private static final int XDP_NONE = 0;
+  private static final int XDP_GENERIC = 2;
   private static final int IFLA_INFO_KIND = 1;
   private static final int ATTRIBUTE_TYPE_MASK = 0x3fff;
 
   // struct rtnl_link_stats64, by field
+  private static final int RX_PACKETS = 0;
   private static final int RX_ERRORS = 4;
   private static final int RX_DROPPED = 6;
   private static final int RX_OVER_ERRORS = 11;
@@ -65,6 +73,18 @@ final class CardStates implements AutoCloseable {
   private static final int ETHTOOL_GGRO = 0x2b;
   private static final int ETH_FLAG_LRO = 1 << 15;
   private static final int ETHTOOL_GCHANNELS = 0x3c;
+  private static final int ETHTOOL_GSTRINGS = 0x1b;
+  private static final int ETHTOOL_GSTATS = 0x1d;
+  private static final int ETHTOOL_GSSET_INFO = 0x37;
+  private static final int ETH_SS_STATS = 1;
+  private static final int ETH_GSTRING_LEN = 32;
+
+  /** Linux writes all of a driver's counters, and queues may have been added since it was asked. */
+  private static final int SPARE_COUNTERS = 8_192;
+
+  /** Drivers' names for received frames that an XDP program kept from Linux. */
+  private static final Pattern TAKEN_BY_XDP =
+      Pattern.compile("(?!tx|.*bytes).*xdp_(drop|abort|redirect|tx).*");
 
   // struct ethtool_channels, by word
   private static final int RX_CHANNELS = 5;
@@ -83,6 +103,12 @@ final class CardStates implements AutoCloseable {
 
     String name() {
       return text(attributes, IFLA_IFNAME);
+    }
+
+    int xdpMode() {
+      ByteBuffer xdp = attributes.get(IFLA_XDP);
+      ByteBuffer mode = xdp == null ? null : attributesIn(xdp).get(IFLA_XDP_ATTACHED);
+      return mode == null ? XDP_NONE : mode.get(0);
     }
 
     String kind() {
@@ -106,6 +132,7 @@ final class CardStates implements AutoCloseable {
       boolean gro = false;
       boolean lro = false;
       long missed = 0;
+      boolean uncountedXdp = card.xdpMode() != XDP_NONE;
       for (Link each : stack.values()) {
         gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each.name(), ETHTOOL_GGRO, 2)[1] != 0;
         lro |= (ethtool(each.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
@@ -114,6 +141,11 @@ final class CardStates implements AutoCloseable {
             each.count(RX_MISSED_ERRORS)
                 + Math.max(
                     each.count(RX_ERRORS), each.count(RX_OVER_ERRORS) + each.count(RX_FIFO_ERRORS));
+        if (each.xdpMode() != XDP_NONE && each.xdpMode() != XDP_GENERIC) {
+          long[] taken = takenByXdp(each.name());
+          missed += LongStream.of(taken).sum();
+          uncountedXdp &= taken.length == 0;
+        }
       }
       stack.remove(card.index());
       return new CardState(
@@ -126,7 +158,8 @@ final class CardStates implements AutoCloseable {
           lro,
           missed,
           card.count(RX_DROPPED),
-          backlogDrops());
+          backlogDrops(),
+          uncountedXdp ? card.count(RX_PACKETS) : CardState.NO_UNCOUNTED_XDP);
     } catch (CallException e) {
       if (e.errno == NativeSocket.ENODEV) {
         return CardState.ABSENT;
@@ -217,16 +250,46 @@ final class CardStates implements AutoCloseable {
     return (length + 3) & ~3;
   }
 
+  /** The driver's counts, if it has any. Some give a total too, which only widens a bound. */
+  private long[] takenByXdp(String card) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment sets = arena.allocateFrom(JAVA_LONG, 0, 1 << ETH_SS_STATS, 0);
+      long counters = ethtool(card, ETHTOOL_GSSET_INFO, sets).getAtIndex(JAVA_INT, 4);
+      if (counters == 0) {
+        return new long[0];
+      }
+      MemorySegment names = arena.allocate((counters + SPARE_COUNTERS) * ETH_GSTRING_LEN, 4);
+      names.setAtIndex(JAVA_INT, 1, ETH_SS_STATS);
+      ethtool(card, ETHTOOL_GSTRINGS, names);
+      MemorySegment values =
+          ethtool(card, ETHTOOL_GSTATS, arena.allocate(JAVA_LONG, counters + SPARE_COUNTERS));
+      return LongStream.range(0, counters)
+          .filter(
+              each ->
+                  TAKEN_BY_XDP
+                      .matcher(names.getString(3 * Integer.BYTES + each * ETH_GSTRING_LEN))
+                      .matches())
+          .map(each -> values.getAtIndex(JAVA_LONG, 1 + each))
+          .toArray();
+    }
+  }
+
   /** Returns the command's structure of so many words, of which the first is the command. */
   private int[] ethtool(String card, int command, int words) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment value = arena.allocate(JAVA_INT, words);
+      return ethtool(card, command, arena.allocate(JAVA_INT, words)).toArray(JAVA_INT);
+    }
+  }
+
+  /** Has Linux fill the command's structure in, and returns it. */
+  private MemorySegment ethtool(String card, int command, MemorySegment value) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
       value.set(JAVA_INT, 0, command);
       MemorySegment request = arena.allocate(ADDRESS, 5);
       request.setString(0, card);
       request.set(ADDRESS, NAME_BYTES + 1, value);
       socket.ioctl(SIOCETHTOOL, request);
-      return value.toArray(JAVA_INT);
+      return value;
     }
   }
 

@@ -1,7 +1,5 @@
 package org.highwater.traffic.capture;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 
@@ -16,7 +14,8 @@ final class DropBounds {
 
   private static final int BIG_TCP_BYTES = 8 * 65_536;
 
-  private static final int STEP_MS = 100;
+  /** Drivers that read their card's counts by a timer do so every second or two. */
+  private static final int CARD_LAG_MS = 2_000;
 
   /**
    * The counts so far, at one look.
@@ -35,39 +34,34 @@ final class DropBounds {
   private boolean sawShortMerged;
   private int longestBytes;
 
-  /** Frames that were captured within {@link #STEP_MS}. */
-  private static final class Step {
-    long lastMs;
-    long frames;
-  }
-
   /** Captured frames that Linux may have discarded afterwards, and that explain no discard yet. */
-  private final Deque<Step> discardable = new ArrayDeque<>();
+  private final RecentFrames discardable = new RecentFrames();
+
+  private final RecentFrames pastXdp = new RecentFrames();
 
   void sawMerged(int wireBytes, int shortBytes) {
     sawShortMerged |= wireBytes <= shortBytes;
     longestBytes = Math.max(longestBytes, wireBytes);
   }
 
-  /** Notes a frame that is tagged or is not IP. Linux discards such if nothing here wants them. */
+  /** Notes a frame that Linux discards if nothing here wants it. */
   void sawDiscardable(long timeMs) {
-    if (discardable.isEmpty() || discardable.getLast().lastMs / STEP_MS != timeMs / STEP_MS) {
-      discardable.add(new Step());
-    }
-    discardable.getLast().frames++;
-    discardable.getLast().lastMs = timeMs;
+    discardable.add(timeMs, 1);
   }
 
-  /** Uses up as many recent frames as can explain these discards, and returns their number. */
-  private long explain(long discards, long sinceMs) {
-    discardable.removeIf(step -> step.lastMs < sinceMs);
-    long explained = 0;
-    for (Step step : discardable) {
-      long frames = Math.min(step.frames, discards - explained);
-      step.frames -= frames;
-      explained += frames;
+  /** Notes captured packets, while an XDP program runs whose verdicts are not counted. */
+  void sawPastXdp(long timeMs, int packets) {
+    pastXdp.add(timeMs, packets);
+  }
+
+  /** What the card received, and an XDP program did not pass on. */
+  private long takenByXdp(Counts before, Counts after, long explainedSinceMs) {
+    if (!before.card.hasUncountedXdp() || !after.card.hasUncountedXdp()) {
+      return 0;
     }
-    return explained;
+    long received = after.card.offeredToXdp() - before.card.offeredToXdp();
+    long ringDrops = after.shortDrops + after.longDrops - before.shortDrops - before.longDrops;
+    return pastXdp.unexplained(Math.max(0, received - ringDrops), explainedSinceMs - CARD_LAG_MS);
   }
 
   /** What the rings had no room for between two looks. */
@@ -87,9 +81,10 @@ final class DropBounds {
     long discarded = after.card.discarded() - before.card.discarded();
     long inBacklog =
         Math.clamp(after.card.backlogDrops() - before.card.backlogDrops(), 0, discarded);
-    long unseen = discarded - explain(discarded - inBacklog, explainedSinceMs);
+    long unseen = inBacklog + discardable.unexplained(discarded - inBacklog, explainedSinceMs);
 
-    long missed = after.card.missed() - before.card.missed();
+    long missed =
+        after.card.missed() - before.card.missed() + takenByXdp(before, after, explainedSinceMs);
     int packetBytes = Math.max(after.card.mtu(), InputSampling.JUMBO_PACKET_BYTES);
     return InputLoss.dropped(missed, missed * packetBytes)
         .plus(

@@ -39,8 +39,9 @@ public final class Frame {
   /** With classic ECN, a CWR flag is only in the first of the merged packets. */
   boolean onlyFirstHasCwr;
 
-  boolean isUntaggedIp() {
+  /** Whether Linux may find no use for it, and count it as discarded. It takes all IP and ARP. */
+  boolean isDiscardable() {
     int type = Bytes.u16(bytes, ETHERNET_BYTES - 2);
-    return !wasTagged && (type == 0x0800 || type == 0x86dd);
+    return wasTagged || (type != 0x0800 && type != 0x86dd && type != 0x0806);
   }
 }

@@ -13,7 +13,8 @@ import org.highwater.core.time.TimeBudget;
  *
  * <p>A wrap, a restart or a correction moves a coarse clock to another point of the second too. So
  * unless a flow's duration has shown a fraction, the proof lapses when stamps keep to one point
- * again.
+ * again. And where the point wanders, flows of many lengths, all whole seconds, show a coarse
+ * clock.
  */
 public final class StampResolution {
   private static final int SECOND_MS = 1_000;
@@ -24,6 +25,12 @@ public final class StampResolution {
 
   /** Chosen, not measured: a correction of the clock changes a flow's duration by no more. */
   private static final int SLEW_MS = 2;
+
+  /** Unrelated flows of so many lengths all last whole seconds once in 10 billion. */
+  private static final int COARSE_LENGTHS = 5;
+
+  /** A bit for each number of seconds, from 1 and modulo 64, that some flow has lasted. */
+  private long lengths;
 
   /** The point in the second of the last stamp. */
   private int phaseMs = UNSEEN;
@@ -48,6 +55,9 @@ public final class StampResolution {
   public boolean observe(long start, long end, boolean uptimes, boolean atExport, long arrivalMs) {
     phaseMs = phaseMs == UNSEEN ? Math.floorMod(start, SECOND_MS) : phaseMs;
     sawFraction |= Math.floorMod(end - start + SLEW_MS, SECOND_MS) > 2 * SLEW_MS;
+    long seconds = (end - start + SLEW_MS) / SECOND_MS;
+    // A flow that is cut as it is sent has the length of the exporter's timer.
+    lengths |= seconds > 0 && !atExport ? 1L << seconds : 0;
     // Uptimes wrap at 32 bits.
     int advanceMs = newestEnd == Long.MIN_VALUE ? 1 : (int) (end - newestEnd);
     if (Math.floorMod(start, SECOND_MS) != phaseMs || Math.floorMod(end, SECOND_MS) != phaseMs) {
@@ -77,6 +87,8 @@ public final class StampResolution {
   }
 
   public boolean isWholeSeconds() {
-    return !fine && (endedBeforeAnExport || (phaseMs == 0 && (ofUptimes || !endedAtItsExport)));
+    return fine
+        ? !sawFraction && Long.bitCount(lengths) >= COARSE_LENGTHS
+        : endedBeforeAnExport || (phaseMs == 0 && (ofUptimes || !endedAtItsExport));
   }
 }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The switch's own capture, on real rings and virtual cards. Each test has a thread of its own. */
@@ -391,6 +392,23 @@ class CaptureIT {
 
     assertThat(counted).isEqualTo(Map.of(new Key(1, SYN), syns(500)));
     assertThat(source.counters()).isEmpty();
+  }
+
+  /** In the driver, a veth counts the program's verdicts. Otherwise it counts all as received. */
+  @ParameterizedTest
+  @CsvSource({"true, 1, 50", "true, 3, 50", "true, 1, 0", "false, 1, 50", "false, 1, 0"})
+  void whatAnXdpProgramTakesIsInTheBound(boolean inDriver, int verdict, long taken)
+      throws Throwable {
+    VirtualLink.enter();
+    XdpFilter.attach("near", inDriver ? XdpFilter.NATIVE : XdpFilter.GENERIC, verdict);
+    source = open("near");
+    catchUp();
+    sendSyns("far", "0800", 1, 100);
+    send("far", frame("0800", v4(6, tcp(2, ACK, 1_000))), Offload.NONE, (int) taken);
+    catchUp();
+
+    assertThat(counted).isEqualTo(Map.of(new Key(1, SYN), syns(100)));
+    assertThat(source.counters()).isEqualTo(taken == 0 ? Map.of() : Map.of("card_drops", taken));
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.highwater.traffic.capture;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.Set;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.capture.DropBounds.Counts;
@@ -15,7 +16,18 @@ class DropBoundsTest {
 
   private static Counts counts(boolean gro, long missed, long discarded, long backlog, long ring) {
     return new Counts(
-        new CardState(2, true, 0, 1_500, Set.of(), gro, false, missed, discarded, backlog),
+        new CardState(
+            2,
+            true,
+            0,
+            1_500,
+            Set.of(),
+            gro,
+            false,
+            missed,
+            discarded,
+            backlog,
+            CardState.NO_UNCOUNTED_XDP),
         1,
         1_522,
         ring,
@@ -63,12 +75,64 @@ class DropBoundsTest {
   }
 
   @Test
-  void anHourOfArpThatWasNeverDiscardedDoesNotExplainADriversDrops() {
+  void anHourOfLldpThatWasNeverDiscardedDoesNotExplainADriversDrops() {
     for (long ms = 0; ms < 3_600_000; ms += 500) {
       bounds.sawDiscardable(ms);
       assertThat(unseen(0, 0, ms - 1_000)).isZero();
     }
 
     assertThat(unseen(5_000, 0, 3_599_000)).isEqualTo(4_998);
+  }
+
+  /** Linux adds what a driver drops and what nothing on the host wants to one count. */
+  private static Counts afterDrops(int byTheDriver, int unwanted) {
+    return counts(false, 70, 70 + byTheDriver + unwanted, 70, 0);
+  }
+
+  private InputLoss lossBesideAFrameOf(int etherType, Counts after) {
+    Frame frame = new Frame();
+    ByteBuffer.wrap(frame.bytes).putShort(Frame.ETHERNET_BYTES - 2, (short) etherType);
+    if (frame.isDiscardable()) {
+      bounds.sawDiscardable(1_000);
+    }
+    return bounds.beforeRings(BEFORE, after, 0);
+  }
+
+  /**
+   * A limit of docs/reference/input-limits.md. An LLDP frame is captured. Either a daemon takes it
+   * and the driver drops a packet, or there is no daemon and no drop.
+   */
+  @Test
+  void aDriversDropBesideAFrameThatWasWantedLooksLikeThatFramesDiscard() {
+    Counts faulty = afterDrops(1, 0);
+    Counts healthy = afterDrops(0, 1);
+
+    assertThat(faulty).isEqualTo(healthy);
+    assertThat(lossBesideAFrameOf(0x88cc, healthy)).isEqualTo(InputLoss.NONE);
+  }
+
+  @Test
+  void arpIsAlwaysWantedAndSoExplainsNoDrop() {
+    assertThat(lossBesideAFrameOf(0x0806, afterDrops(1, 0))).isEqualTo(InputLoss.dropped(1, 1_522));
+  }
+
+  /** A card with an XDP program, which counts as received only what that program passes. */
+  private static Counts afterXdp(int entered, int dropped) {
+    return new Counts(
+        new CardState(2, true, 0, 1_500, Set.of(), false, false, 0, 0, 0, entered - dropped),
+        1,
+        1_522,
+        0,
+        0);
+  }
+
+  /** A limit of docs/reference/input-limits.md. */
+  @Test
+  void whatXdpDropsBeforeTheCardCountsItLooksLikeLessTraffic() {
+    Counts healthy = afterXdp(100, 0);
+    bounds.sawPastXdp(1_000, 100);
+
+    assertThat(afterXdp(150, 50)).isEqualTo(healthy);
+    assertThat(bounds.beforeRings(afterXdp(0, 0), healthy, 0)).isEqualTo(InputLoss.NONE);
   }
 }
