@@ -1,6 +1,6 @@
 # L-18. A forced start on a fast clock closed epochs that were still to come
 
-**Fixed for `coordinator recover` and `coordinator restore`, and [open for a restore through the API](#what-is-open).** At `d24b93b8` this remained. If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
+**Fixed.** At `d24b93b8` this remained. If a backup is restored on a fast clock into a cluster of one or two voters, the restore's reply names a `first_epoch` by that clock. So do reads of the restored queries and lists, until that clock is put right or outvoted. Their answers then begin long before that epoch.
 
 ## How it showed
 
@@ -74,12 +74,26 @@ Three saved messages have new fields. An old log is replayed as it was first app
 
 A restore makes [a new cluster](../new-clusters.md), which names no epoch before `Begin`. That waits until the voters' and the switches' clocks agree, and a sole voter waits for a switch. `HistoriesIT.aBackupThatASoleFastClockRestoresBeginsOnceThatIsPutRight` tests it.
 
-## What is open
+## A restore through the API
 
-`POST /v1/restore` still names its first epoch at once, by the cluster's time. A sole voter that has heard no switch is its own second witness, and the restore is often what enrols the switches.
+`POST /v1/restore` still named its first epoch at once, by the cluster's time. A sole voter that has heard no switch is its own second witness, and the restore is often what enrols the switches.
 If its clock is a day fast, the restored queries have no answer for a day, even once the clock is put right. On real processes, `first_epoch` stayed 17,278 epochs ahead, and the present was 410. No answer is wrong. To mend it, empty the data directory and restore again.
 
 **This is worse than `d24b93b8`,** which brought those queries forward. [A second reader](../runs/second-reading-of-restated-tests.md) found it, because its tests had been restated with the offline command.
-`NewClusterTest.aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight` is marked. With the switches heard, the restore is refused until the clock is right (`HistoriesIT.aRestoreThroughTheApiWaits…`).
+`NewClusterTest.aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight` was marked. With the switches heard, the restore is refused until the clock is right (`HistoriesIT.aRestoreThroughTheApiWaits…`).
 
 Two fixes were considered, and neither was built. Having that restore await `Begin` takes the whole API away until a switch connects, with a right clock too, and makes the reply's `first_epoch` false. Refusing it breaks the documented restore into an empty cluster of one.
+
+## How that was closed
+
+A third way needs neither. A sole voter that has heard no switch marks its restore *provisional*. The backup is loaded at once, so its switches are enrolled and the API stays up.
+But the log takes no answer, no tick and no change that names an epoch until `Begin`, which waits for a second clock. The state machine itself refuses these, so no request can slip past a check made earlier.
+
+| `Begin` finds the restore's time | what happens |
+| --- | --- |
+| still to come | Queries, lists and alert rules are brought forward to the present. |
+| up to an hour ago | Nothing moves. With a right clock, the reply's `first_epoch` is true, and the epochs before the first switch are `no_data`. |
+| earlier | The epochs between are closed, as after a forced start. The log cannot tell a slow clock from a long wait, and a clock at 1970 would owe 360 million empty epochs. |
+
+The reply says `"provisional": true`. Leaving `first_epoch` out instead would have broken scripts on right clocks.
+`NewClusterTest.aRestoreByOneClockFixesNoEpochUntilAnotherIsHeard` has the three cases, and the marked test passes. It gained one line, which makes its sole voter the leader: it had followed an absent node, and so could give no command.

@@ -71,10 +71,12 @@ public final class BackupCommand {
     protected int run(HighwaterClient client, Output output) throws IOException {
       JsonNode reply = client.call(Request.post("/v1/restore", read()));
       output.done(
-          "Restored %s, answered from epoch %s on. Its tokens are suspended until 'token enable'.%s"
+          "Restored %s, answered %s. Its tokens are suspended until 'token enable'.%s"
               .formatted(
                   Figures.count(reply.path("queries").asLong(), "query", "queries"),
-                  reply.path("first_epoch"),
+                  reply.path("provisional").asBoolean()
+                      ? "once a switch has connected and confirmed the time"
+                      : "from epoch " + reply.path("first_epoch") + " on",
                   reply.has("revoked_token")
                       ? " The backup lists your token as revoked, so use another from now on."
                       : ""),

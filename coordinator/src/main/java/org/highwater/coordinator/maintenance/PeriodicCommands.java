@@ -60,7 +60,7 @@ public final class PeriodicCommands implements Runnable {
       return;
     }
     // In this order, since the time may become known in between.
-    boolean mayBegin = hasSecondClock();
+    boolean hasSecondClock = fleet.hasSecondClock(log.voters().size());
     boolean leads = leads();
     long nowMs = fleet.clusterTimeMs();
     Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
@@ -71,7 +71,8 @@ public final class PeriodicCommands implements Runnable {
     } else if (!leads) {
       return;
     } else if (state.awaitsBegin()) {
-      if (!mayBegin) {
+      // Begin closes epochs for good, so a sole voter's clock must not be its own witness.
+      if (!hasSecondClock && mayHearASwitch()) {
         return;
       }
       command.setBegin(Begin.getDefaultInstance());
@@ -116,16 +117,14 @@ public final class PeriodicCommands implements Runnable {
   }
 
   private void sendWithoutTime(Command.Builder command) {
-    if (maySend() && state.isFormed() && !state.awaitsBegin()) {
+    if (maySend() && state.isInService()) {
       pending = log.append(command.build().toByteArray(), TIMEOUT);
     }
   }
 
-  /** Begin closes epochs for good, so a sole voter's clock must not be its own witness. */
-  private boolean hasSecondClock() {
-    return fleet.hasHeardSwitchClocks()
-        || log.voters().size() > 1
-        || state.catalog().enrolled().isEmpty();
+  /** False if no switch is enrolled, and none can be before the cluster begins. */
+  private boolean mayHearASwitch() {
+    return !state.catalog().enrolled().isEmpty() || state.isInService();
   }
 
   private boolean maySend() {

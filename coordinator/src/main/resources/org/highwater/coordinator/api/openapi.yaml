@@ -608,6 +608,7 @@ paths:
                 properties:
                   queries: {type: integer}
                   first_epoch: {type: integer}
+                  provisional: {type: boolean, description: "Only one clock has been heard. Until a switch or a second voter confirms it, nothing is published, changes to queries and lists get 503, and first epochs may still move."}
                   revoked_token: {type: string, description: "The caller's own token, if the backup revoked it."}
         default: {$ref: "#/components/responses/Problem"}
 

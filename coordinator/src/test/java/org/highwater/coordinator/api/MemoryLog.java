@@ -31,6 +31,8 @@ final class MemoryLog implements ReplicatedLog {
   /** May block, as a coordinator may stall with a command in its hands. */
   volatile Callable<?> beforeAppend = () -> null;
 
+  volatile String leader = "a";
+
   MemoryLog(List<byte[]> committed, ReplicatedState state) {
     this.committed = committed;
     this.state = state;
@@ -105,7 +107,7 @@ final class MemoryLog implements ReplicatedLog {
 
   @Override
   public Optional<String> leader() {
-    return Optional.of("a");
+    return Optional.of(leader);
   }
 
   @Override

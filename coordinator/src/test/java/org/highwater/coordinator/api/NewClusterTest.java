@@ -19,7 +19,6 @@ import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the API says before and after a forced start's cluster begins. */
 class NewClusterTest extends TwoNodes {
@@ -182,15 +181,12 @@ class NewClusterTest extends TwoNodes {
 
   /** The restore is what enrols the switches, so until then the sole voter is its own witness. */
   @Test
-  @ExpectedToFail(
-      value =
-          "L-18: a restore through the API keeps the first epoch that a sole fast clock gave it",
-      withExceptions = AssertionError.class)
   void aBackupThatASoleFastClockRestoresThroughTheApiBeginsOnceThatIsPutRight() throws IOException {
     a.submit();
     String backup = a.get("/v1/backup").raw().body();
     fleet.hasHeardSwitchClocks = false;
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.log().leader = "fresh";
       fleet.nowMs += DAY_MS;
       fresh.send(ADMIN, "POST", "/v1/restore", backup);
       fleet.nowMs -= DAY_MS;
@@ -199,6 +195,50 @@ class NewClusterTest extends TwoNodes {
         fresh.periodicCommands.run();
       }
       assertIsSoon(fresh.backend.state().firstUnpublishedEpoch());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY_MS, 0, 300_000, DAY_MS})
+  void aRestoreByOneClockFixesNoEpochUntilAnotherIsHeard(long aheadMs) throws IOException {
+    a.send(ADMIN, "PUT", "/v1/lists/old", list("one"));
+    a.submit();
+    String backup = a.get("/v1/backup").raw().body();
+    fleet.hasHeardSwitchClocks = false;
+    fleet.nowMs += aheadMs;
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.log().leader = "fresh";
+      Response restored = fresh.send(ADMIN, "POST", "/v1/restore", backup);
+      assertThat(restored.text("provisional")).isEqualTo("true");
+      long told = restored.number("first_epoch");
+      for (int epoch = 0; epoch < 20; epoch++, fleet.nowMs += Epochs.LENGTH_MS) {
+        fresh.periodicCommands.run();
+      }
+      assertThat(
+              List.of(
+                  fresh.submit(),
+                  fresh.send(ADMIN, "DELETE", "/v1/queries/q-1", null),
+                  fresh.send(ADMIN, "PUT", "/v1/lists/new", list("one"))))
+          .allMatch(reply -> reply.status() == 503 && reply.text("detail").contains("clock"));
+      assertThat(fresh.get("/readyz").status()).isEqualTo(200);
+      assertThat(fresh.get("/v1/queries").json().get("queries")).hasSize(1);
+      assertThat(fresh.issue("\"owner\": \"ann\", \"role\": \"viewer\"").status()).isEqualTo(201);
+
+      fleet.nowMs -= aheadMs;
+      fleet.hasHeardSwitchClocks = true;
+      fresh.periodicCommands.run();
+
+      long next = fresh.backend.state().firstUnpublishedEpoch();
+      if (aheadMs == 0) {
+        assertThat(next).isEqualTo(told);
+      } else {
+        assertIsSoon(next);
+      }
+      assertThat(fresh.get("/v1/queries/q-1").number("first_epoch")).isLessThanOrEqualTo(next);
+      assertThat(fresh.backend.state().catalog().plan().list("old", next)).isPresent();
+      assertIsSoon(fresh.submit().number("first_epoch"));
+      fresh.publish(List.of(Samples.answer(1, next, 0, "0-15")));
+      assertThat(fresh.get("/v1/queries/q-1/answers/" + next).status()).isEqualTo(200);
     }
   }
 

@@ -72,6 +72,11 @@ public interface Fleet {
     return true;
   }
 
+  /** Whether the time rests on two clocks or more, in a cluster with so many voters. */
+  default boolean hasSecondClock(int voters) {
+    return voters > 1 || hasHeardSwitchClocks();
+  }
+
   /** How far most voters' clocks are ahead of most switches'; 0 while they agree. */
   default long clockDisagreementMs() {
     return 0;

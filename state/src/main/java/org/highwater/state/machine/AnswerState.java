@@ -374,9 +374,14 @@ public final class AnswerState {
   }
 
   /** Keeps no answer until {@link #confirm}. The plan's queries are those of the lost history. */
-  void awaitConfirmation(Plan plan, long beganMs) {
+  void awaitConfirmation(Plan plan, long beganMs, boolean provisional) {
     long last = plan.queries().stream().mapToLong(PlannedQuery::number).max().orElse(0);
-    unconfirmed = UnconfirmedStart.newBuilder().setBeganMs(beganMs).setLastQuery(last).build();
+    unconfirmed =
+        UnconfirmedStart.newBuilder()
+            .setBeganMs(beganMs)
+            .setLastQuery(last)
+            .setProvisional(provisional)
+            .build();
   }
 
   /**

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,7 @@ import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.store.Tables;
 import org.highwater.wire.disk.DurableFiles;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,15 @@ public final class ClusterState implements ReplicatedState {
   private static final String SNAPSHOT_FILE = "ledger.pb";
 
   private static final byte[] NO_REPLY = {};
+
+  /** The replies to these name an epoch, or their effect begins with one. */
+  private static final Set<Command.KindCase> FIX_AN_EPOCH =
+      EnumSet.of(
+          Command.KindCase.SUBMIT,
+          Command.KindCase.EDIT,
+          Command.KindCase.CANCEL,
+          Command.KindCase.PUT_LIST,
+          Command.KindCase.REMOVE_LIST);
 
   private final Tables store;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -108,6 +119,14 @@ public final class ClusterState implements ReplicatedState {
   public boolean awaitsBegin() {
     StateParts current = parts;
     return current.lifecycle.getAwaitsBegin() || current.answers.unconfirmedStart().isPresent();
+  }
+
+  /** Whether it serves requests. After a provisional restore, it does so before {@code Begin}. */
+  public boolean isInService() {
+    StateParts current = parts;
+    return isFormed()
+        && !current.lifecycle.getAwaitsBegin()
+        && current.answers.unconfirmedStart().map(UnconfirmedStart::getProvisional).orElse(true);
   }
 
   /** Whether the state takes no more commands, so that another cluster can carry on from it. */
@@ -227,14 +246,15 @@ public final class ClusterState implements ReplicatedState {
       if (lostHistoryEndedMs != 0) {
         // Only a log of format 2 can have been forced to start before it was formed.
         parts.closeLostEpochs(lostHistoryEndedMs);
-        parts.answers.awaitConfirmation(parts.queries.plan(), lostHistoryEndedMs);
+        parts.answers.awaitConfirmation(parts.queries.plan(), lostHistoryEndedMs, false);
       }
       refreshCatalog();
     }
-    if (!takes(command)) {
+    Optional<String> refusal = whyNotTaken(command);
+    if (refusal.isPresent()) {
       return Outcome.newBuilder()
           .setCode(Outcome.Code.NOT_IN_SERVICE)
-          .setDetail(isSealed() ? "this cluster is sealed" : "this cluster has yet to begin")
+          .setDetail(refusal.get())
           .setBodyDigest(command.getCaller().getBodyDigest())
           .build()
           .toByteArray();
@@ -295,12 +315,17 @@ public final class ClusterState implements ReplicatedState {
     return NO_REPLY;
   }
 
-  private boolean takes(Command command) {
+  private Optional<String> whyNotTaken(Command command) {
     if (parts.lifecycle.getAwaitsBegin()) {
-      return command.hasBegin();
+      return Optional.of("this cluster has yet to begin").filter(why -> !command.hasBegin());
+    }
+    if (parts.answers.unconfirmedStart().filter(UnconfirmedStart::getProvisional).isPresent()
+        && FIX_AN_EPOCH.contains(command.getKindCase())) {
+      return Optional.of(
+          "nothing was saved: since the restore, no switch or other voter has confirmed this coordinator's clock");
     }
     // A retry of the seal itself must still succeed.
-    return !isSealed() || command.hasSeal();
+    return Optional.of("this cluster is sealed").filter(why -> isSealed() && !command.hasSeal());
   }
 
   private void publish(Publish publish, long timestampMs) {

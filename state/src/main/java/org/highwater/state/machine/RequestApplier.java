@@ -288,10 +288,13 @@ final class RequestApplier {
         parts.queries.requireUnused();
         Backup backup = parts.restoreParts.complete(command.getRestore());
         restore(backup, command);
-        if (command.getRestore().getNeedsConfirmingIfIdle()
+        boolean provisional = command.getRestore().getProvisional();
+        if (provisional
+            || command.getRestore().getNeedsConfirmingIfIdle()
             || (command.getRestore().getNeedsConfirming()
                 && !parts.queries.plan().queries().isEmpty())) {
-          parts.answers.awaitConfirmation(parts.queries.plan(), command.getTimestampMs());
+          parts.answers.awaitConfirmation(
+              parts.queries.plan(), command.getTimestampMs(), provisional);
         }
         if (limits != null) {
           parts.tokens.restoreRevocations(backup.getTokensList());

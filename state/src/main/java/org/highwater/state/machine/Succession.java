@@ -15,6 +15,13 @@ import org.highwater.state.message.UnconfirmedStart;
  * whose timestamp the new cluster's voters and switches have agreed on.
  */
 final class Succession {
+  /**
+   * A provisional restore that is older than this is taken for a slow clock's. If it was right,
+   * only answers without a contributor are given up, and the default retention has passed for the
+   * first.
+   */
+  private static final long OLDEST_RESTORE_MS = 3_600_000;
+
   private final StateParts parts;
 
   Succession(StateParts parts) {
@@ -72,8 +79,14 @@ final class Succession {
     parts.lifecycle = parts.lifecycle.toBuilder().clearAwaitsBegin().clearBackup().build();
   }
 
-  /** For a cluster that was upgraded while its forced start was waiting for other clocks. */
+  /** For a provisional restore, or a forced start that was upgraded while it waited for clocks. */
   private void confirm(UnconfirmedStart start, long nowMs) {
+    parts.correctTime(nowMs);
+    long ageMs = nowMs - start.getBeganMs();
+    if (start.getProvisional() && ageMs >= 0 && ageMs <= OLDEST_RESTORE_MS) {
+      parts.answers.confirm();
+      return;
+    }
     parts.confirmStart(
         ConfirmStart.newBuilder()
             .setBeganMs(start.getBeganMs())

@@ -54,11 +54,11 @@ public record Backend(
    * Whether the replicated state has caught up since the start. It may have fallen behind again.
    */
   public boolean recovered() {
-    return log.recovered() && hasBegun();
+    return log.recovered() && state.isInService();
   }
 
   public boolean isReady() {
-    return log.inTouch() && hasBegun() && state.writeError().isEmpty();
+    return log.inTouch() && state.isInService() && state.writeError().isEmpty();
   }
 
   public Optional<String> waitingFor() {
@@ -70,11 +70,7 @@ public record Backend(
             () ->
                 Optional.of(
                         "the voters' and the switches' clocks to agree on when this cluster begins")
-                    .filter(why -> state.awaitsBegin()));
-  }
-
-  private boolean hasBegun() {
-    return state.isFormed() && !state.awaitsBegin();
+                    .filter(why -> !state.isInService()));
   }
 
   /** Why a load balancer should pass this node over: it is behind, or can see nothing published. */

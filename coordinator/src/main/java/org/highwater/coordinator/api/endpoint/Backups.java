@@ -73,12 +73,14 @@ public final class Backups {
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
     Backup.Builder rest =
         backup.getSerializedSize() > PART_BYTES ? sendAhead(call, backup) : backup.toBuilder();
-    rest.setIdsFromClock(true);
+    rest.setIdsFromClock(true)
+        .setProvisional(!backend.fleet().hasSecondClock(backend.log().voters().size()));
     backend.change(call, Command.newBuilder().setRestore(rest));
     backend.catchUp();
     ObjectNode json =
         Json.object()
             .put("queries", backup.getQueries().getQueriesCount())
+            .put("provisional", backend.state().awaitsBegin())
             .put("first_epoch", backend.state().answers().oldestEpoch());
     boolean callerRevoked =
         backend.state().tokens().withId(call.token().getId()).orElseThrow().getRevokedAtMs() != 0;
