@@ -1,12 +1,10 @@
 package org.highwater.agent.uplink;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeSet;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
@@ -25,10 +23,7 @@ final class Routes implements Iterable<Route> {
   }
 
   void setCoordinators(List<String> addresses) {
-    List<String> sorted = List.copyOf(new TreeSet<>(addresses));
-    List<String> order = new ArrayList<>(sorted);
-    order.sort(
-        Comparator.comparingInt(at -> Placement.rank(id, sorted.indexOf(at), sorted.size())));
+    List<String> order = new ArrayList<>(new Placement(addresses).order(id));
     // Configured addresses stay as a last resort, in case those that it was told are unreachable.
     configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);
     Map<String, Route> known = new HashMap<>();

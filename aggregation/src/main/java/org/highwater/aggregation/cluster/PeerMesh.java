@@ -107,7 +107,7 @@ public final class PeerMesh implements Connection.Listener {
 
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
-  private List<String> switchAddresses = List.of();
+  private Placement placement = new Placement(List.of());
   private List<String> excludedAddresses = List.of();
   private int holders;
   private @Nullable Member self;
@@ -222,7 +222,7 @@ public final class PeerMesh implements Connection.Listener {
             member.name(), unused -> new Peer(member, greeting, clock, this::onReset));
       }
     }
-    switchAddresses = next.members().stream().map(Member::switchAddress).sorted().toList();
+    placement = Placement.of(next);
     holders = 1 + Placement.failuresTolerated(next.members());
   }
 
@@ -417,8 +417,8 @@ public final class PeerMesh implements Connection.Listener {
     if (peer.isOpen()
         && self != null
         && !peer.replication.window.isOverdue(peer.lagMs(clock.monotonicMs()))) {
-      int own = switchAddresses.indexOf(self.switchAddress());
-      int other = switchAddresses.indexOf(peer.member.switchAddress());
+      String own = self.switchAddress();
+      String other = peer.member.switchAddress();
       long maxBytes = budget.spareWindowBytes(peers.size());
       spareBytes.increment(
           peer.replication.send(
@@ -426,10 +426,10 @@ public final class PeerMesh implements Connection.Listener {
     }
   }
 
-  /** Which spare copy of a switch's frames a peer is sent, by the places of their addresses. */
-  private int copyOf(int device, int own, int other) {
-    int rank = Placement.rank(device, other, switchAddresses.size());
-    int ahead = Placement.rank(device, own, switchAddresses.size()) < rank ? rank - 1 : rank;
+  /** Which spare copy of a switch's frames a peer is sent, by their addresses for switches. */
+  private int copyOf(int device, String own, String other) {
+    int rank = placement.rank(device, other);
+    int ahead = placement.rank(device, own) < rank ? rank - 1 : rank;
     return rank < holders ? Math.min(ahead, Placement.MAX_FAILURES - 1) : -1;
   }
 

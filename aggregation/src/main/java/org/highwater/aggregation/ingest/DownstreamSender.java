@@ -69,7 +69,7 @@ final class DownstreamSender {
   void setCatalog(Catalog next) {
     plan.set(next);
     planChanged = true;
-    List<String> addresses = next.members().stream().map(Member::switchAddress).toList();
+    List<String> addresses = next.aggregators().stream().map(Member::switchAddress).toList();
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
 

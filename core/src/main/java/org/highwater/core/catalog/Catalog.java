@@ -35,6 +35,11 @@ public record Catalog(
     return fleetChanges.newestMs();
   }
 
+  /** The members that take reports, sorted by name. */
+  public List<Member> aggregators() {
+    return members.stream().filter(Member::aggregator).toList();
+  }
+
   public Catalog withMembers(List<Member> others) {
     return new Catalog(plan, enrolled, others, revokedSerials, fleetChanges, reservedKeys);
   }

@@ -2,6 +2,9 @@ package org.highwater.core.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -12,21 +15,54 @@ class PlacementTest {
   void eachSwitchHasEveryCoordinatorOnceInItsOrder(
       @ForAll @IntRange(max = 1 << 20) int device, @ForAll @IntRange(min = 1, max = 12) int count) {
     assertThat(
-            IntStream.range(0, count).map(index -> Placement.rank(device, index, count)).sorted())
+            IntStream.range(0, count).map(index -> of(count).rank(device, address(index))).sorted())
         .containsExactlyElementsOf(IntStream.range(0, count).boxed().toList());
   }
 
   @Property
   void aLostCoordinatorsSwitchesAreSpreadEvenlyOverTheOthers(
-      @ForAll @IntRange(min = 2, max = 12) int count) {
-    int fleet = 10 * count * (count - 1);
+      @ForAll @IntRange(min = 2, max = 11) int count) {
+    int each = Placement.DEALT_IDS / (count * (count - 1));
+    int fleet = each * count * (count - 1);
     for (int heir = 1; heir < count; heir++) {
       int index = heir;
       assertThat(
               IntStream.range(0, fleet)
-                  .filter(device -> Placement.rank(device, 0, count) == 0)
-                  .filter(device -> Placement.rank(device, index, count) == 1))
-          .hasSize(10);
+                  .filter(device -> of(count).rank(device, address(0)) == 0)
+                  .filter(device -> of(count).rank(device, address(index)) == 1))
+          .hasSize(each);
     }
+  }
+
+  @Property
+  void soAreThoseOfALargeFleetButForChance(@ForAll @IntRange(min = 2, max = 12) int count) {
+    Placement placement = of(count);
+    double each = 20_000.0 / (count * (count - 1));
+    Map<List<String>, Long> byHomeAndHeir =
+        IntStream.range(0, 20_000)
+            .boxed()
+            .collect(
+                Collectors.groupingBy(
+                    device -> placement.order(device).subList(0, 2), Collectors.counting()));
+    assertThat(byHomeAndHeir.values())
+        .hasSize(count * (count - 1))
+        .allMatch(switches -> Math.abs(switches - each) < 4.5 * Math.sqrt(each));
+  }
+
+  @Property
+  void anAggregatorThatJoinsOrLeavesMovesOnlyItsOwnSwitches(
+      @ForAll @IntRange(min = Placement.DEALT_IDS, max = 1 << 20) int device,
+      @ForAll @IntRange(max = 5) int changed) {
+    List<String> others =
+        of(6).order(device).stream().filter(at -> !at.equals(address(changed))).toList();
+    assertThat(new Placement(others).order(device)).isEqualTo(others);
+  }
+
+  private static Placement of(int count) {
+    return new Placement(IntStream.range(0, count).mapToObj(PlacementTest::address).toList());
+  }
+
+  private static String address(int index) {
+    return "host:" + (7_100 + index);
   }
 }
