@@ -55,3 +55,13 @@ Such a hold-up, or one drop at the card, costs a listener of flows about eight e
 
 The switch no longer inspects a local softflowd or pmacct in `/proc`. That was a guess with five known holes, and [the switch's own capture](../own-capture.md) has none of them. This has a cost: a local probe that is held up between two exports until its buffer overflows was noticed, and is now as unseen as a remote one. The guide no longer offers those probes.
 `FlowExportLimitsTest.packetsThatAProbeDropsOrSkipsUncountedLookLikeLessTraffic` plays both histories. `CaptureIT` has frames with two tags, and a reader that is held up.
+
+## The paused probe returned, and is caught again
+
+With that inspection gone, a local softflowd that was paused for 2.5 s gave `ok` answers with 95% and 90% of the truth. It left two traces, and both are now used.
+
+- **In its exports.** It had sent a record every 1.9 to 2.1 s. One came after 3.9 s, and was 1.7 s older than any before. `FlowStallDetector` wanted twice the gap and 2 s. For a stream that speaks at every scan, a second of each is now enough (`VendorRecordsTest.aProbeThatMissesItsScanSpoilsTheOpenEpochs`). That holds on any host.
+- **On the host.** A shorter pause on a faster link shows in no export. `LocalProbes` again watches the process's state, its ring's size and its card's totals (`ProbeTest`, `LocalProbeIT`).
+  The old code counted frames of 240 bytes, and so would have missed this pause, since softflowd captures whole frames. It now counts the card's bytes. It no longer reads where a process sleeps, and excuses no silence.
+
+`ss -0 -m` was tried for the kernel's own count, and showed no drops for that socket. A probe that is starved for under 500 ms, or is on another host and misses no scan, stays within the limit.

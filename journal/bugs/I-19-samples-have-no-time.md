@@ -89,3 +89,9 @@ A lone packet between a prompt agent's regular bursts can cost it two epochs. Th
 
 It is not fixed, but is now [a stated limit](../../docs/reference/input-limits.md#sflow): a sample belongs to its arrival unless something shows a hold-up. `SflowTwinHistoriesTest` gives a long path, and eight kinds of batches, the same bytes and times as a prompt agent's.
 `BatchBeat` and the rule for a batch that slips took that prompt agent out, and [are deleted](../sflow-checks.md#a-samples-time-is-its-arrival). A hold that the uptime, a silence or the port counters show still costs its epochs.
+
+## A slipped batch returned, and is caught again
+
+Deleting the rule went too far. A real pmacct sends a batch every 1,000 ms, to within 8 ms. Paused for 1.2 s, it sent one 421 ms late, and where such a batch crossed a close, two `ok` answers had 80% and 120% of the truth. The broken period is a trace.
+`BatchTimer` now learns a period from five equal intervals. An epoch waits for a batch that was due before its close, and if that comes off the period, its samples are in the bounds of both epochs, or keep the switch out of them.
+An agent that keeps its period pays nothing, whether or not that divides 5 s. `SflowHoldUpsTest.aBatchThatSlipsOverACloseCostsItsTwoEpochs`, `aHarmlessSlipDoesNotHideTheNext` and `aFewSamplesThatSlipOverACloseAreInBothBounds` show it.

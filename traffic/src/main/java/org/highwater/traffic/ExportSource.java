@@ -10,6 +10,7 @@ import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.local.LocalProbes;
 
 /** One router's exports, from a feed that other routers may share. */
 final class ExportSource implements RecordSource {
@@ -18,18 +19,32 @@ final class ExportSource implements RecordSource {
   private final Counters counters = new Counters();
   private final CollectorSettings settings;
   private final KnownStreams known;
+  private final LocalProbes probes;
   private final Clock clock;
   private volatile Collector collector;
   private long lastEpoch;
 
-  ExportSource(ExportFeed feed, CollectorSettings settings, KnownStreams known, Clock clock) {
+  ExportSource(
+      ExportFeed feed,
+      CollectorSettings settings,
+      KnownStreams known,
+      LocalProbes probes,
+      Clock clock) {
+    this.probes = probes;
     this.known = known;
     this.feed = feed;
     this.settings = settings;
     this.clock = clock;
     maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
-    collector = new Collector(settings, known, counters, clock.unixMs());
-    feed.add(collector);
+    collector = startCollector();
+  }
+
+  private Collector startCollector() {
+    Collector started = new Collector(settings, known, counters, clock.unixMs());
+    started.onNewSender(
+        from -> probes.watch(from, why -> collector.lostBeforeExport(why, clock.unixMs())));
+    feed.add(started);
+    return started;
   }
 
   /**
@@ -40,7 +55,11 @@ final class ExportSource implements RecordSource {
   static ExportSource ofPipe(
       ExportFeed feed, SourceOptions options, int maxSamplingRate, Clock clock) {
     return new ExportSource(
-        feed, ExportSettings.ofPipe(options, maxSamplingRate), new KnownStreams(), clock);
+        feed,
+        ExportSettings.ofPipe(options, maxSamplingRate),
+        new KnownStreams(),
+        new LocalProbes(),
+        clock);
   }
 
   ExportFeed feed() {
@@ -68,8 +87,7 @@ final class ExportSource implements RecordSource {
   @Override
   public boolean rewind() {
     Collector old = collector;
-    collector = new Collector(settings, known, counters, clock.unixMs());
-    feed.add(collector);
+    collector = startCollector();
     feed.remove(old);
     return true;
   }

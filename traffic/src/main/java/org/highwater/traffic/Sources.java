@@ -16,7 +16,8 @@ import org.highwater.core.time.Clock;
 import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
-import org.highwater.traffic.pipe.LocalWriters;
+import org.highwater.traffic.local.LocalProbes;
+import org.highwater.traffic.local.LocalWriters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Sources {
   private record Port(UdpListener listener, List<Prefix> exporters) {}
 
   private final Clock clock;
+  private final LocalProbes probes = new LocalProbes();
   private final Map<InetSocketAddress, Port> ports = new HashMap<>();
 
   public Sources(Clock clock) {
@@ -119,7 +121,7 @@ public final class Sources {
           "two routers on " + spec + " have an exporter's address in common");
     }
     port.exporters().addAll(settings.exporters());
-    return new ExportSource(port.listener(), settings, known, clock);
+    return new ExportSource(port.listener(), settings, known, probes, clock);
   }
 
   static void require(boolean holds, String problem) {

@@ -394,6 +394,35 @@ class SflowHoldUpsTest extends JudgedCollector {
     assertCompleteEpochsHaveTheirSamples();
   }
 
+  /** The last batch before the close at 25 s comes after it, and perhaps after some counters. */
+  @ParameterizedTest
+  @CsvSource({"700, 500, 100", "850, 200, 20", "100, 950, 5", "680, 420, 99999", "970, 40, 99999"})
+  void aBatchThatSlipsOverACloseCostsItsTwoEpochs(int firstMs, int lateMs, int pollMs) {
+    LongUnaryOperator timeMs = batch -> firstMs + batch * 1_000 + (batch == 24 ? lateMs : 0);
+    assertThat(sendInBatches(1, pollMs, timeMs)).containsExactly(4L, 5L);
+    assertCompleteEpochsHaveTheirSamples();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"22, 100", "23, 100", "22, 99999", "23, 99999"})
+  void aHarmlessSlipDoesNotHideTheNext(int harmless, int pollMs) {
+    LongUnaryOperator timeMs =
+        batch -> 700 + batch * 1_000 + (batch == harmless || batch == 24 ? 400 : 0);
+    assertThat(sendInBatches(1, pollMs, timeMs)).containsExactly(4L, 5L);
+    assertCompleteEpochsHaveTheirSamples();
+  }
+
+  @Test
+  void aFewSamplesThatSlipOverACloseAreInBothBounds() {
+    assertThat(sendInBatches(100, batch -> 850 + batch * 1_000 + (batch == 24 ? 200 : 0)))
+        .isEmpty();
+    for (long epoch : new long[] {4, 5}) {
+      long counted = complete.getOrDefault(epoch, 0L);
+      assertThat(flowed.get(epoch))
+          .isBetween(counted, counted + 40 * collector.sampling(epoch).lostPackets());
+    }
+  }
+
   /** Counters at 100 ms into each second, a burst at 300 ms, and one more packet at 24.9 s. */
   @Test
   void aLonePacketBetweenRegularBurstsCostsNoEpoch() {

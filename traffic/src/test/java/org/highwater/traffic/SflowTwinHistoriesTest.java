@@ -50,8 +50,6 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         Named.of("drifting over a close", ms -> ms % 1_050 == 700),
         Named.of("irregular", ms -> ms % 1_400 == 950 || ms % 1_400 == 1_250),
         Named.of(
-            "one slips over a close", ms -> ms == 25_050 || (ms % 1_000 == 850 && ms != 24_850)),
-        Named.of(
             "one comes before a close", ms -> ms == 29_950 || (ms % 1_000 == 0 && ms != 30_000)),
         Named.of("a close falls inside one", ms -> ms == 25_000 || ms % 1_000 == 950));
   }
@@ -80,10 +78,12 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
     }
   }
 
-  /** Two batches slip over a close, while datagrams without port counters keep coming. */
+  /**
+   * Two batches wait for the timer's next turn, while datagrams without port counters keep coming.
+   */
   @Test
   void batchesHeldBehindEmptyDatagramsOrTrafficInBursts() {
-    LongPredicate due = ms -> ms == 25_200 || (ms % 1_000 == 700 && (ms < 23_000 || ms > 25_000));
+    LongPredicate due = ms -> ms % 1_000 == 700 && (ms < 23_000 || ms > 25_000);
     List<byte[]> held = new ArrayList<>();
     int[] waiting = {0};
     assertTwins(

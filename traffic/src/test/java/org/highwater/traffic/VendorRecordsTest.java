@@ -17,6 +17,24 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records as real routers and the specifications lay them out. */
 class VendorRecordsTest extends ScriptedRouter {
+  /** As softflowd did with seven flows: a record every 2 s, and then one that is 1.7 s late. */
+  @Test
+  void aProbeThatMissesItsScanSpoilsTheOpenEpochs() {
+    delayMs = 17_000;
+    run(
+        120,
+        ms -> {
+          long dueMs = ms == 61_750 ? 60_050 : ms;
+          if (ms > 12_000 && ms != 60_050 && dueMs % 2_000 == 50) {
+            export(1, FLOWS, packets(VICTIM, 2_000).from(dueMs - 11_000, dueMs - 9_000));
+          }
+        });
+    assertMissing(11, "exporter_stalls");
+    assertMissing(12, "exporter_stalls");
+    assertThat(counted(6, VICTIM)).isEqualTo(5_000);
+    assertThat(counted(13, VICTIM)).isEqualTo(5_000);
+  }
+
   private static final String SEGMENT = "2001:db8:1:2:3:4:5:6";
   private static final byte[] FRAME = Frames.ethernet(Frames.TCP_V4, 0x800);
 

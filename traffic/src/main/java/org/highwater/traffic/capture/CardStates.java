@@ -62,6 +62,9 @@ final class CardStates implements AutoCloseable {
 
   // struct rtnl_link_stats64, by field
   private static final int RX_PACKETS = 0;
+  private static final int TX_PACKETS = 1;
+  private static final int RX_BYTES = 2;
+  private static final int TX_BYTES = 3;
   private static final int RX_ERRORS = 4;
   private static final int RX_DROPPED = 6;
   private static final int RX_OVER_ERRORS = 11;
@@ -101,6 +104,12 @@ final class CardStates implements AutoCloseable {
       return counts == null ? 0 : counts.getLong(field * Long.BYTES);
     }
 
+    /** Drivers differ in which of these they use, and in whether the errors include the others. */
+    long missed() {
+      return count(RX_MISSED_ERRORS)
+          + Math.max(count(RX_ERRORS), count(RX_OVER_ERRORS) + count(RX_FIFO_ERRORS));
+    }
+
     String name() {
       return text(attributes, IFLA_IFNAME);
     }
@@ -136,11 +145,7 @@ final class CardStates implements AutoCloseable {
       for (Link each : stack.values()) {
         gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each.name(), ETHTOOL_GGRO, 2)[1] != 0;
         lro |= (ethtool(each.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
-        // Drivers differ in which of these they use, and in whether the errors include the others.
-        missed +=
-            each.count(RX_MISSED_ERRORS)
-                + Math.max(
-                    each.count(RX_ERRORS), each.count(RX_OVER_ERRORS) + each.count(RX_FIFO_ERRORS));
+        missed += each.missed();
         if (each.xdpMode() != XDP_NONE && each.xdpMode() != XDP_GENERIC) {
           long[] taken = takenByXdp(each.name());
           missed += LongStream.of(taken).sum();
@@ -166,6 +171,18 @@ final class CardStates implements AutoCloseable {
       }
       throw e;
     }
+  }
+
+  CardTotals totalsOf(int index) throws IOException {
+    Map<Integer, Link> stack = new HashMap<>();
+    long frames = 0;
+    long bytes = 0;
+    for (Link card : ask(index == 0 ? ALL_LINKS : ONE_LINK, index, 0, new byte[0])) {
+      addWithLowerCards(card, stack);
+      frames += card.count(RX_PACKETS) + card.count(TX_PACKETS);
+      bytes += card.count(RX_BYTES) + card.count(TX_BYTES);
+    }
+    return new CardTotals(frames, bytes, stack.values().stream().mapToLong(Link::missed).sum());
   }
 
   /** The queues on which the card receives. */

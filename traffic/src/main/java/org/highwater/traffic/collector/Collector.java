@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputLoss;
@@ -53,6 +54,7 @@ public final class Collector {
   private final KnownStreams known;
   private long drainedMs;
   private long lastHeardMs;
+  private Consumer<InetSocketAddress> onNewSender = unused -> {};
 
   public Collector(CollectorSettings settings, Counters counters, long startMs) {
     this(settings, new KnownStreams(), counters, startMs);
@@ -101,7 +103,7 @@ public final class Collector {
       if (exporter == null) {
         router.lose(Counter.DATAGRAMS_TOO_MANY_EXPORTERS, id, arrivalMs);
       } else {
-        read(exporter, datagram, length, arrivalMs);
+        read(exporter, from, datagram, length, arrivalMs);
       }
     } catch (MalformedInputException damage) {
       String where = sender + ": byte " + damage.offset() + ": " + damage.getMessage();
@@ -109,7 +111,8 @@ public final class Collector {
     }
   }
 
-  private void read(Exporter exporter, byte[] datagram, int length, long nowMs) {
+  private void read(
+      Exporter exporter, InetSocketAddress from, byte[] datagram, int length, long nowMs) {
     Arrival arrival = new Arrival(Math.min(drainedMs, nowMs), nowMs, exporter.heardMs());
     exporter.intake.begin(arrival);
     lastHeardMs = nowMs;
@@ -129,6 +132,9 @@ public final class Collector {
       router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
       changed = true;
     }
+    if (changed) {
+      onNewSender.accept(from);
+    }
     if (changed || !Arrays.equals(preamble, exporter.stream.preamble())) {
       exporter.preamble = HexFormat.of().formatHex(exporter.stream.preamble());
       known.set(exporters.allAwaited());
@@ -136,6 +142,22 @@ public final class Collector {
     if (exporter.carriesTraffic) {
       exporter.intake.end();
     }
+  }
+
+  /** Sets who is told where each stream sends from, when it begins to carry traffic. */
+  public synchronized void onNewSender(Consumer<InetSocketAddress> listener) {
+    onNewSender = listener;
+  }
+
+  /** Says that an exporter has just lost packets, which any flow that it holds may lack. */
+  public synchronized void lostBeforeExport(Counter why, long nowMs) {
+    router.counters.add(why);
+    router.log.note(
+        why,
+        nowMs,
+        () ->
+            "the probe on this host may have dropped packets. Enlarge its buffer and its card's, or use 'from: capture://CARD' in its place");
+    epochs.markIncompleteUntil(nowMs + router.delay.ms(), why);
   }
 
   /** Says that every datagram that arrived before this time has been accepted. */

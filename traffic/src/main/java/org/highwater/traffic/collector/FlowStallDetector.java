@@ -22,6 +22,9 @@ final class FlowStallDetector {
   /** The time between an exporter's scans of its cache, by which its records' ages vary. */
   private static final int SCAN_MS = 2_000;
 
+  /** An exporter that speaks at every scan has missed one if it is this much later than ever. */
+  private static final int LATE_SCAN_MS = 1_000;
+
   /** A longer silence is more than the wait for a scan. */
   private static final int SCAN_SILENCE_MS = SCAN_MS + 1_000;
 
@@ -52,6 +55,7 @@ final class FlowStallDetector {
   private long usualGapMs;
   private double usualPerMs;
   private boolean beyondChance;
+  private boolean scanWasLate;
   private long datagramsSince;
 
   /** Whether the last datagram is the first to show that the stream has its old pace again. */
@@ -71,9 +75,13 @@ final class FlowStallDetector {
         gapMs > Math.max(PAUSE_MS, gapsMs.get() + BATCH_JITTER_MS)
             && gapMs <= SCAN_SILENCE_MS
             && isBeyondChance(gapMs);
+    boolean lateScan =
+        gapsMs.get() <= SCAN_SILENCE_MS
+            && gapMs > gapsMs.get() + LATE_SCAN_MS
+            && (gapsMs.get() * gapsMs.valuesPerMs() < 1.5 || isBeyondChance(gapMs));
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS
-            && (lateBatch || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
+            && (lateBatch || lateScan || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
     long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
     backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
@@ -86,6 +94,7 @@ final class FlowStallDetector {
       long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
       settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
       beyondChance = isBeyondChance(gapMs);
+      scanWasLate = lateScan;
       backAtPace = false;
       datagramsSince = 0;
     }
@@ -130,7 +139,13 @@ final class FlowStallDetector {
             ? ageMs - silenceMs <= delayMs
             : older && silenceMs > SCAN_SILENCE_MS && ageMs - silenceMs <= agesMs.get() + SCAN_MS;
     boolean mistimed = startMs <= mistimedMs && (older || ageMs > delayMs);
-    if (mistimed || (explained && startMs <= resumedMs)) {
+    boolean missedScan =
+        scanWasLate
+            && lastMs <= settledMs
+            && agesMs.count() >= FEWEST_GAPS
+            && ageMs > agesMs.get() + LATE_SCAN_MS
+            && ageMs - silenceMs <= agesMs.get();
+    if (mistimed || ((explained || missedScan) && startMs <= resumedMs)) {
       return stalled();
     }
     agesMs.add(ageMs, lastMs);

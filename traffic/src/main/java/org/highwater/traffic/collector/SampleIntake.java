@@ -34,6 +34,7 @@ final class SampleIntake extends StreamIntake {
 
   private final ExportStream stream;
   private final SampleSilences silences = new SampleSilences();
+  private final BatchTimer batches = new BatchTimer();
   private final RecordAges ages = new RecordAges(() -> spoil(Counter.EXPORTER_STALLS));
 
   /** The ages at which samples that state their time have arrived. */
@@ -88,6 +89,7 @@ final class SampleIntake extends StreamIntake {
     return passedMs >= router.dueMs()
             && hasPassedHeldSamples()
             && !silences.isUndecided(router.dueMs())
+            && !batches.isOverdue(Epochs.closeMs(epochs.first()), drainedMs)
         ? null
         : new Doubt(Counter.EXPORTER_SILENCES, id, router.delay.patienceMs());
   }
@@ -141,10 +143,21 @@ final class SampleIntake extends StreamIntake {
     long timeMs = stampMs() - ageMs(one);
     lastJumboMs = isJumbo(one) ? timeMs : lastJumboMs;
     long last = Epochs.at(timeMs);
+    long dueMs = timeMs == arrival.latestMs() ? batches.dueMs(timeMs) : timeMs;
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
       refuse(fault, rate);
-
+    } else if (Epochs.at(dueMs) < last) {
+      // It may belong to either epoch.
+      losses.sampler(last, rate);
+      router.counters.add(Counter.SAMPLES_LOST);
+      router.log.note(Counter.EXPORTER_STALLS, id, timeMs);
+      losses.loseSamples(
+          Math.max(epochs.first(), Epochs.at(dueMs)),
+          last,
+          1,
+          isJumbo(one) ? 1 : 0,
+          Counter.EXPORTER_STALLS);
     } else if (last < epochs.first()) {
       router.counters.add(Counter.RECORDS_LATE);
       losses.markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);

@@ -1,0 +1,108 @@
+package org.highwater.traffic.local;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.highwater.traffic.capture.CardTotals;
+import org.highwater.traffic.decode.Counter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches each softflowd or pmacct that exports from this host for packets that it loses before it
+ * counts them, which its exports need not show. Its thread runs only while there is work for it.
+ */
+public final class LocalProbes {
+  static final long LOOK_MS = 100;
+
+  private static final Logger LOG = LoggerFactory.getLogger(LocalProbes.class);
+
+  private final ScheduledThreadPoolExecutor thread =
+      new ScheduledThreadPoolExecutor(
+          0, Thread.ofPlatform().name("traffic-probes").daemon().factory());
+
+  /** New senders are sought together, since listing the host's processes is slow. */
+  private final Map<InetSocketAddress, Consumer<Counter>> unsought = new HashMap<>();
+
+  private final Set<InetSocketAddress> watched = ConcurrentHashMap.newKeySet();
+
+  /** If a probe on this host sends from that address, reports its losses until it ends. */
+  public synchronized void watch(InetSocketAddress sender, Consumer<Counter> onLoss) {
+    if (unsought.isEmpty()) {
+      soon(this::seekSenders);
+    }
+    unsought.put(sender, onLoss);
+  }
+
+  private synchronized Map<InetSocketAddress, Consumer<Counter>> takeUnsought() {
+    Map<InetSocketAddress, Consumer<Counter>> senders = Map.copyOf(unsought);
+    unsought.clear();
+    return senders;
+  }
+
+  private void seekSenders() {
+    Map<InetSocketAddress, Consumer<Counter>> senders = takeUnsought();
+    for (LocalProcess process : LocalProcess.named("softflowd", "pmacctd")) {
+      senders.forEach((sender, onLoss) -> watchIfSending(process, sender, onLoss));
+    }
+  }
+
+  private void watchIfSending(
+      LocalProcess process, InetSocketAddress sender, Consumer<Counter> onLoss) {
+    try {
+      if (sendsFrom(process, sender) && watched.add(sender)) {
+        // pmacct exports from a child of the process that captures.
+        boolean isChild = process.read("comm").startsWith("pmacctd");
+        look(new Probe(isChild ? process.parent() : process, CardTotals::of), sender, onLoss);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot watch the probe that sends from {}: {}", sender, e.toString());
+    }
+  }
+
+  private static boolean sendsFrom(LocalProcess process, InetSocketAddress sender)
+      throws IOException {
+    if (!sender.getAddress().isLoopbackAddress()
+        && NetworkInterface.getByInetAddress(sender.getAddress()) == null) {
+      return false;
+    }
+    List<String> sockets =
+        Stream.of("net/udp", "net/udp6")
+            .flatMap(table -> LocalProcess.SELF.rows(table, 1))
+            .filter(socket -> Integer.parseInt(socket[2], 16) == sender.getPort())
+            .map(socket -> "socket:[" + socket[13] + "]")
+            .toList();
+    return process.hasOpen(file -> sockets.contains(Files.readSymbolicLink(file).toString()));
+  }
+
+  private void look(Probe probe, InetSocketAddress sender, Consumer<Counter> onLoss) {
+    if (!probe.isCapturing()) {
+      watched.remove(sender);
+      return;
+    }
+    try {
+      Counter loss = probe.look();
+      if (loss != null) {
+        onLoss.accept(loss);
+      }
+    } catch (IOException cardIsGone) {
+      onLoss.accept(Counter.CARD_DOWN);
+    }
+    soon(() -> look(probe, sender, onLoss));
+  }
+
+  private void soon(Runnable task) {
+    var unused = thread.schedule(task, LOOK_MS, MILLISECONDS);
+  }
+}
