@@ -100,3 +100,10 @@ At `5fd9157d`, 40,000 histories of 60 steps each, with two to five seats, lost n
 | monotonic time | yes | yes | no |
 
 On real processes, the test of L-24 fails without the check of clocks, and that of L-47 without its fix. `RandomFaultsIT` passed ten rounds with five voters, with and without reboots. Failover and append times were not measured again.
+
+## An order to join that was never obeyed
+
+`FixedSeatsIT.unlessAllThreeHaveRebootedAndThenBothLogsAreKept` failed once in CI, and its log was lost. Reading gave one way for it to hang.
+A node obeyed `join` only on a *reply* from the new cluster. If the founder had moved, and the node was stopped before it heard of that, it polled the old address for good, while the founder polled it in vain.
+`anOrderToJoinIsObeyedThoughOnlyTheFounderKnowsItsAddress` stages that, and hung. A node now also heeds those that poll it. Nothing was lost either way.
+That this was the failure in CI is inferred. The lanes now end with each failure's first lines.

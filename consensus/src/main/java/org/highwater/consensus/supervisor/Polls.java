@@ -72,6 +72,9 @@ final class Polls {
   /** Those that last said the same of this node. Often only the one that is further on can tell. */
   private final Set<String> contradicted = ConcurrentHashMap.newKeySet();
 
+  /** By name, what each node said of itself when it last polled this one. */
+  private final Map<String, NodeStatus> callers = new ConcurrentHashMap<>();
+
   /**
    * @param held gives what this node's log holds now, if that is known
    */
@@ -122,10 +125,14 @@ final class Polls {
 
   /** It may wait for the disk. */
   byte[] answer(String peer, byte[] request) throws IOException {
-    if (hear(peer, request).isEmpty()) {
-      throw new IOException("not a poll by " + peer);
-    }
+    Said said = hear(peer, request).orElseThrow(() -> new IOException("not a poll by " + peer));
+    callers.put(peer, said.status());
     return JSON.writeValueAsBytes(say());
+  }
+
+  /** The nodes that have polled this one, which need not know their addresses. */
+  List<NodeStatus> callers() {
+    return List.copyOf(callers.values());
   }
 
   /**

@@ -238,11 +238,11 @@ final class RaftSupervisor {
     waitReason =
         "a coordinator of cluster %s, which this one was told to join%s"
             .formatted(ClusterIdentity.format(clusterId()), withErrors(peer -> true));
-    for (NodeStatus reply : lastReplies) {
-      if (reply.log().holdsLog() && reply.cluster().id() == clusterId()) {
-        LOG.warn("Leaving for {}, as an operator has ordered", reply.cluster());
+    for (NodeStatus peer : Stream.concat(lastReplies.stream(), polls.callers().stream()).toList()) {
+      if (peer.log().holdsLog() && peer.cluster().id() == clusterId()) {
+        LOG.warn("Leaving for {}, as an operator has ordered", peer.cluster());
         context.replica().discard();
-        recovery.leaveFor(reply.cluster());
+        recovery.leaveFor(peer.cluster());
         return;
       }
     }

@@ -56,6 +56,22 @@ class FixedSeatsIT {
     }
   }
 
+  @Test
+  void anOrderToJoinIsObeyedThoughOnlyTheFounderKnowsItsAddress() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node old = cluster.nodes.get(1);
+      cluster.write(old, 3, 0);
+      cluster.assertNothingLost();
+      cluster.nodes.forEach(Node::kill);
+      Node founder = cluster.replace(old);
+      founder.swapDisk(old.copyDisk());
+
+      Cluster.join(cluster.others(founder), founder.recover());
+      founder.start();
+      cluster.assertNothingLost();
+    }
+  }
+
   /** Returns the first three machines. The second has a successor, which is left off. */
   private static List<Node> startThreeOldOrEmptyDisks(Cluster cluster, Consumer<Node> end)
       throws Exception {
