@@ -27,6 +27,7 @@ import org.xml.sax.SAXException;
 final class Census {
   private static final Pattern OPEN_BUG = Pattern.compile("TestAbortedException: [A-Z]+-[0-9]+: ");
   private static final String NEEDS_CAPTURES = ".RealCapturesIT#";
+  private static final int CAUSE_LINES = 8;
 
   private final Map<String, Set<Path>> reportsByMethod = new HashMap<>();
   private final List<String> failures = new ArrayList<>();
@@ -86,7 +87,7 @@ final class Census {
     String withoutParameters = name.split("[(\\[{]")[0];
     reportsByMethod.computeIfAbsent(withoutParameters, _ -> new HashSet<>()).add(report);
     if (has(testCase, "failure") || has(testCase, "error")) {
-      failures.add(name + " failed.");
+      failures.add((name + " failed. " + cause(testCase)).strip());
     } else if (!has(testCase, "skipped")) {
       passed++;
     } else if (OPEN_BUG.matcher(testCase.getTextContent()).find()
@@ -95,6 +96,13 @@ final class Census {
     } else {
       failures.add(name + " was skipped.");
     }
+  }
+
+  /** The start of its stack trace, so that the end of a run's output says why. */
+  private static String cause(Element testCase) {
+    String kind = has(testCase, "failure") ? "failure" : "error";
+    String trace = testCase.getElementsByTagName(kind).item(0).getTextContent();
+    return trace.strip().lines().limit(CAUSE_LINES).collect(Collectors.joining("\n"));
   }
 
   private static boolean has(Element testCase, String child) {
