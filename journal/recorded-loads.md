@@ -38,7 +38,7 @@ All had 491 admitted, 100% `ok` and contributing, 0 wrong of 5,892, and the whol
 Wait p50: 198, 195, 190, 212, 204, 201 ms. Maximum: 413, 936, 221, 825, 234, 413 ms. CPU: 17.1, 18.3, 17.2, 30.2, 17.6, 16.3 s.
 Upstream was 199 MB (231 in the fourth, when the host withheld 30 CPU-s, against 1 to 9). Real switches had given 198 MB and about 20 s.
 
-## Open: the 93 flagged answers
+## The 93 flagged answers: the check was at fault
 
 Three were seen, in part. Each differed from the recording in which keys it listed. The suspect is the check: `KeyTable.top` lists any of the keys that tie for the last place,
 under the same bound, and `Differences` excuses a missing key only under a wider one. **That is not confirmed.**
@@ -57,3 +57,22 @@ The fall from 92 suggests that most were ties, but these are two separate runs, 
 
 d was not run again, so its cause is still unknown.
 `botnet`'s records are now made as they are read. That should end f's heap failure, but has not been run at full size.
+
+### The cause
+
+That guess was wrong. A sum's estimate does rise with its observation. It is the *upper end* that can fall, since a key's margin shrinks with its size.
+So a raised cutoff can give a slightly narrower epsilon, which is still true: a key above the cutoff has at most the cutoff's margin.
+The check excused a shorter list only under a strictly wider epsilon. It therefore flagged right answers of two kinds, both out of room:
+
+- distinct counts that were cut inside one run of tied keys, with equal epsilons;
+- sums whose cutoff had collapsed, with a narrower one (`volume-9`: 1.461392544 against 1.461393010).
+
+The original answers were not kept, so both kinds were made again from c's recording, and every answer that the old rule flagged was counted exactly.
+
+| answers | old rule flags | new rule flags | wrong by the oracle |
+| --- | ---: | ---: | ---: |
+| c on real coordinators, on a full machine (load 50), where most answers had few switches | 4 of 11,252 | 0 | 0 of 4 |
+| c's two storm epochs in one process, with 70% of the room for keys and the switches in reverse order | 19 of 982: 16 ties and 3 sums | 0 | 0 of 19, with 21,409 keys |
+
+The new rule accepts a shorter list if its bound is wider or its reason says that it ran out of room at that many keys. A tied key may be swapped only where room ran out. The bound must still allow for every key left out.
+The one answer of run a was not made again.

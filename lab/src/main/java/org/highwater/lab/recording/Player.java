@@ -27,7 +27,7 @@ public final class Player {
   private static final int PLAYLIST_POLL_MS = 100;
 
   /** Thousands of handshakes at once would only make each other time out. */
-  private static final int START_GAP_MS = 8;
+  private static final int START_GAP_MS = 2;
 
   private final FleetRecording recording;
   private final List<String> coordinators;

@@ -89,12 +89,28 @@ final class Differences {
 
   /**
    * How many keys an answer has room for depends on the cluster. With less room it leaves out the
-   * smallest, and states a wider bound that allows for them.
+   * smallest, or any of those that tie for its last place, and its bound must allow for them.
    */
-  private static boolean isCutOff(ListedKey key, Answer shorter, Answer longer) {
-    return shorter.epsilon() > longer.epsilon()
-        && key.lower() <= (1 + shorter.epsilon()) * shorter.threshold()
-        && (shorter.keys().isEmpty() || key.estimate() <= shorter.keys().getLast().estimate());
+  private static boolean isCutOff(ListedKey key, Answer without, Answer with) {
+    int places = without.keys().size();
+    return key.lower() <= (1 + without.epsilon()) * without.threshold()
+        && (places == 0 || key.estimate() <= without.keys().getLast().estimate())
+        && (places < with.keys().size()
+            ? admitsLessRoom(without, with)
+            : key.estimate() == without.keys().getLast().estimate() && isOutOfRoom(without));
+  }
+
+  /**
+   * A higher cutoff usually widens the bound. It can narrow one that is already very wide, since a
+   * key's margin shrinks with its size.
+   */
+  private static boolean admitsLessRoom(Answer shorter, Answer longer) {
+    return shorter.epsilon() > longer.epsilon() || isOutOfRoom(shorter);
+  }
+
+  private static boolean isOutOfRoom(Answer answer) {
+    return answer.reason() != null
+        && answer.reason().contains("more than " + answer.keys().size() + " keys");
   }
 
   private static boolean isClose(ListedKey one, ListedKey other) {

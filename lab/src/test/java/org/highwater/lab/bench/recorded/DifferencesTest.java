@@ -44,6 +44,27 @@ class DifferencesTest {
   }
 
   @Test
+  void anAnswerThatSaysItRanOutOfRoomNeedsNoWiderBoundButStillOneThatAllowsForTheRest() {
+    Answer wide = answer("0-3", 10_000, 3, LARGE, SMALL);
+
+    assertThat(Differences.between(outOfRoom(2.9, LARGE), wide, false)).isEmpty();
+    assertThat(Differences.between(answer("0-3", 10_000, 2.9, LARGE), wide, false)).hasSize(1);
+    assertThat(Differences.between(outOfRoom(0.15, LARGE), wide, false)).hasSize(1);
+    assertThat(Differences.between(outOfRoom(9, SMALL), wide, false)).hasSize(1);
+  }
+
+  @Test
+  void aTieForTheLastPlaceMayGoEitherWayOnlyWhereRoomRanOut() {
+    ListedKey twin = key("c", SMALL.estimate());
+    Answer full = outOfRoom(3, LARGE, SMALL);
+
+    assertThat(Differences.between(outOfRoom(3, LARGE, twin), full, false)).isEmpty();
+    assertThat(Differences.between(outOfRoom(3, LARGE, key("c", 129)), full, false)).hasSize(2);
+    assertThat(Differences.between(answer("0-3", 10_000, 3, LARGE), full, false)).hasSize(1);
+    assertThat(Differences.between(answer("0-3", 10_000, 3, LARGE, twin), full, false)).hasSize(1);
+  }
+
+  @Test
   void aRandomizedCountMayDifferOnlyWithinTheBounds() {
     assertThat(
             Differences.between(
@@ -64,12 +85,22 @@ class DifferencesTest {
   }
 
   private static Answer answer(String contributors, long total, double epsilon, ListedKey... keys) {
+    return answer(null, contributors, total, epsilon, keys);
+  }
+
+  private static Answer outOfRoom(double epsilon, ListedKey... keys) {
+    String reason = "more than " + keys.length + " keys are above the threshold";
+    return answer(reason, "0-3", 10_000, epsilon, keys);
+  }
+
+  private static Answer answer(
+      String reason, String contributors, long total, double epsilon, ListedKey... keys) {
     return new Answer(
         1,
         3,
         0,
-        Answer.Status.OK,
-        null,
+        reason == null ? Answer.Status.OK : Answer.Status.DEGRADED,
+        reason,
         0,
         false,
         DeviceSet.parse(contributors),
