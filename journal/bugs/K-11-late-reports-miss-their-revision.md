@@ -52,7 +52,7 @@ A restart forgets that the window was held, so it should begin where the log say
 `SavedReportsTest` and `OutagesTest.alsoIfTheHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.
 Without any excuse, 2 of the simulation's first 300 seeds failed, 46 and 241, and none does now.
 
-`norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer`,  `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` and `lateReportsAreRevisedInTimeOnFullLinks` are marked as expected to fail.
+`norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
 In seed 165 of `FULL_LINKS` an outage splits most of the fleet's reports of one epoch. They were never joined before, and now take over 12 s to cross the links.
 
 On real processes, `lab chaos --seed 7303 --live --workload wide,switches=9,load=0.1 --queries 150 --kinds kill-all --faults 2` had lost three epochs of the busiest switch, and one of all exporters.

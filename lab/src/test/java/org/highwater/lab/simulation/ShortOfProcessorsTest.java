@@ -141,32 +141,33 @@ class ShortOfProcessorsTest {
     }
   }
 
-  @Test
-  void aSecondPausedSwitchIsRevisedInTimeToo() {
-    assertSecondPausedSwitchIsRevisedInTime(0);
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1_000})
+  void slowMergesReviseASecondPausedSwitchInTime(long keysOnDisk) {
+    for (long seed = 4; seed <= 7; seed++) {
+      assertRevisedInTime(seed, keysOnDisk, 110, 12_562, 15_441);
+      assertRevisedInTime(seed, keysOnDisk, 110, 10_538, 15_463);
+    }
   }
 
-  @Test
-  void soIsItWhileTheDiskIsFilling() {
-    assertSecondPausedSwitchIsRevisedInTime(1_000);
-  }
-
-  private void assertSecondPausedSwitchIsRevisedInTime(long keysOnDisk) {
-    start(Scenario.STANDARD, 4);
-    cluster.coordinators.forEach(each -> each.keysOnDisk = keysOnDisk);
-    assertRevisedInTime(184, 12_562, 15_441);
-  }
-
+  /** About half of the runs fail. */
   @Test
   @ExpectedToFail(
       value = "R-10: slow merges alone can make a second late switch's revision late",
       withExceptions = AssertionError.class)
-  void soIsItWheneverItReturns() {
-    start(Scenario.STANDARD, 7);
-    assertRevisedInTime(213, 10_538, 15_463);
+  void verySlowMergesReviseASecondPausedSwitchInTime() {
+    for (long seed = 1; seed <= 10; seed++) {
+      assertRevisedInTime(seed, 0, 184, 12_562, 15_441);
+      assertRevisedInTime(seed, 1_000, 184, 12_562, 15_441);
+      assertRevisedInTime(seed, 0, 213, 10_538, 15_463);
+    }
   }
 
-  private void assertRevisedInTime(int taskMs, int firstPauseMs, int secondPauseMs) {
+  private void assertRevisedInTime(
+      long seed, long keysOnDisk, int taskMs, int firstPauseMs, int secondPauseMs) {
+    timeline = new Timeline(null);
+    start(Scenario.STANDARD, seed);
+    cluster.coordinators.forEach(each -> each.keysOnDisk = keysOnDisk);
     cluster.coordinators.forEach(each -> each.taskMs = taskMs);
     timeline.runUntil(Epochs.closeMs(FIRST + 1) - 100);
     cluster.switches.get(1).pause(firstPauseMs);

@@ -38,6 +38,9 @@ public final class ConsensusModel {
   /** Far more often than in practice, so that each run has some retries. */
   private static final int LOST_REPLIES_ONE_IN = 40;
 
+  /** If it is set, every election takes as long as the longest that was measured. */
+  public boolean electsSlowly;
+
   private final Timeline timeline;
   private final Network network;
   private final SplittableRandom random;
@@ -125,7 +128,11 @@ public final class ConsensusModel {
     if (candidates.isEmpty()) {
       electionEndsMs = Long.MAX_VALUE;
     } else if (electionEndsMs == Long.MAX_VALUE) {
-      electionEndsMs = timeline.nowMs() + random.nextInt(SHORTEST_ELECTION_MS, LONGEST_ELECTION_MS);
+      electionEndsMs =
+          timeline.nowMs()
+              + (electsSlowly
+                  ? LONGEST_ELECTION_MS
+                  : random.nextInt(SHORTEST_ELECTION_MS, LONGEST_ELECTION_MS));
     } else if (timeline.nowMs() >= electionEndsMs) {
       leader =
           candidates.contains(successor)

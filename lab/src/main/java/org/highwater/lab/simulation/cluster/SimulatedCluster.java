@@ -21,6 +21,13 @@ import org.highwater.wire.tls.Identity;
 public final class SimulatedCluster {
   static final String TOKEN_SHA256 = "ab".repeat(32);
 
+  /**
+   * Another number gives every seed other delays, and leaves its cluster, traffic and faults alone.
+   * Any change to the report path does the same, so a test must pass in every variant. It is 0 in
+   * the build, so that a failure can be replayed. See journal/simulation.md.
+   */
+  private static final int VARIANT = Integer.getInteger("highwater.simulation.variant", 0);
+
   public final Scenario scenario;
   public final Timeline timeline;
   public final Network network;
@@ -36,7 +43,7 @@ public final class SimulatedCluster {
     this.scenario = scenario;
     this.timeline = timeline;
     seen = new Observations(timeline);
-    network = new Network(timeline, random.split(), random.nextBoolean() ? 2 : 20, seen.uplinks);
+    network = new Network(timeline, forDelays(random), random.nextBoolean() ? 2 : 20, seen.uplinks);
     traffic =
         new Traffic(
             scenario,
@@ -51,9 +58,9 @@ public final class SimulatedCluster {
                     new Host(
                         Identity.Role.COORDINATOR, "coordinator-" + i, timeline, random.split()))
             .toList();
-    consensus = new ConsensusModel(timeline, network, random.split(), voters, seen);
+    consensus = new ConsensusModel(timeline, network, forDelays(random), voters, seen);
     for (Host host : voters) {
-      coordinators.add(new CoordinatorProcess(host, network, consensus, seen, random.split()));
+      coordinators.add(new CoordinatorProcess(host, network, consensus, seen, forDelays(random)));
       timeline.after(random.nextInt(300), host::start);
     }
     for (int id = 0; id < traffic.switches(); id++) {
@@ -81,6 +88,11 @@ public final class SimulatedCluster {
     coordinatorHosts()
         .forEach(
             host -> direction.apply(host).setBytesPerSecond((long) (capacity * ownBytesPerSecond)));
+  }
+
+  private static SplittableRandom forDelays(SplittableRandom random) {
+    SplittableRandom delays = random.split();
+    return VARIANT == 0 ? delays : new SplittableRandom(delays.nextLong() + VARIANT);
   }
 
   public List<Host> coordinatorHosts() {
