@@ -13,8 +13,8 @@ import org.highwater.core.catalog.Placement;
 import org.highwater.wire.message.LinkState;
 
 /**
- * The coordinators that are working: those that serve switches and take part in merges. Every kind
- * of fault has the same effect, which is that a coordinator is left out.
+ * The coordinators that are working. The aggregators among them serve switches and take part in
+ * merges. Every kind of fault has the same effect, which is that a coordinator is left out.
  *
  * <p>Each coordinator says which of its links are late. The view leaves out the fewest coordinators
  * such that no late link remains: a minimum vertex cover, as in Rapid (Suresh et al., 2018) a node
@@ -22,18 +22,21 @@ import org.highwater.wire.message.LinkState;
  * have heard the same agree without a vote. While they disagree, a merge may be repeated, but no
  * answer can be wrong.
  *
- * @param members by name; empty if no majority of the voters can work together
+ * @param members the aggregators among those that are working
+ * @param working by name; empty if no majority of the voters can work together
  * @param blamed those that are left out for their links, and not by their own request
  * @param congested whether more links have lately been late than the tolerated failures can
  *     explain, or as many coordinators are short of processors. Lateness then says nothing about
- *     who is faulty, so only silent coordinators are left out. This is the report path's one state
- *     of load
+ *     who is faulty, so only silent coordinators are left out
  */
-public record MembershipView(List<String> members, List<String> blamed, boolean congested) {
-  public static final MembershipView NONE = new MembershipView(List.of(), List.of(), true);
+public record MembershipView(
+    List<String> members, List<String> working, List<String> blamed, boolean congested) {
+  public static final MembershipView NONE =
+      new MembershipView(List.of(), List.of(), List.of(), true);
 
+  /** Whether it is working, whatever its roles. */
   public boolean contains(String name) {
-    return members.contains(name);
+    return working.contains(name);
   }
 
   /**
@@ -47,9 +50,12 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
     Graph late = new Graph(names, states, LinkState::getLateList);
     Graph recent = new Graph(names, states, LinkState::getRecentlyLateList);
     long alive = fresh.stream().mapToLong(name -> bitOf(names, name)).sum();
-    long crowded = stating(names, states, LinkState::getCrowded).reduce(0L, (a, b) -> a | b);
+    long crowded = stating(names, states, LoadMonitor::isShortOfLink).reduce(0L, (a, b) -> a | b);
+    long aggregators =
+        all.stream().filter(Member::aggregator).mapToLong(each -> bitOf(names, each.name())).sum();
     Comparator<Long> likeliestFaultFirst =
         Comparator.<Long>comparingInt(set -> Long.bitCount(set & alive))
+            .thenComparing(set -> (aggregators & ~set) == 0)
             .thenComparingInt(Long::bitCount)
             .thenComparingInt(set -> -recent.degree(set))
             .thenComparingInt(set -> -Long.bitCount(set & crowded))
@@ -60,7 +66,7 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
     long down = nonVotersDown(all, names, states);
     boolean congested =
         recent.covers(down, tolerated).isEmpty()
-            || stating(names, states, LinkState::getStalling).count() > Math.max(1, tolerated);
+            || stating(names, states, LoadMonitor::isCpuBound).count() > Math.max(1, tolerated);
     Optional<Long> cover =
         congested
             ? new Graph(names, states, LinkState::getSilentList)
@@ -76,19 +82,26 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
     if (!congested) {
       // Without the log it would fail every merge, so it stays only if the majority needs it.
       for (long behind :
-          stating(names, states, LinkState::getLogBehind).sorted(likeliestFaultFirst).toList()) {
+          stating(names, states, state -> state.getLog() == LinkState.Log.BEHIND)
+              .sorted(likeliestFaultFirst)
+              .toList()) {
         out |= leavesMajority(all, out | behind) ? behind : 0;
       }
-      stating(names, states, LinkState::getHeldDown)
+      stating(names, states, asksFor(LinkState.Absence.HOLD_DOWN))
           .sorted(likeliestFaultFirst)
           .forEach(requests::add);
       // All or none: where several are short of processors, taking turns would only move switches.
-      requests.add(stating(names, states, LinkState::getStarved).reduce(0L, (a, b) -> a | b));
+      requests.add(
+          stating(names, states, asksFor(LinkState.Absence.RELIEF)).reduce(0L, (a, b) -> a | b));
     }
     for (long request : requests) {
       out |= Long.bitCount((out | request) & ~down) <= tolerated ? request : 0;
     }
-    return new MembershipView(namesIn(names, ~out), namesIn(names, cover.get()), congested);
+    return new MembershipView(
+        namesIn(names, aggregators & ~out),
+        namesIn(names, ~out),
+        namesIn(names, cover.get()),
+        congested);
   }
 
   /**
@@ -120,6 +133,10 @@ public record MembershipView(List<String> members, List<String> blamed, boolean 
         .filter(name -> states.stream().anyMatch(state -> state.getSilentList().contains(name)))
         .mapToLong(name -> bitOf(names, name))
         .sum();
+  }
+
+  private static Predicate<LinkState> asksFor(LinkState.Absence absence) {
+    return state -> state.getAsksFor() == absence;
   }
 
   private static Stream<Long> stating(

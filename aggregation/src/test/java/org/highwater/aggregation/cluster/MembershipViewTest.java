@@ -11,6 +11,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.catalog.Member;
 import org.highwater.wire.message.LinkState;
+import org.highwater.wire.message.LinkState.Absence;
+import org.highwater.wire.message.LinkState.Log;
+import org.highwater.wire.message.LinkState.Shortage;
 
 /** Coordinators are named by single letters, so a set of them is a word. x and y do not vote. */
 class MembershipViewTest {
@@ -39,7 +42,7 @@ class MembershipViewTest {
   @Example
   void aCoordinatorWhoseLinkIsCrowdedDoesNotGetAHealthyPeerLeftOut() {
     assertThat(view("abc", late("a", "b"), late("b", ""))).isEqualTo("ac");
-    assertThat(view("abc", late("a", "b").setCrowded(true), late("b", ""))).isEqualTo("bc");
+    assertThat(view("abc", late("a", "b").setLink(Shortage.BRIEF), late("b", ""))).isEqualTo("bc");
   }
 
   @Example
@@ -50,11 +53,17 @@ class MembershipViewTest {
 
   @Example
   void whenTooManyAreShortOfProcessorsOnlyTheSilentAreOut() {
-    LinkState.Builder a = late("a", "c").setStalling(true);
+    LinkState.Builder a = late("a", "c").setProcessors(Shortage.LASTING);
 
     assertThat(view("abc", a, late("b", ""))).isEqualTo("ab");
-    assertThat(view("abc", a, late("b", "").setStalling(true).setHeldDown(true))).isEqualTo("abc");
-    assertThat(view("abc", a.addSilent("c"), late("b", "").setStalling(true))).isEqualTo("ab");
+    assertThat(
+            view(
+                "abc",
+                a,
+                late("b", "").setProcessors(Shortage.LASTING).setAsksFor(Absence.HOLD_DOWN)))
+        .isEqualTo("abc");
+    assertThat(view("abc", a.addSilent("c"), late("b", "").setProcessors(Shortage.LASTING)))
+        .isEqualTo("ab");
   }
 
   @Example
@@ -69,25 +78,34 @@ class MembershipViewTest {
 
   @Example
   void oneThatAsksToStayOutDoesSoUnlessItIsNeeded() {
-    LinkState.Builder resting = late("a", "").setHeldDown(true);
+    LinkState.Builder resting = late("a", "").setAsksFor(Absence.HOLD_DOWN);
 
     assertThat(view("abc", resting)).isEqualTo("bc");
     assertThat(view("abc", resting, late("b", "c"))).isEqualTo("ab");
-    assertThat(view("abc", resting, late("b", "").setLogBehind(true))).isEqualTo("ac");
+    assertThat(view("abc", resting, late("b", "").setLog(Log.BEHIND))).isEqualTo("ac");
   }
 
   @Example
   void aHealthyCoordinatorThatLacksAProcessorDoesNotMakeWayForAFlappingOne() {
-    assertThat(view("abc", late("b", "").setStarved(true))).isEqualTo("ac");
-    assertThat(view("abc", late("b", "").setStarved(true), late("c", "").setHeldDown(true)))
+    assertThat(view("abc", late("b", "").setAsksFor(Absence.RELIEF))).isEqualTo("ac");
+    assertThat(
+            view(
+                "abc",
+                late("b", "").setAsksFor(Absence.RELIEF),
+                late("c", "").setAsksFor(Absence.HOLD_DOWN)))
         .isEqualTo("ab");
-    assertThat(view("abc", late("b", "").setStarved(true), late("c", "").setStarved(true)))
+    assertThat(
+            view(
+                "abc",
+                late("b", "").setAsksFor(Absence.RELIEF),
+                late("c", "").setAsksFor(Absence.RELIEF)))
         .isEqualTo("abc");
   }
 
   @Example
   void switchesAreToldOnlyOfExclusionsThatAMajorityShares() {
-    MembershipView withoutB = new MembershipView(List.of("a", "c"), List.of("b"), false);
+    MembershipView withoutB =
+        new MembershipView(List.of("a", "c"), List.of("a", "c"), List.of("b"), false);
     LinkState beingCutOff = late("c", "b").addExcluded("b").build();
 
     assertThat(
@@ -109,22 +127,36 @@ class MembershipViewTest {
 
   @Example
   void oneWhoseLogIsStuckIsOutHoweverManyNonVotersAreDown() {
-    assertThat(view("abcx", silent("a", "x").setLogBehind(true), silent("b", "x"))).isEqualTo("bc");
-    assertThat(view("abcxy", silent("a", "xy").setLogBehind(true), silent("b", "xy")))
+    assertThat(view("abcx", silent("a", "x").setLog(Log.BEHIND), silent("b", "x"))).isEqualTo("bc");
+    assertThat(view("abcxy", silent("a", "xy").setLog(Log.BEHIND), silent("b", "xy")))
         .isEqualTo("bc");
   }
 
   @Example
   void soIsANonVoterWhoseLogIsStuckWhileAnyOtherIsDown() {
-    assertThat(view("abcxy", silent("a", "y"), silent("x", "y").setLogBehind(true)))
+    assertThat(view("abcxy", silent("a", "y"), silent("x", "y").setLog(Log.BEHIND)))
         .isEqualTo("abc");
-    assertThat(view("abcx", silent("a", "c"), silent("x", "c").setLogBehind(true))).isEqualTo("ab");
+    assertThat(view("abcx", silent("a", "c"), silent("x", "c").setLog(Log.BEHIND))).isEqualTo("ab");
   }
 
   @Example
   void aVoterThatTheMajorityNeedsStaysThoughItsLogIsStuck() {
-    assertThat(view("abcx", silent("a", "c").setLogBehind(true), silent("x", "c")))
+    assertThat(view("abcx", silent("a", "c").setLog(Log.BEHIND), silent("x", "c")))
         .isEqualTo("abx");
+  }
+
+  @Example
+  void onlyAggregatorsMergeAndOnlyVotersMakeTheMajority() {
+    assertThat(view("uvwxy", late("u", ""))).isEqualTo("xy");
+    assertThat(view("uvwxy", silent("u", "wx"), silent("v", "wx"), silent("y", "wx")))
+        .isEqualTo("y");
+    assertThat(view("uvwxy", silent("u", "vw"), silent("x", "vw"), silent("y", "vw"))).isEmpty();
+  }
+
+  @Example
+  void theOnlyAggregatorStaysThoughItHasLostOneVoter() {
+    assertThat(view("uvwx", silent("u", "x"), silent("x", "u"), late("v", ""), late("w", "")))
+        .isEqualTo("x");
   }
 
   @Example
@@ -146,8 +178,8 @@ class MembershipViewTest {
       int from = random.nextInt(peers.length());
       LinkState.Builder state =
           silent(name, random.nextInt(3) == 0 ? peers.substring(from) : "")
-              .setLogBehind(random.nextInt(3) == 0)
-              .setHeldDown(random.nextInt(3) == 0);
+              .setLog(random.nextInt(3) == 0 ? Log.BEHIND : Log.CURRENT)
+              .setAsksFor(random.nextInt(3) == 0 ? Absence.HOLD_DOWN : Absence.NO_ABSENCE);
       states.addAll(random.nextInt(3) == 0 ? List.of() : List.of(state.build()));
     }
 
@@ -168,9 +200,8 @@ class MembershipViewTest {
     for (String name : all.split("")) {
       LinkState.Builder state = late(name, "");
       state
-          .setStarved(random.nextInt(6) == 0)
-          .setLogBehind(random.nextInt(6) == 0)
-          .setHeldDown(random.nextInt(6) == 0);
+          .setLog(random.nextInt(6) == 0 ? Log.BEHIND : Log.CURRENT)
+          .setAsksForValue(random.nextBoolean() ? random.nextInt(3) : 0);
       for (String peer : all.replace(name, "").split("")) {
         int trouble = random.nextInt(4 * all.length());
         state.addAllSilent(trouble < 1 ? List.of(peer) : List.of());
@@ -212,7 +243,10 @@ class MembershipViewTest {
   private static List<Member> members(String all) {
     return all.chars()
         .mapToObj(Character::toString)
-        .map(name -> new Member(name, name, name, name, name, !"xy".contains(name)))
+        .map(
+            name ->
+                new Member(
+                    name, name, name, name, name, !"xy".contains(name), !"uvw".contains(name)))
         .toList();
   }
 }

@@ -1,0 +1,351 @@
+package org.highwater.aggregation.cluster;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.LinkState;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides who is out of the view. It judges this coordinator's links, states what it has found, and
+ * computes the {@link MembershipView} from everybody's {@link Statements}. The state of {@link
+ * Load} decides how soon one that is left out loses its switches and the lead of the log.
+ */
+final class FailureDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureDetector.class);
+
+  private final String name;
+  private final long incarnation;
+  private final TimeBudget budget;
+  private final Map<String, Peer> peers;
+  private final Statements statements;
+  private final InboundLink link;
+  private final LoadMonitor monitor;
+  private final MajorityTracker majority;
+  private final Counter peersLost;
+  private final Counter stalls;
+  private final Counter exclusions;
+  private List<Member> members = List.of();
+  private @Nullable Member self;
+  private volatile MembershipView view = MembershipView.NONE;
+  private List<String> excludedAddresses = List.of();
+
+  /** What this node asks for, until a hold-down has passed without a reason for it. */
+  private LinkState.Absence absence = LinkState.Absence.NO_ABSENCE;
+
+  private long absentUntilMs;
+  private long servingMs = Long.MIN_VALUE / 2;
+  private long behindSinceMs = Long.MAX_VALUE;
+  private long ranMs;
+  private long judgedMs;
+
+  /**
+   * @param peers by name; the caller keeps them up to date
+   */
+  FailureDetector(
+      String name,
+      long incarnation,
+      TimeBudget budget,
+      Map<String, Peer> peers,
+      Statements statements,
+      InboundLink link,
+      LoadMonitor monitor,
+      MajorityTracker majority,
+      long nowMs,
+      MeterRegistry metrics) {
+    this.name = name;
+    this.incarnation = incarnation;
+    this.budget = budget;
+    this.peers = peers;
+    this.statements = statements;
+    this.link = link;
+    this.monitor = monitor;
+    this.majority = majority;
+    ranMs = nowMs;
+    peersLost =
+        Counter.builder("highwater.peers.lost")
+            .description("Times that another coordinator became unreachable")
+            .register(metrics);
+    stalls =
+        Counter.builder("highwater.coordinator.stalls")
+            .description("Times that this process was held up, as by a pause or a busy machine")
+            .register(metrics);
+    exclusions =
+        Counter.builder("highwater.view.exclusions")
+            .description("Times that this coordinator was left out of the view")
+            .register(metrics);
+    Gauge.builder("highwater.view.members", this, own -> own.view.members().size())
+        .description("Coordinators that serve switches and merge, as this one sees it")
+        .register(metrics);
+    Gauge.builder("highwater.view.congested", this, own -> own.view.congested() ? 1 : 0)
+        .description("1 while more links between coordinators are late than failures can explain")
+        .register(metrics);
+  }
+
+  void setMembers(List<Member> next) {
+    members = next;
+    self = next.stream().filter(member -> member.name().equals(name)).findAny().orElse(null);
+  }
+
+  /** Call it at every tick. A node that stood still itself blames nobody for the silence. */
+  void noteRunning(long now) {
+    long gapMs = now - ranMs;
+    if (gapMs > TimeBudget.HEARTBEAT_MS) {
+      monitor.onStall(gapMs, now);
+      stalls.increment(gapMs > TimeBudget.PAUSE_TOLERANCE_MS ? 1 : 0);
+      for (Peer peer : peers.values()) {
+        peer.delay.excuse(now);
+        if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2
+            && peer.quietForMs(ranMs) <= budget.suspicionMs()) {
+          peer.ignoreSilenceUntil(now);
+        }
+      }
+    }
+    if (gapMs > TimeBudget.SILENCE_MS) {
+      majority.stoodStill(now);
+    }
+    ranMs = now;
+  }
+
+  /** Whether the view may be about to change, so that every tick should judge it. */
+  boolean isUnsettled(long now) {
+    for (Peer peer : peers.values()) {
+      if (peer.reachable && peer.quietForMs(now) > Statements.FRESH_MS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * @param inTouch whether this node's copy of the log is current
+   * @param starved whether its workers do not start urgent tasks in time
+   */
+  void judge(boolean inTouch, boolean starved, long now) {
+    judgedMs = now;
+    LinkState.Builder own = LinkState.newBuilder().setName(name).setIncarnation(incarnation);
+    peers.values().forEach(peer -> judgeLink(peer, own, now));
+    majority.count(self, peers.values(), now);
+    monitor.describe(starved, now, own);
+    reviewAbsence(starved, now);
+    own.setSteadyMs(majority.steadyForMs()).setLog(standingOfLog(inTouch, now)).setAsksFor(absence);
+    statements.setOwn(own.build());
+    updateView(now);
+    servingMs = isWorking() ? now : servingMs;
+  }
+
+  private void judgeLink(Peer peer, LinkState.Builder own, long now) {
+    String other = peer.member.name();
+    if (peer.answers(now) != peer.reachable) {
+      peer.reachable = !peer.reachable;
+      peersLost.increment(peer.reachable ? 0 : 1);
+      LOG.info("{} is {}", other, peer.reachable ? "reachable" : "unreachable");
+    }
+    if (!peer.reachable) {
+      own.addSilent(other);
+    }
+    if (isLate(peer, now)) {
+      own.addLate(other);
+      peer.lastLateMs = now;
+    }
+    if (now - peer.lastLateMs < TimeBudget.HOLD_DOWN_MS) {
+      own.addRecentlyLate(other);
+    }
+  }
+
+  /**
+   * A peer that has gone quiet is late at once. One that is only slow is late when it has been far
+   * slower than the others for a while, since a burst of reports delays every link for a moment.
+   */
+  private boolean isLate(Peer peer, long now) {
+    // A link on which a queue stands drops packets, whoever sent them.
+    int suspicionMs = link.mayHaveDropped(now) ? TimeBudget.SILENCE_MS : budget.suspicionMs();
+    long lagMs = peer.lagMs(now);
+    if (lagMs <= suspicionMs || lagMs <= 2 * medianLagMsWithout(peer, now)) {
+      peer.promptMs = now;
+    }
+    return !peer.reachable
+        || peer.quietForMs(now) > suspicionMs
+        || now - peer.promptMs > TimeBudget.SILENCE_MS - budget.suspicionMs();
+  }
+
+  private long medianLagMsWithout(Peer peer, long now) {
+    long[] others =
+        peers.values().stream()
+            .filter(other -> other != peer && other.reachable)
+            .mapToLong(other -> other.lagMs(now))
+            .sorted()
+            .toArray();
+    return others.length == 0 ? 0 : others[others.length / 2];
+  }
+
+  /** During an election no log is current, and afterwards they do not all catch up at once. */
+  private LinkState.Log standingOfLog(boolean inTouch, long now) {
+    boolean behindOthers =
+        !inTouch
+            && statements.countPeers(
+                    state -> state.getLog() == LinkState.Log.CURRENT, Statements.FRESH_MS, now)
+                > 0;
+    behindSinceMs = behindOthers ? Math.min(behindSinceMs, now) : Long.MAX_VALUE;
+    if (behindOthers && now - behindSinceMs > budget.suspicionMs()) {
+      return LinkState.Log.BEHIND;
+    }
+    return inTouch ? LinkState.Log.CURRENT : LinkState.Log.UNSURE;
+  }
+
+  private void reviewAbsence(boolean starved, long now) {
+    // A narrow link is this node's own fault only if the others could take over its switches.
+    boolean linksShort = statements.areTooMany(LoadMonitor::isShortOfLink, now);
+    if (starved || (!linksShort && (link.isTooNarrow() || holdsUpMerges(now)))) {
+      askFor(absence == LinkState.Absence.HOLD_DOWN ? absence : LinkState.Absence.RELIEF, now);
+    } else if (now >= absentUntilMs
+        || (linksShort
+            && absence == LinkState.Absence.RELIEF
+            && !LoadMonitor.isShortOfProcessors(statements.own()))) {
+      absence = LinkState.Absence.NO_ABSENCE;
+    }
+  }
+
+  private void askFor(LinkState.Absence kind, long now) {
+    absence = kind;
+    absentUntilMs = now + TimeBudget.HOLD_DOWN_MS;
+  }
+
+  /**
+   * Whether its merges' messages to every peer trail its heartbeats by more than TCP's slow start
+   * explains, while no peer is short of anything.
+   */
+  private boolean holdsUpMerges(long now) {
+    long limitMs = budget.suspicionMs() + 4L * budget.roundTripMs();
+    int trailing = 0;
+    for (Peer peer : peers.values()) {
+      if (peer.reachable) {
+        if (peer.mergeLagMs(link.narrowBytesPerSecond(), now) <= limitMs) {
+          return false;
+        }
+        trailing++;
+      }
+    }
+    return trailing > 1
+        && statements.countPeers(LoadMonitor::isShortOfAnything, TimeBudget.SILENCE_MS, now) == 0;
+  }
+
+  private void updateView(long now) {
+    List<LinkState> states = statements.within(TimeBudget.SILENCE_MS, now);
+    List<String> fresh =
+        statements.within(Statements.FRESH_MS, now).stream().map(LinkState::getName).toList();
+    MembershipView next =
+        self == null ? MembershipView.NONE : MembershipView.of(members, states, fresh);
+    Load before = monitor.load();
+    monitor.update(statements, next, now);
+    reviewHoldDown(next, states, now);
+    if (!next.working().equals(view.working())
+        || next.congested() != view.congested()
+        || monitor.load() != before) {
+      exclusions.increment(view.contains(name) && !next.contains(name) ? 1 : 0);
+      LOG.info(
+          "The view is {}{}; the load is {}; this node's late links: {}",
+          next.working(),
+          next.congested() ? ", congested" : "",
+          monitor.load(),
+          statements.own().getLateList());
+    }
+    view = next;
+    List<Member> byMajority = List.of();
+    if (next.working().size() < members.size()) {
+      List<String> out =
+          members.stream().map(Member::name).filter(each -> !next.contains(each)).toList();
+      statements.setOwn(statements.own().toBuilder().addAllExcluded(out).build());
+      states.set(0, statements.own());
+      byMajority = next.excludedByMajority(members, states);
+    }
+    for (Peer peer : peers.values()) {
+      peer.includedMs = byMajority.contains(peer.member) ? peer.includedMs : now;
+    }
+    List<String> agreed =
+        byMajority.stream()
+            .filter(member -> member.aggregator() && !isSpared(member.name(), now))
+            .map(Member::switchAddress)
+            .toList();
+    excludedAddresses = agreed.equals(excludedAddresses) ? excludedAddresses : agreed;
+  }
+
+  private void reviewHoldDown(MembershipView next, List<LinkState> states, long now) {
+    // Its links were then late because the others were away, and it may hold what the switches
+    // sent.
+    boolean afterOutage =
+        states.size() > 2
+            && statements.countPeers(
+                    state -> state.getSteadyMs() >= TimeBudget.SILENCE_MS,
+                    TimeBudget.SILENCE_MS,
+                    now)
+                == 0;
+    // With only one late link, the fault may as well be at its other end.
+    if (!afterOutage
+        && next.blamed().contains(name)
+        && linksRecentlyLate(states) > 1
+        && !monitor.areLinksPaced()) {
+      askFor(LinkState.Absence.HOLD_DOWN, now);
+    } else if (absence == LinkState.Absence.HOLD_DOWN && (afterOutage || next.contains(name))) {
+      absence = LinkState.Absence.NO_ABSENCE;
+    }
+  }
+
+  private int linksRecentlyLate(List<LinkState> states) {
+    Set<String> ends = new HashSet<>(statements.own().getRecentlyLateList());
+    states.stream()
+        .filter(state -> state.getRecentlyLateList().contains(name))
+        .forEach(state -> ends.add(state.getName()));
+    return ends.size();
+  }
+
+  /** Whether it was in the view so lately that the state of load lets it keep its work. */
+  boolean isSpared(String member, long now) {
+    Peer peer = peers.get(member);
+    return now - (peer == null ? servingMs : peer.includedMs) < monitor.load().patienceMs();
+  }
+
+  /** See {@link PeerMesh#patienceWithLeaderMs}. */
+  int patienceWithLeaderMs(String leader, boolean urgent, long now) {
+    Peer peer = peers.get(leader);
+    if (urgent && !monitor.load().isOverload() && peer != null && peer.includedMs < judgedMs) {
+      return 0;
+    }
+    boolean alive = peer == null ? leader.equals(name) : peer.isOpen();
+    return alive && isSpared(leader, now)
+        ? Math.min(TimeBudget.OVERLOADED_ELECTION_MS, monitor.load().patienceMs())
+        : 0;
+  }
+
+  boolean isBlamed(long now) {
+    boolean onRequest =
+        absence == LinkState.Absence.RELIEF && !view.congested() && !view.contains(name);
+    return (view.blamed().contains(name) || onRequest) && !isSpared(name, now);
+  }
+
+  /** Whether this node is in the view, and reaches a majority. */
+  boolean isWorking() {
+    return view.contains(name) && majority.isReached();
+  }
+
+  boolean hasStoppedWorking(long now) {
+    return self != null && now - servingMs > TimeBudget.SILENCE_MS;
+  }
+
+  /** Safe for any thread. */
+  MembershipView view() {
+    return view;
+  }
+
+  List<String> excludedAddresses() {
+    return excludedAddresses;
+  }
+}
