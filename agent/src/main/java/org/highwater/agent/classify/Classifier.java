@@ -1,18 +1,14 @@
 package org.highwater.agent.classify;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.KeyPart;
-import org.highwater.core.query.ListCondition;
 
 /**
  * Sorts records into <em>classes</em>: sets of filters that match together. A record is in at most
@@ -23,17 +19,6 @@ import org.highwater.core.query.ListCondition;
  * Immutable.
  */
 public final class Classifier {
-  private static final int PROTOCOL = 0;
-  private static final int HIGH_FLAGS = 1;
-  private static final int SRC_PORT = 2;
-  private static final int DST_PORT = 3;
-  private static final int SRC = 4;
-  private static final int DST = 5;
-  private static final int IN_IF = 6;
-
-  /** From here on, each field is one address's label in one prefix list. */
-  private static final int FIRST_LABEL = 7;
-
   /**
    * Each group costs every record a few nanoseconds, and filters that all cross would make
    * thousands. After so many, the rest are decided by {@link BitVectorGroup}s. Chosen by judgement.
@@ -65,8 +50,12 @@ public final class Classifier {
   /** Null for a field that no filter constrains. */
   private final FieldIndex[] indexes;
 
-  private final List<KeyPart> labelFields;
-  private final Map<String, PrefixList> lists;
+  private final List<FilterField> allFields;
+
+  /**
+   * By filter: a bit for each field that it tests, and at least one. A plan has few enough lists.
+   */
+  private final long[] testedFields;
 
   private final List<FilterGroup> groups = new ArrayList<>();
   private final List<BitVectorGroup> vectorGroups = new ArrayList<>();
@@ -82,20 +71,20 @@ public final class Classifier {
    * @param lists by name, all that the filters use
    */
   public Classifier(List<Filter> filters, Map<String, PrefixList> lists) {
-    this.lists = lists;
-    labelFields =
+    allFields = FilterField.allFor(filters, lists);
+    testedFields =
         filters.stream()
-            .flatMap(filter -> filter.lists().stream())
-            .map(ListCondition::part)
-            .distinct()
-            .toList();
-    indexes = new FieldIndex[FIRST_LABEL + labelFields.size()];
+            .mapToLong(filter -> fieldsWhere(field -> field.isTestedBy().test(filter)))
+            .map(fields -> fields == 0 ? 1 : fields)
+            .toArray();
+    long crossing = fieldsWhere(FilterField::crosses);
+    indexes = new FieldIndex[allFields.size()];
     spareClasses = SPARE_CLASSES + filters.size() / 4;
     // Filters on different addresses or ports cross each other, so their classes would multiply.
     Map<Long, List<Integer>> kinds = new TreeMap<>();
     for (int filter = 0; filter < filters.size(); filter++) {
-      long fields = constrainedFields(filters.get(filter));
-      long kind = fields >>> DST_PORT << 1 | (fields % (1 << SRC) == 0 ? 0 : 1);
+      long fields = testedFields[filter];
+      long kind = (fields & crossing) | ((fields & ~crossing) == 0 ? 0 : 1);
       kinds.computeIfAbsent(kind, unused -> new ArrayList<>()).add(filter);
     }
     List<Integer> rest = new ArrayList<>();
@@ -112,33 +101,22 @@ public final class Classifier {
     }
   }
 
-  /** A bit for each field; at least one. A plan has few enough lists for that. */
-  private long constrainedFields(Filter filter) {
-    boolean flags = filter.flagMask() != 0 || filter.flagValue() != 0;
-    long fields =
-        (filter.proto().isEmpty() && !flags ? 0 : 1 << PROTOCOL)
-            | ((filter.flagMask() | filter.flagValue()) >>> 8 == 0 ? 0 : 1 << HIGH_FLAGS)
-            | (filter.srcPort().isEmpty() ? 0 : 1 << SRC_PORT)
-            | (filter.dstPort().isEmpty() ? 0 : 1 << DST_PORT)
-            | (filter.srcIp().isEmpty() ? 0 : 1 << SRC)
-            | (filter.dstIp().isEmpty() ? 0 : 1 << DST)
-            | (filter.inIf().isEmpty() ? 0 : 1 << IN_IF);
-    for (ListCondition condition : filter.lists()) {
-      fields |= 1L << (FIRST_LABEL + labelFields.indexOf(condition.part()));
+  private long fieldsWhere(Predicate<FilterField> holds) {
+    long fields = 0;
+    for (int field = 0; field < allFields.size(); field++) {
+      fields |= holds.test(allFields.get(field)) ? 1L << field : 0;
     }
-    return fields == 0 ? 1 << PROTOCOL : fields;
+    return fields;
   }
 
   /** The fields that these filters constrain, each of which then has an index. */
   private int[] indexFields(int[] own, List<Filter> filters) {
-    long used =
-        IntStream.of(own)
-            .mapToLong(i -> constrainedFields(filters.get(i)))
-            .reduce(0, (a, b) -> a | b);
+    long used = IntStream.of(own).mapToLong(i -> testedFields[i]).reduce(0, (a, b) -> a | b);
     int[] fields =
         IntStream.range(0, indexes.length).filter(field -> (used >> field & 1) != 0).toArray();
     for (int field : fields) {
-      indexes[field] = indexes[field] == null ? index(field, filters) : indexes[field];
+      indexes[field] =
+          indexes[field] == null ? allFields.get(field).indexer().apply(filters) : indexes[field];
     }
     return fields;
   }
@@ -165,24 +143,6 @@ public final class Classifier {
     columns += IntStream.of(fields).map(field -> indexes[field].intervals()).sum();
     spareClasses -= group.classes() - members.size();
     IntStream.range(0, group.classes()).mapToObj(group::filtersOf).forEach(filtersOfClass::add);
-  }
-
-  private FieldIndex index(int field, List<Filter> filters) {
-    return switch (field) {
-      case PROTOCOL -> new ProtocolIndex(filters);
-      case HIGH_FLAGS -> new HighFlagsIndex(filters);
-      case SRC_PORT ->
-          new PortIndex(filters.stream().map(Filter::srcPort).toList(), Header.SRC_PORT_SHIFT);
-      case DST_PORT ->
-          new PortIndex(filters.stream().map(Filter::dstPort).toList(), Header.DST_PORT_SHIFT);
-      case SRC -> new AddressIndex(filters.stream().map(Filter::srcIp).toList(), true);
-      case DST -> new AddressIndex(filters.stream().map(Filter::dstIp).toList(), false);
-      case IN_IF -> new InterfaceIndex(filters.stream().map(Filter::inIf).toList());
-      default -> {
-        KeyPart part = labelFields.get(field - FIRST_LABEL);
-        yield new LabelIndex(filters, part, requireNonNull(lists.get(part.list())));
-      }
-    };
   }
 
   public int classes() {

@@ -16,6 +16,10 @@ final class HighFlagsIndex implements FieldIndex {
     edges = filters.stream().map(HighFlagsIndex::edgesOf).toArray(int[][]::new);
   }
 
+  static boolean isTestedBy(Filter filter) {
+    return (filter.flagMask() | filter.flagValue()) >>> 8 != 0;
+  }
+
   private static int[] edgesOf(Filter filter) {
     return FieldIndex.edges(
         IntStream.range(0, VALUES)

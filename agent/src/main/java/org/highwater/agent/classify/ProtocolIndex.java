@@ -27,6 +27,10 @@ final class ProtocolIndex implements FieldIndex {
     edges = filters.stream().map(this::edgesOf).toArray(int[][]::new);
   }
 
+  static boolean isTestedBy(Filter filter) {
+    return !filter.proto().isEmpty() || (filter.flagMask() | filter.flagValue()) != 0;
+  }
+
   private int[] edgesOf(Filter filter) {
     return FieldIndex.edges(
         IntStream.range(0, intervals())

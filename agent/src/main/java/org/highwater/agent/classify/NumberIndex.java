@@ -2,16 +2,21 @@ package org.highwater.agent.classify;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.InterfaceRange;
 
-/** The filters' ranges cut the input interfaces' indexes into intervals. */
-final class InterfaceIndex implements FieldIndex {
+/**
+ * The filters' ranges cut a column of unsigned 32-bit numbers, such as interfaces, into intervals.
+ */
+final class NumberIndex implements FieldIndex {
   private final int[][] edges;
   private final long[] starts;
+  private final Function<RecordBatch, int[]> column;
 
-  InterfaceIndex(List<List<InterfaceRange>> constraints) {
+  NumberIndex(List<List<InterfaceRange>> constraints, Function<RecordBatch, int[]> column) {
+    this.column = column;
     LongStream cuts =
         constraints.stream()
             .flatMap(List::stream)
@@ -45,8 +50,9 @@ final class InterfaceIndex implements FieldIndex {
   /** A binary search without a branch on the record. */
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
+    int[] values = column.apply(batch);
     for (int row = from; row < to; row++) {
-      long index = Integer.toUnsignedLong(batch.inIf[row]);
+      long index = Integer.toUnsignedLong(values[row]);
       int at = 0;
       for (int left = starts.length; left > 1; left -= left / 2) {
         at += left / 2 & ~(int) ((index - starts[at + left / 2]) >> 63);
