@@ -13,6 +13,7 @@ import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
@@ -25,9 +26,10 @@ import org.highwater.core.query.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a plan's standing queries hold, given one snapshot. Each is promised what it costs at its
- * own envelope, so a quiet hour frees nothing. One whose traffic is beyond its envelope uses more
- * than that while there is room, but has no claim to it. Immutable.
+ * What a plan's standing queries hold, given one snapshot. Each is promised what it reserved for
+ * its envelope, so a quiet hour frees nothing, and a new sample only says at which switches. One
+ * whose traffic is beyond its envelope uses more than that while there is room, but has no claim to
+ * it. Immutable.
  */
 public final class Reservations {
   /**
@@ -37,6 +39,12 @@ public final class Reservations {
    * traffic.
    */
   private static final double MAX_PROMISED_TIMES_MODEL = 3;
+
+  /**
+   * Two samples of the same traffic can price a filtered query this many times apart. A standing
+   * query is held at its reservation until its price has moved further than that.
+   */
+  private static final double SAMPLING_NOISE = 4;
 
   /** An epoch with this part of a switch's recent peak is typical: four times the usual noise. */
   private static final double TYPICAL_PART = 0.8;
@@ -281,27 +289,44 @@ public final class Reservations {
   /** What one measurement's queries cost at so many times today's traffic, or any less. */
   public SwitchLoads promisedAt(List<PlannedQuery> sharing, double growth) {
     FilteredTraffic matching = matching(sharing.get(0).measurement());
-    // Traffic that has used up its headroom is not given it again, which would make shares cheaper.
-    double wholeGrowth = Math.max(1, Math.min(growth, snapshot.growth));
     SwitchLoads load = null;
     for (PlannedQuery each : sharing) {
       Envelope envelope = each.envelope();
-      SwitchLoads own =
-          model.of(
-              each.query(),
-              envelope,
-              matching,
-              growth,
-              wholeGrowth,
-              plan.switches(),
-              snapshot.places);
+      double within = matching.growthWithin(envelope);
+      SwitchLoads own = priceAt(each, matching, growth);
+      // What a list's labels cost changes with the list.
+      if (growth <= within && each.measurement().filter().listNames().isEmpty()) {
+        own.scaleTo(envelope.reserved(), SAMPLING_NOISE);
+      }
       if (growth < 1) {
         // Today's traffic is not the kind that it was admitted for, so it says little of that.
-        own.limitTo(envelope.reserved(), growth / matching.growthWithin(envelope));
+        own.limitTo(envelope.reserved(), growth / within);
       }
       load = load == null ? own : load.share(own);
     }
     return requireNonNull(load);
+  }
+
+  /** The query's envelope, with the reservation that it would be given today. */
+  public Envelope repriced(PlannedQuery query) {
+    FilteredTraffic matching = matching(query.measurement());
+    Envelope envelope = query.envelope();
+    Cost cost = priceAt(query, matching, matching.growthWithin(envelope)).highest();
+    return envelope.withReservation(
+        cost.counters(), cost.uplinkBytes(), envelope.reserved().fromReserve());
+  }
+
+  private SwitchLoads priceAt(PlannedQuery query, FilteredTraffic matching, double growth) {
+    // Traffic that has used up its headroom is not given it again, which would make shares cheaper.
+    double wholeGrowth = Math.max(1, Math.min(growth, snapshot.growth));
+    return model.of(
+        query.query(),
+        query.envelope(),
+        matching,
+        growth,
+        wholeGrowth,
+        plan.switches(),
+        snapshot.places);
   }
 
   /** About how many keys the query's answers could list inside its envelope. */

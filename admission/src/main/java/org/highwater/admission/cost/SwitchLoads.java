@@ -121,6 +121,29 @@ public final class SwitchLoads {
     }
   }
 
+  /**
+   * Scales the load so that its most expensive switch takes what was reserved, if that was for
+   * traffic that was seen.
+   *
+   * @param mostTimes no amount is multiplied or divided by more than this
+   */
+  void scaleTo(Reservation reserved, double mostTimes) {
+    if (reserved.uplinkBytes() > 0) {
+      double ofCounters = factor(counters, reserved.counters() - fixedCounters, mostTimes);
+      double ofBytes = factor(uplinkBytes, (double) reserved.uplinkBytes(), mostTimes);
+      for (int at = 0; at < counters.length; at++) {
+        counters[at] *= ofCounters;
+        uplinkBytes[at] *= ofBytes;
+        closingBytes[at] *= ofBytes;
+      }
+    }
+  }
+
+  private static double factor(double[] amounts, double wanted, double mostTimes) {
+    double most = Arrays.stream(amounts).max().orElse(0);
+    return most > 0 ? Math.clamp(wanted / most, 1 / mostTimes, mostTimes) : 1;
+  }
+
   /** The places that have their own amount of a budget: each switch, or only the network. */
   public int[] places(Budget budget) {
     return budget.isPerSwitch() && costed.length > 0 ? costed : ONE_PLACE;

@@ -287,7 +287,13 @@ final class AdmissionCheck {
     for (Budget budget : Budget.COSTED) {
       int place = tightestPlace(budget);
       double ratio = demandRatio(budget, place) / usable;
-      if (ratio > worstRatio) {
+      // Uplink that is short only because it stands in for counters is a shortage of counters.
+      boolean standsIn =
+          budget == Budget.UPLINK
+              && worst != null
+              && unreserved(false, Budget.COUNTERS, place) < 0
+              && added.at(budget, place) <= unreserved(false, budget, place);
+      if (ratio > worstRatio && !standsIn) {
         worstRatio = ratio;
         worst =
             new Shortage(

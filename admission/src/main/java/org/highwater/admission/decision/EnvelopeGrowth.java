@@ -156,7 +156,9 @@ final class EnvelopeGrowth {
         standing.matching(planned.measurement()).envelope(planned.query().threshold(), headroom);
     double total = withHeadroom(seen.traffic().total(), estimated.total());
     double busiest = withHeadroom(seen.traffic().busiestSwitch(), estimated.busiestSwitch());
-    return planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(estimated.spread()));
+    Envelope raised =
+        planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(estimated.spread()));
+    return standing.repriced(planned.withEnvelope(raised, planned.changedVersion()));
   }
 
   private double withHeadroom(double traffic, double estimated) {

@@ -60,7 +60,8 @@ public record Envelope(
   }
 
   /**
-   * With the higher of each limit, and the other's spread. The reservation grows with the total.
+   * With the higher of each limit, and the other's spread and reservation. If the other has no
+   * reservation, this one grows with the total.
    */
   public Envelope raisedTo(Envelope other) {
     return new Envelope(
@@ -69,7 +70,10 @@ public record Envelope(
         other.spread,
         epsilonPart,
         samplesCoarsely,
-        reserved.times(Math.max(1, other.total / Math.max(1, total))));
+        other.reserved.equals(Reservation.UNKNOWN)
+            ? reserved.times(Math.max(1, other.total / Math.max(1, total)))
+            : new Reservation(
+                other.reserved.counters(), other.reserved.uplinkBytes(), reserved.fromReserve()));
   }
 
   /** With the lower of each limit. */

@@ -75,6 +75,12 @@ public final class PolicyRun {
             .toList();
   }
 
+  /** Each epoch has other traffic. Call it before the first has run. */
+  public PolicyRun startingAt(long firstEpoch) {
+    epoch = firstEpoch;
+    return this;
+  }
+
   /** The epoch that runs next. */
   public long epoch() {
     return epoch;
@@ -178,7 +184,7 @@ public final class PolicyRun {
   }
 
   /** Raises what the last epoch's answers call for, and returns how many envelopes grew. */
-  int raiseEnvelopes() {
+  public int raiseEnvelopes() {
     Map<Long, Envelope> raised =
         refreshed().raise(catalog()).map(EnvelopeIncrease::envelopes).orElse(Map.of());
     version++;

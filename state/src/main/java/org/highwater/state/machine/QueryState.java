@@ -580,9 +580,7 @@ public final class QueryState {
       if (query != null
           && query.isStanding()
           && query.newest().planned().addedVersion() <= raise.getAssessedPlanVersion()) {
-        Envelope larger =
-            new Envelope(each.getTotal(), each.getBusiestSwitch()).withSpread(each.getSpread());
-        put(query.raised(larger, fromEpoch, version));
+        put(query.raised(AdmissionCodec.envelope(each), fromEpoch, version));
       }
     }
     replan();

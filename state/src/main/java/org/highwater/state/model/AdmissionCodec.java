@@ -120,6 +120,13 @@ public final class AdmissionCodec {
             submit.getReservedCounters(), submit.getReservedUplinkBytes(), submit.getFromReserve());
   }
 
+  /** The envelope that a query is raised to. */
+  public static Envelope envelope(RaiseEnvelopes.Raised raised) {
+    return new Envelope(raised.getTotal(), raised.getBusiestSwitch())
+        .withSpread(raised.getSpread())
+        .withReservation(raised.getReservedCounters(), raised.getReservedUplinkBytes(), false);
+  }
+
   /** A command that a coordinator gives by itself. */
   public static Command.Builder raise(EnvelopeIncrease raise) {
     RaiseEnvelopes.Builder command =
@@ -135,7 +142,9 @@ public final class AdmissionCodec {
                         .setNumber(number)
                         .setTotal(envelope.total())
                         .setBusiestSwitch(envelope.busiestSwitch())
-                        .setSpread(envelope.spread())));
+                        .setSpread(envelope.spread())
+                        .setReservedCounters(envelope.reserved().counters())
+                        .setReservedUplinkBytes(envelope.reserved().uplinkBytes())));
     return Command.newBuilder().setRaiseEnvelopes(command);
   }
 

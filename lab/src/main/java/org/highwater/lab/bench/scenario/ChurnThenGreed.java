@@ -2,6 +2,7 @@ package org.highwater.lab.bench.scenario;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
@@ -46,18 +47,7 @@ final class ChurnThenGreed implements Scenario {
 
   @Override
   public void afterChurn(Operators operators, Workload workload) throws InterruptedException {
-    int offered = 0;
-    for (int thresholdFactor : THRESHOLD_FACTORS) {
-      int refusals = 0;
-      for (; refusals < REFUSALS_IN_A_ROW && offered < MAX_GREEDY; offered++) {
-        Submission submission = submit(operators, offered, greedy(offered, thresholdFactor));
-        refusals = submission.isAdmitted() ? 0 : refusals + 1;
-        if (submission.isAdmitted()) {
-          greedy.add(submission);
-        }
-      }
-      filled = refusals == REFUSALS_IN_A_ROW;
-    }
+    filled = fill((n, query) -> submit(operators, n, query), greedy);
     WallClock.epochs(1 + EPOCHS_FULL);
     greedy.forEach(operators::cancel);
     WallClock.epochs(EPOCHS_TO_RELEASE);
@@ -80,6 +70,22 @@ final class ChurnThenGreed implements Scenario {
         Criteria.nearlyAllOk(figures),
         Check.of("greedy queries are refused in the end", filled, "%d fitted", greedy.size()),
         Readmission.check(greedy, again));
+  }
+
+  /** Adds the greedy queries that fit to the list, and returns whether the network is then full. */
+  static boolean fill(BiFunction<Integer, Query, Submission> submit, List<Submission> admitted) {
+    int offered = 0;
+    int refusals = 0;
+    for (int thresholdFactor : THRESHOLD_FACTORS) {
+      for (refusals = 0; refusals < REFUSALS_IN_A_ROW && offered < MAX_GREEDY; offered++) {
+        Submission submission = submit.apply(offered, greedy(offered, thresholdFactor));
+        refusals = submission.isAdmitted() ? 0 : refusals + 1;
+        if (submission.isAdmitted()) {
+          admitted.add(submission);
+        }
+      }
+    }
+    return refusals == REFUSALS_IN_A_ROW;
   }
 
   private static Submission submit(Operators operators, int n, Query query) {
