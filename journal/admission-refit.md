@@ -16,6 +16,6 @@ A larger envelope carries its own reservation through the log. What switches rea
 | | histories | failed the check | counters of the 25 queries, after against before |
 | --- | ---: | ---: | --- |
 | priced from each sample | 60 | 5 | -32% to +60% |
-| held at their reservations | RUNS | FAILS | RANGE |
+| held at their reservations | 400 | 0 | within 1% in nine of ten; -22% to +14% in all |
 
 `ChurnThenGreedTest` plays the five histories that failed. `EnvelopeIT` and `ReservationIT` submit what `explain` has just said would fit, so they need the price of one new query to hold for a few milliseconds. They never depended on the standing ones' for longer.

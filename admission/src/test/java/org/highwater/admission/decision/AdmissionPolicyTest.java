@@ -29,7 +29,6 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionPolicyTest {
   private static final String SPREADERS =
@@ -288,9 +287,6 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-16: an offer holds no room, and the next estimates can pass its margin",
-      withExceptions = AssertionError.class)
   void everyOfferOfAnEpsilonIsAdmittedAfterAnotherSample() {
     network.carry(400_000);
     for (int port = 0; port < 40_000; port += 1_000) {
