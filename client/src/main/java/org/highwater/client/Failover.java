@@ -57,18 +57,21 @@ final class Failover {
   }
 
   Reply send(Request request) {
-    return send(request, settings.totalTimeout().toMillis());
+    return send(request, settings.totalTimeout().toMillis(), 0);
   }
 
-  Reply send(Request request, long totalTimeoutMs) {
+  /**
+   * @param workMs how much longer than usual a coordinator may work on it
+   */
+  Reply send(Request request, long totalTimeoutMs, long workMs) {
     List<URI> coordinators = settings.coordinators();
-    long sendingMs = String.valueOf(request.body()).length() / CHARS_PER_MS;
-    long deadlineMs = nowMs() + totalTimeoutMs + sendingMs;
+    long extraMs = workMs + String.valueOf(request.body()).length() / CHARS_PER_MS;
+    long deadlineMs = nowMs() + totalTimeoutMs + extraMs;
     Map<URI, String> failures = new LinkedHashMap<>();
     int first = preferred;
     long lastChange = 0;
     for (int round = 0; ; round++) {
-      long timeoutMs = (settings.attemptTimeout().toMillis() << Math.min(round, 4)) + sendingMs;
+      long timeoutMs = (settings.attemptTimeout().toMillis() << Math.min(round, 4)) + extraMs;
       long pauseMs = pauseMs(round);
       int untrusted = 0;
       int ofOtherClusters = 0;

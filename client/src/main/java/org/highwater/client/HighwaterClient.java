@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * timeout.
  */
 public final class HighwaterClient implements AutoCloseable {
+  /** A batch's timeouts are longer by this for each query: what a cold coordinator may need. */
+  private static final long MS_PER_QUERY = 20;
+
   private final ClientSettings settings;
   private final @Nullable SSLContext tls;
   private final ClusterPin cluster = new ClusterPin();
@@ -75,6 +78,26 @@ public final class HighwaterClient implements AutoCloseable {
   public SavedQuery submit(Query query, String idempotencyKey) {
     return SavedQuery.of(
         call(new Request("POST", "/v1/queries", QueryJson.write(query), idempotencyKey)));
+  }
+
+  /** Submits up to 2,000 queries in one request, and returns their results in the same order. */
+  public List<BatchResult> submitAll(List<Query> queries) {
+    return submitAll(queries, null);
+  }
+
+  /** With a key of one's own, the call can also be repeated after it was unavailable. */
+  public List<BatchResult> submitAll(List<Query> queries, @Nullable String idempotencyKey) {
+    ObjectNode body = JsonNodeFactory.instance.objectNode();
+    body.putArray("queries").addAll(queries.stream().map(QueryJson::write).toList());
+    Request batch = new Request("POST", "/v1/queries/batch", body, idempotencyKey);
+    return failover
+        .send(batch, settings.totalTimeout().toMillis(), MS_PER_QUERY * queries.size())
+        .orThrow()
+        .json()
+        .required("results")
+        .valueStream()
+        .map(result -> new BatchResult(result.required("status").asInt(), result.required("body")))
+        .toList();
   }
 
   /** What admission would say and what the query would cost. Saves nothing. */
@@ -158,7 +181,10 @@ public final class HighwaterClient implements AutoCloseable {
       return call(put);
     } catch (UnavailableException e) {
       long sendingMs = savedList(name).orElseThrow(() -> e).path("sending_ms").asLong();
-      return failover.send(put, sendingMs + settings.attemptTimeout().toMillis()).orThrow().json();
+      return failover
+          .send(put, sendingMs + settings.attemptTimeout().toMillis(), 0)
+          .orThrow()
+          .json();
     }
   }
 

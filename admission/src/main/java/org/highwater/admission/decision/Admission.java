@@ -75,10 +75,11 @@ public final class Admission implements AutoCloseable {
   /** Monotonic. Guarded by this. */
   private long trustedUntilMs = Long.MIN_VALUE;
 
-  private Admission(AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
-    policy = new AdmissionPolicy(settings);
+  private Admission(
+      AdmissionPolicy policy, DeviceSet trustedSwitches, Fleet fleet, Supplier<Catalog> catalog) {
+    this.policy = policy;
     this.fleet = fleet;
-    trustedSwitches = settings.trustedSwitches();
+    this.trustedSwitches = trustedSwitches;
     this.catalog = catalog;
   }
 
@@ -86,7 +87,8 @@ public final class Admission implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   public static Admission start(
       AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
-    Admission admission = new Admission(settings, fleet, catalog);
+    Admission admission =
+        new Admission(new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog);
     admission.threads.scheduleWithFixedDelay(admission::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
     admission.threads.scheduleWithFixedDelay(
         admission::readRates, 0, POLL_MS, TimeUnit.MILLISECONDS);
@@ -109,6 +111,14 @@ public final class Admission implements AutoCloseable {
       Thread.currentThread().interrupt();
     }
     return hasSnapshot();
+  }
+
+  /**
+   * A copy with the present traffic and no threads, to assess a batch's queries beside one another.
+   * The plans that it is shown reach no other caller.
+   */
+  public Admission forBatch(Catalog start) {
+    return new Admission(policy.fork(start), trustedSwitches, fleet, catalog);
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */

@@ -51,6 +51,14 @@ public final class AdmissionPolicy {
             model, new TrafficSnapshot(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
   }
 
+  /** A copy at this catalog's plan, which may then be shown plans that are not saved. */
+  AdmissionPolicy fork(Catalog catalog) {
+    AdmissionPolicy copy = new AdmissionPolicy(settings);
+    copy.reservations = standing(catalog).with(catalog.plan());
+    copy.newestInputs = newestInputs;
+    return copy;
+  }
+
   /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
   public void refresh(List<TrafficStats> recent, Catalog catalog) {
     TrafficSnapshot snapshot =

@@ -27,11 +27,18 @@ final class QueryArgument {
   String name;
 
   Query read(DeviceNames names) throws IOException {
+    return only(readAll(names));
+  }
+
+  /** As they were written, whatever {@code --name} says. */
+  List<Query> readAll(DeviceNames names) throws IOException {
     if ((source == null) == (file == null)) {
       throw QuerySources.malformed("give either a query, in quotes, or --file");
     }
-    List<Query> queries =
-        file == null ? QuerySources.parse(source, "", names) : QuerySources.read(file, names);
+    return file == null ? QuerySources.parse(source, "", names) : QuerySources.read(file, names);
+  }
+
+  Query only(List<Query> queries) {
     if (queries.size() != 1) {
       throw QuerySources.malformed(
           "expected one query but found " + queries.size() + "; 'query apply' takes many");
@@ -39,7 +46,7 @@ final class QueryArgument {
     return name == null
         ? queries.get(0)
         : QuerySources.parse(
-                QueryJson.write(queries.get(0)).put("name", name).toString(), "", names)
+                QueryJson.write(queries.get(0)).put("name", name).toString(), "", DeviceNames.NONE)
             .get(0);
   }
 }

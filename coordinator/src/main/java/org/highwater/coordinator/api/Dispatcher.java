@@ -27,6 +27,7 @@ import org.highwater.coordinator.api.endpoint.Backups;
 import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.PrefixLists;
+import org.highwater.coordinator.api.query.BatchBody;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
 import org.jspecify.annotations.Nullable;
@@ -178,6 +179,9 @@ final class Dispatcher {
     }
     if (endpoint.path().equals(Endpoints.LIST) && endpoint.method().equals(HttpMethod.PUT)) {
       return PrefixLists.MAX_BYTES;
+    }
+    if (endpoint.path().equals(Endpoints.BATCH)) {
+      return BatchBody.MAX_BYTES;
     }
     return endpoint.path().equals(Endpoints.RESTORE)
         ? Backups.MAX_BYTES

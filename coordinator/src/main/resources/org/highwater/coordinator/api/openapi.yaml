@@ -48,6 +48,46 @@ paths:
                 required: [queries]
                 properties: {queries: {type: array, items: {$ref: "#/components/schemas/SavedQuery"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/batch:
+    post:
+      operationId: submitQueries
+      summary: Save many queries, each if it fits beside those before it
+      description: A 429 or 503 may come after some were saved. Send the same batch again, with the same key.
+      x-role: operator
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: A retry by the same owner with the same key gets each 201 and 422 again. Another batch with that key gets a 409.
+          schema: {type: string, maxLength: 255}
+      requestBody:
+        required: true
+        description: At most 4 MB.
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [queries]
+              additionalProperties: false
+              properties:
+                queries: {type: array, maxItems: 2000, items: {description: A JSON body of POST /v1/queries.}}
+      responses:
+        "200":
+          description: For each query in order, the status and body that it would have got alone.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results]
+                properties:
+                  results:
+                    type: array
+                    items:
+                      type: object
+                      required: [status, body]
+                      properties:
+                        status: {type: integer}
+                        body: {anyOf: [{$ref: "#/components/schemas/SavedQuery"}, {$ref: "#/components/schemas/Problem"}]}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/queries/explain:
     post:
       operationId: explainQuery

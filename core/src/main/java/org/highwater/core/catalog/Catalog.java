@@ -40,6 +40,10 @@ public record Catalog(
     return members.stream().filter(Member::aggregator).toList();
   }
 
+  public Catalog withPlan(Plan other) {
+    return new Catalog(other, enrolled, members, revokedSerials, fleetChanges, reservedKeys);
+  }
+
   public Catalog withMembers(List<Member> others) {
     return new Catalog(plan, enrolled, others, revokedSerials, fleetChanges, reservedKeys);
   }

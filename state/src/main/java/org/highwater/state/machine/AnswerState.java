@@ -25,6 +25,7 @@ import org.highwater.state.message.LostEpochs;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.UnconfirmedStart;
+import org.highwater.state.model.RecentEvents;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.StreamEvent;

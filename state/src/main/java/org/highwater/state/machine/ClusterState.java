@@ -22,6 +22,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
@@ -29,6 +30,7 @@ import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Token;
 import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.store.Tables;
 import org.highwater.wire.disk.DurableFiles;
@@ -54,6 +56,7 @@ public final class ClusterState implements ReplicatedState {
   private static final Set<Command.KindCase> FIX_AN_EPOCH =
       EnumSet.of(
           Command.KindCase.SUBMIT,
+          Command.KindCase.SUBMIT_BATCH,
           Command.KindCase.EDIT,
           Command.KindCase.CANCEL,
           Command.KindCase.PUT_LIST,
@@ -216,6 +219,11 @@ public final class ClusterState implements ReplicatedState {
   /** Calls the listener whenever there may be new answers, on the log's thread: keep it short. */
   public void onPublished(Runnable listener) {
     listeners.add(listener);
+  }
+
+  /** Copies the queries, for a batch that this token is about to submit. */
+  public synchronized BatchDraft draft(Token token, Caller caller, long nowMs) {
+    return new BatchDraft(parts, catalog, token, caller, nowMs);
   }
 
   public synchronized Backup backup() {

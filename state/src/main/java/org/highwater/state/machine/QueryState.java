@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
@@ -42,6 +43,7 @@ import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.Allowance;
 import org.highwater.state.model.PublicNames;
+import org.highwater.state.model.QueryTotals;
 import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.QuotaUse;
 import org.highwater.state.model.StoredList;
@@ -75,6 +77,13 @@ public final class QueryState {
   /** The first release's refusals. Later ones are among the {@link Outcomes}. */
   private final Map<RetryKey, Receipt> refused = new LinkedHashMap<>();
 
+  final QueryTotals totals = new QueryTotals();
+
+  /** By the number of each query in the plan. These two follow the plan. */
+  private final Map<Long, Long> reservedKeys = new HashMap<>();
+
+  private long planBytes;
+
   public final SecretRotation rotation;
   private final PrefixListState lists;
   private long version;
@@ -107,6 +116,21 @@ public final class QueryState {
     saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
     pending.addAll(saved.getPendingList());
     replan();
+  }
+
+  /** A copy to try submissions on. It shares the lists and secrets, which those only read. */
+  QueryState(QueryState original) {
+    switches = original.switches;
+    rotation = original.rotation;
+    lists = original.lists;
+    version = original.version;
+    baseVersion = original.baseVersion;
+    validFromEpoch = original.validFromEpoch;
+    lastNumber = original.lastNumber;
+    edits = original.edits;
+    plan = original.plan;
+    planBytes = original.planBytes;
+    original.byNumber.values().forEach(this::put);
   }
 
   public PrefixListState lists() {
@@ -232,15 +256,7 @@ public final class QueryState {
   }
 
   public QuotaUse quotaUseOf(String owner) {
-    int queries = 0;
-    double share = 0;
-    for (StoredQuery query : byNumber.values()) {
-      if (query.isStanding() && query.owner().equals(owner)) {
-        queries++;
-        share += query.newest().receipt().getShare();
-      }
-    }
-    return new QuotaUse(queries, share);
+    return totals.quotaUseOf(owner);
   }
 
   /** What this token's quota leaves for a new query. */
@@ -264,16 +280,25 @@ public final class QueryState {
 
   /** For each query of the plan, the most listed keys an epoch that a version was admitted with. */
   Map<Long, Long> reservedKeys() {
-    Map<Long, Long> keys = new HashMap<>();
-    for (PlannedQuery entry : plan.queries()) {
-      keys.computeIfAbsent(entry.number(), this::reservedKeysOf);
-    }
-    return Collections.unmodifiableMap(keys);
+    return Collections.unmodifiableMap(new HashMap<>(reservedKeys));
   }
 
-  private long reservedKeysOf(long number) {
+  long planBytes() {
+    return planBytes;
+  }
+
+  long lastNumber() {
+    return lastNumber;
+  }
+
+  private void countInPlan(StoredQuery query) {
+    planBytes += query.bytesInPlan(validFromEpoch);
+    reservedKeys.put(query.number(), reservedKeysOf(query));
+  }
+
+  private long reservedKeysOf(StoredQuery query) {
     long keys = 0;
-    for (QueryVersion each : requireNonNull(byNumber.get(number)).versions()) {
+    for (QueryVersion each : query.versions()) {
       if (each.planned().lastEpoch() >= validFromEpoch) {
         keys = Math.max(keys, each.cost().answerKeys());
       }
@@ -291,9 +316,15 @@ public final class QueryState {
    * Returns the earlier query if this is a retry.
    *
    * @param limits null for a command of the first release
+   * @param foreseen how many of the newest queries are of its batch, and were priced before it
    */
   StoredQuery submit(
-      Command command, Token token, long firstEpoch, long nowMs, @Nullable SizeLimits limits) {
+      Command command,
+      Token token,
+      long firstEpoch,
+      long nowMs,
+      @Nullable SizeLimits limits,
+      long foreseen) {
     Submit submit = command.getSubmit();
     Query query = QueryJson.parse(submit.getQueryJson().toByteArray());
     Receipt receipt =
@@ -325,7 +356,7 @@ public final class QueryState {
         && firstReleaseBytesOf(token.getOwner()) > SizeLimits.MAX_MEMORY_PER_OWNER_BYTES) {
       throw SizeLimits.overQuota(token);
     }
-    requireClaimHolds(submit, query, plan, command.getCaller().getRules());
+    requireClaimHolds(submit, query, plan, command.getCaller().getRules(), foreseen);
     long listsFromEpoch = listsInForceFrom(query, firstEpoch, nowMs);
     long number = lastNumber + 1;
     long addedVersion = nextVersion(nowMs);
@@ -344,7 +375,7 @@ public final class QueryState {
             1,
             false);
     boolean nameTaken =
-        command.getCaller().getRules() >= 5 && isNameTaken(query.name(), token.getOwner());
+        command.getCaller().getRules() >= 5 && totals.isNameTaken(query.name(), token.getOwner());
     StoredQuery stored =
         new StoredQuery(
             new QueryVersion(planned, receipt.toBuilder().setNameTaken(nameTaken).build()));
@@ -360,7 +391,10 @@ public final class QueryState {
     lastNumber = number;
     List<PlannedQuery> queries = new ArrayList<>(plan.queries());
     queries.add(planned);
-    setPlan(queries);
+    countInPlan(stored);
+    plan =
+        new Plan(
+            version, baseVersion, validFromEpoch, plan.secrets(), switches, queries, plan.lists());
     return stored;
   }
 
@@ -391,7 +425,7 @@ public final class QueryState {
       Plan others = plan.asIfCancelled(stored.number());
       price = submit.getReceipt();
       requireWithin(allowanceOf(token, stored), price.getShare());
-      requireClaimHolds(submit, query, others, command.getCaller().getRules());
+      requireClaimHolds(submit, query, others, command.getCaller().getRules(), 0);
       measurement = AdmissionCodec.measurement(submit, query, entryId, others);
       envelope = AdmissionCodec.envelope(submit, others);
     }
@@ -415,7 +449,7 @@ public final class QueryState {
                 .setSubmittedAtMs(nowMs)
                 .addAllCost(price.getCostList())
                 .setShare(price.getShare())
-                .setNameTaken(isNameTaken(query.name(), stored.owner()))
+                .setNameTaken(totals.isNameTaken(query.name(), stored.owner()))
                 .build());
     limits.requireRoomFor(next, token);
     version = addedVersion;
@@ -424,12 +458,6 @@ public final class QueryState {
     put(edited);
     replan();
     return edited;
-  }
-
-  private boolean isNameTaken(String name, String owner) {
-    List<StoredQuery> namesakes =
-        byNumber.values().stream().filter(query -> query.name().equals(name)).toList();
-    return new PublicNames(namesakes).isHeldByAnother(name, owner);
   }
 
   private static void requireWithin(Allowance allowance, double share) {
@@ -445,16 +473,22 @@ public final class QueryState {
     }
   }
 
-  private void requireClaimHolds(Submit submit, Query query, Plan beside, int rules) {
-    if (!holds(AdmissionCodec.of(submit), beside)
+  private void requireClaimHolds(
+      Submit submit, Query query, Plan beside, int rules, long foreseen) {
+    if (!holds(AdmissionCodec.of(submit), beside, foreseen)
         || (rules >= 3 && listsChangedSince(submit.getAssessedPlanVersion(), query))) {
       throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other queries took the room");
     }
   }
 
-  private boolean holds(CapacityClaim claim, Plan beside) {
+  private boolean holds(CapacityClaim claim, Plan beside, long foreseen) {
     return claim.planVersion() >= costlyListVersion
-        && claim.holds(beside, other -> requireNonNull(byNumber.get(other)).newest().cost());
+        && claim.holds(
+            beside,
+            other ->
+                other > lastNumber - foreseen
+                    ? Cost.NONE
+                    : requireNonNull(byNumber.get(other)).newest().cost());
   }
 
   private boolean listsChangedSince(long planVersion, Query query) {
@@ -501,7 +535,7 @@ public final class QueryState {
     boolean needsRoom = claim.getFreeCapacityCount() > 0;
     if (command.hasListClaim()
         && (hasNewUserSince(claim.getAssessedPlanVersion(), request.getName())
-            || (needsRoom && !holds(AdmissionCodec.of(claim), plan)))) {
+            || (needsRoom && !holds(AdmissionCodec.of(claim), plan, 0)))) {
       throw new CommandRejectedException(Code.CAPACITY_CHANGED, "other changes took the room");
     }
     if (lists.put(request, token, nextVersion(when.nowMs()), when)) {
@@ -570,7 +604,7 @@ public final class QueryState {
 
   /** Does nothing if the room has been taken since. The leader then proposes it again. */
   void raise(RaiseEnvelopes raise, long fromEpoch, long nowMs) {
-    if (!holds(AdmissionCodec.of(raise), plan)) {
+    if (!holds(AdmissionCodec.of(raise), plan, 0)) {
       return;
     }
     raiseVersion(nowMs);
@@ -634,7 +668,7 @@ public final class QueryState {
     for (StoredQuery query : List.copyOf(byNumber.values())) {
       if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
           && query.cancelledAtMs() < cancelledBeforeMs) {
-        byNumber.remove(query.number());
+        totals.replace(byNumber.remove(query.number()), null);
         byRetryKey.remove(RetryKey.of(query.first().receipt()));
       } else if (query.versions().size() > 2) {
         put(query.forgetting(Math.min(oldestEpoch, validFromEpoch), cancelledBeforeMs));
@@ -737,7 +771,7 @@ public final class QueryState {
   }
 
   private void put(StoredQuery query) {
-    byNumber.put(query.number(), query);
+    totals.replace(byNumber.put(query.number(), query), query);
     if (!query.first().receipt().getIdempotencyKey().isEmpty()) {
       byRetryKey.put(RetryKey.of(query.first().receipt()), query.number());
     }
@@ -758,12 +792,21 @@ public final class QueryState {
 
   private void replan() {
     lists.forgetBefore(validFromEpoch);
-    setPlan(
-        byNumber.values().stream()
-            .flatMap(query -> query.versions().stream())
-            .map(QueryVersion::planned)
-            .filter(query -> query.lastEpoch() >= validFromEpoch)
-            .toList());
+    planBytes = 0;
+    reservedKeys.clear();
+    List<PlannedQuery> entries = new ArrayList<>();
+    for (StoredQuery query : byNumber.values()) {
+      int before = entries.size();
+      for (QueryVersion each : query.versions()) {
+        if (each.planned().lastEpoch() >= validFromEpoch) {
+          entries.add(each.planned());
+        }
+      }
+      if (entries.size() > before) {
+        countInPlan(query);
+      }
+    }
+    setPlan(entries);
   }
 
   private void setPlan(List<PlannedQuery> planned) {

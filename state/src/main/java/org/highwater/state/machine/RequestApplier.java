@@ -6,6 +6,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.query.QueryIds;
@@ -21,6 +22,7 @@ import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedList;
+import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.RequestIds;
 import org.highwater.state.model.StoredQuery;
@@ -145,18 +147,24 @@ final class RequestApplier {
     } else {
       parts.outcomes.remember(outcome);
     }
+    if (!command.hasSubmitBatch() || outcome.getBatchDecided() == 0) {
+      audit(command, token, outcome);
+    }
+    return outcome;
+  }
+
+  private void audit(Command command, @Nullable Token token, Outcome outcome) {
     if (outcome.getCode() != Code.CAPACITY_CHANGED && outcome.getCode() != Code.REFUSED) {
       parts.audit.add(
           AuditEntry.newBuilder()
               .setTimeMs(parts.timeMs)
               .setOwner(token == null ? "" : token.getOwner())
-              .setToken(caller.getToken())
-              .setAddress(caller.getAddress())
+              .setToken(command.getCaller().getToken())
+              .setAddress(command.getCaller().getAddress())
               .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
               .setSubject(subject(command, outcome))
               .setCode(outcome.getCode()));
     }
-    return outcome;
   }
 
   private void authorise(@Nullable Token token, Command command) {
@@ -166,7 +174,14 @@ final class RequestApplier {
     }
     Role needed =
         switch (command.getKindCase()) {
-          case SUBMIT, EDIT, CANCEL, ADD_ALERT_RULE, REMOVE_ALERT_RULE, PUT_LIST, REMOVE_LIST ->
+          case SUBMIT,
+              SUBMIT_BATCH,
+              EDIT,
+              CANCEL,
+              ADD_ALERT_RULE,
+              REMOVE_ALERT_RULE,
+              PUT_LIST,
+              REMOVE_LIST ->
               Role.OPERATOR;
           default -> Role.ADMINISTRATOR;
         };
@@ -179,7 +194,10 @@ final class RequestApplier {
   private Outcome carryOutWithinLimits(Command command, Token token) {
     SizeLimits limits = new SizeLimits(parts, command.getCaller());
     if (command.hasSubmit()) {
-      return submitUnlessRefusedBefore(command, token, limits);
+      return submitUnlessRefusedBefore(command, token, limits, 0);
+    }
+    if (command.hasSubmitBatch()) {
+      return submitAll(command, token);
     }
     String subject = ChangeStamps.subjectOf(command, token, parts.alerts);
     if (subject != null) {
@@ -200,22 +218,59 @@ final class RequestApplier {
     return outcome.toBuilder().setTokenSalt(command.getIssueToken().getSalt()).build();
   }
 
+  /** Each submission was priced beside those before it, so none follows one that went otherwise. */
+  private Outcome submitAll(Command batch, Token token) {
+    long otherBytes = SizeLimits.bytesBesideQueries(parts);
+    SizeLimits limits = new SizeLimits(parts.queries, () -> otherBytes, batch.getCaller());
+    long savedAfter = parts.queries.lastNumber();
+    int decided = 0;
+    for (Submit submit : batch.getSubmitBatch().getSubmitsList()) {
+      Command command = batch.toBuilder().setSubmit(submit).build();
+      Outcome outcome;
+      try {
+        if (parts.queries.knows(token.getOwner(), submit.getReceipt().getIdempotencyKey())) {
+          throw new CommandRejectedException(Code.CAPACITY_CHANGED, "another attempt came first");
+        }
+        outcome =
+            submitUnlessRefusedBefore(
+                command, token, limits, parts.queries.lastNumber() - savedAfter);
+      } catch (CommandRejectedException refusal) {
+        outcome = refusal.outcome();
+      }
+      if (outcome.getCode() != (submit.getRefused() ? Code.REFUSED : Code.DONE)) {
+        if (decided == 0) {
+          return outcome;
+        }
+        break;
+      }
+      audit(command, token, outcome);
+      decided++;
+    }
+    return Outcome.newBuilder().setBatchDecided(decided).setBatchSavedAfter(savedAfter).build();
+  }
+
   /**
    * A refusal is final for its key, since an earlier attempt may still be on its way, as in a
    * paused coordinator's socket. A key that is saved stays with its query instead.
    */
-  private Outcome submitUnlessRefusedBefore(Command command, Token token, SizeLimits limits) {
+  private Outcome submitUnlessRefusedBefore(
+      Command command, Token token, SizeLimits limits, long foreseen) {
+    Supplier<Outcome> submit =
+        () ->
+            about(
+                parts.queries.submit(
+                    command, token, firstEpoch(command), parts.timeMs, limits, foreseen));
     String key = command.getSubmit().getReceipt().getIdempotencyKey();
     if (key.isEmpty() || parts.queries.knows(token.getOwner(), key)) {
-      return carryOut(command, token, limits);
+      return submit.get();
     }
-    String request = RequestIds.of("refused", token.getOwner(), key);
+    String request = RequestIds.ofRefusal(token.getOwner(), key);
     Outcome earlier = parts.outcomes.of(request);
     if (earlier != null) {
       throw QueryState.refusedBefore(earlier.getExceededBudget());
     }
     try {
-      return carryOut(command, token, limits);
+      return submit.get();
     } catch (CommandRejectedException refusal) {
       if (refusal.outcome().getCode() == Code.REFUSED) {
         parts.outcomes.requireRoomFor(token, command.getCaller());
@@ -233,7 +288,7 @@ final class RequestApplier {
     long nowMs = parts.timeMs;
     switch (command.getKindCase()) {
       case SUBMIT -> {
-        return about(parts.queries.submit(command, token, firstEpoch(command), nowMs, limits));
+        return about(parts.queries.submit(command, token, firstEpoch(command), nowMs, limits, 0));
       }
       case EDIT -> {
         StoredQuery edited =

@@ -3,15 +3,16 @@ package org.highwater.state.machine;
 import com.google.protobuf.MessageLite;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.LongSupplier;
 import org.highwater.core.budget.Budget;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.QueryTotals;
 import org.highwater.state.model.QueryVersion;
 import org.highwater.state.model.StoredList;
-import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.Messages;
 
 /**
@@ -55,32 +56,36 @@ public final class SizeLimits {
   /** The name and the owner in a list's head. */
   private static final int NAMES_BYTES = 256;
 
-  private final StateParts parts;
+  private final QueryState queries;
+  private final LongSupplier otherBytes;
 
   private final long maxMemoryBytes;
   private final int rules;
 
   SizeLimits(StateParts parts, Caller caller) {
-    this.parts = parts;
+    this(parts.queries, () -> bytesBesideQueries(parts), caller);
+  }
+
+  /**
+   * @param otherBytes as {@link #bytesBesideQueries}
+   */
+  SizeLimits(QueryState queries, LongSupplier otherBytes, Caller caller) {
+    this.queries = queries;
+    this.otherBytes = otherBytes;
     maxMemoryBytes = Math.max(MAX_MEMORY_BYTES, caller.getRoomBytes());
     rules = caller.getRules();
   }
 
   /** Of a new query, or of an edit. */
   void requireRoomFor(QueryVersion added, Token token) {
-    long ownersMemory = added.memoryBytes();
-    long memory = added.memoryBytes();
-    long plan = added.savedBytes();
-    long validFromEpoch = parts.queries.plan().validFromEpoch();
-    for (StoredQuery query : parts.queries.all()) {
-      plan += query.newest().planned().lastEpoch() >= validFromEpoch ? query.bytesOfCancel() : 0;
-      for (QueryVersion version : query.versions()) {
-        boolean hasQuota = version.receipt().getShare() > 0;
-        memory += hasQuota || token.getUnlimited() || rules < 5 ? version.memoryBytes() : 0;
-        ownersMemory += query.owner().equals(token.getOwner()) ? version.memoryBytes() : 0;
-        plan += version.planned().lastEpoch() >= validFromEpoch ? version.savedBytes() : 0;
-      }
-    }
+    QueryTotals totals = queries.totals;
+    long ownersMemory = added.memoryBytes() + totals.memoryBytesOf(token.getOwner());
+    long memory =
+        added.memoryBytes()
+            + (token.getUnlimited() || rules < 5
+                ? totals.memoryBytes()
+                : totals.memoryWithQuotaBytes());
+    long plan = added.savedBytes() + queries.planBytes();
     if (!token.getUnlimited() && ownersMemory > MAX_MEMORY_PER_OWNER_BYTES) {
       throw overQuota(token);
     }
@@ -102,8 +107,7 @@ public final class SizeLimits {
           case PUT_LIST ->
               bytesOf(command.getPutList())
                   + NAMES_BYTES
-                  - parts
-                      .queries
+                  - queries
                       .lists()
                       .find(command.getPutList().getName())
                       .map(SizeLimits::bytesOf)
@@ -131,21 +135,18 @@ public final class SizeLimits {
             + " has too many queries on record: cancelled ones and former versions count until their answers expire");
   }
 
+  /** What a backup takes for all but the queries. */
+  static long bytesBesideQueries(StateParts parts) {
+    return bytesOf(parts.cluster.save())
+        + parts.tokens.savedBytes()
+        + bytesOf(parts.alerts.destinations())
+        + bytesOf(parts.alerts.rules())
+        + parts.queries.lists().all().stream().mapToLong(SizeLimits::bytesOf).sum();
+  }
+
   private void requireRoomInBackup(long addedBytes) {
-    long bytes =
-        addedBytes
-            + bytesOf(parts.cluster.save())
-            + parts.tokens.savedBytes()
-            + bytesOf(parts.alerts.destinations())
-            + bytesOf(parts.alerts.rules())
-            + parts.queries.lists().all().stream().mapToLong(SizeLimits::bytesOf).sum()
-            + parts.queries.all().stream()
-                .filter(StoredQuery::isStanding)
-                .flatMap(query -> query.withoutHistory().versions().stream())
-                .mapToLong(QueryVersion::savedBytes)
-                .sum();
     requireAtMost(
-        bytes,
+        addedBytes + otherBytes.getAsLong() + queries.totals.backupBytes(),
         MAX_BACKUP_BYTES - KEPT_FOR_REVOCATIONS_BYTES,
         "A backup would take %,d bytes, and may take %,d. Remove queries, lists, alert rules or destinations.");
   }

@@ -20,6 +20,11 @@ public final class RequestIds {
     return Base64.getEncoder().encodeToString(Arrays.copyOf(digest, ID_BYTES));
   }
 
+  /** Under which the refusal of a submission with this idempotency key is kept. */
+  public static String ofRefusal(String owner, String key) {
+    return of("refused", owner, key);
+  }
+
   /** Never 0. */
   public static long digestOf(byte[] body) {
     return ByteBuffer.wrap(sha256(body)).getLong() | 1;

@@ -200,8 +200,17 @@ public record StoredQuery(
     return with(all);
   }
 
+  /** The most that it takes of a plan that is valid from this epoch. */
+  public long bytesInPlan(long validFromEpoch) {
+    long bytes = newest().planned().lastEpoch() >= validFromEpoch ? bytesOfCancel() : 0;
+    for (QueryVersion version : versions) {
+      bytes += version.planned().lastEpoch() >= validFromEpoch ? version.savedBytes() : 0;
+    }
+    return bytes;
+  }
+
   /** What the time of its cancel takes when saved, beside its versions. */
-  public int bytesOfCancel() {
+  private int bytesOfCancel() {
     return isStanding()
         ? 0
         : SavedQuery.newBuilder().setCancelledAtMs(cancelledAtMs).build().getSerializedSize();

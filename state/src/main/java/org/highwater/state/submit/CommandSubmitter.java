@@ -64,6 +64,10 @@ public final class CommandSubmitter {
    */
   private static final long ROOM_BYTES = Math.min(512 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+  /** The rules and limits that every request from this coordinator names. */
+  public static final Caller TERMS =
+      Caller.newBuilder().setRules(ClusterState.RULES).setRoomBytes(ROOM_BYTES).build();
+
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
@@ -99,7 +103,7 @@ public final class CommandSubmitter {
     if (caller.getRequest().isEmpty()) {
       caller.setRequest(UUID.randomUUID().toString());
     }
-    command.setCaller(caller.setRules(ClusterState.RULES).setRoomBytes(ROOM_BYTES));
+    command.setCaller(caller.mergeFrom(TERMS));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
     attempt(command, outcome, 0, 0);
     return outcome;

@@ -67,6 +67,22 @@ class CommandLineIT {
   }
 
   @Test
+  void aFileOfQueriesIsAddedAsOneBatch() throws IOException {
+    String eve = tokenOf("eve", "--max-queries 2");
+    Path file =
+        Files.writeString(
+            directory.resolve("three.hw"), (RotatingPortTraffic.QUERY + ";").repeat(3));
+    Run added = run("query add --json -f", file, eve);
+    added.exits(ExitCodes.REFUSED);
+    JsonNode results = added.json().get("results");
+    assertThat(results)
+        .extracting(each -> each.get("status").asInt())
+        .containsExactly(201, 201, 403);
+    run("query cancel", results.get(0).get("id").asText(), eve).ok();
+    run("query cancel", results.get(1).get("id").asText(), eve).ok();
+  }
+
+  @Test
   void applyMakesQueriesMatchAFileWithoutAGap() throws IOException {
     String ci = tokenOf("ci", "--unlimited");
     Path file = directory.resolve("queries.sql");

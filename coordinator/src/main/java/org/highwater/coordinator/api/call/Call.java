@@ -40,6 +40,10 @@ public record Call(
     return key;
   }
 
+  public Call withBody(byte[] other) {
+    return new Call(token, address, path, parameters, headers, other, clientWaits);
+  }
+
   /** Returns a part of the path that the endpoint names, as in {@code /v1/queries/:id}. */
   public String pathParameter(String name) {
     return requireNonNull(path.get(name), name);

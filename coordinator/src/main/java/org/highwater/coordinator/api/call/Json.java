@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api.call;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -33,6 +34,15 @@ public final class Json {
       writing.to(json);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
+  }
+
+  /** Reads the value that the parser is at, without building a tree of it. */
+  public static byte[] copyOfValue(JsonParser value) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(512);
+    try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
+      json.copyCurrentStructure(value);
     }
     return bytes.toByteArray();
   }

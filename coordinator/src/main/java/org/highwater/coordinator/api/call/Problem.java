@@ -91,6 +91,10 @@ public final class Problem extends RuntimeException implements Reply {
     return this;
   }
 
+  public ObjectNode document() {
+    return document;
+  }
+
   @Override
   public Future<Void> sendTo(HttpServerResponse response) {
     if (kind == Kind.UNAUTHENTICATED) {

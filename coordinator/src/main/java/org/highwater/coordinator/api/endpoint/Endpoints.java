@@ -12,6 +12,7 @@ import static org.highwater.state.message.Role.VIEWER;
 import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.query.Batch;
 import org.highwater.coordinator.api.query.Edits;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.Submissions;
@@ -22,6 +23,7 @@ public final class Endpoints {
   public static final String STATUS = "/v1/status";
   public static final String READY = "/readyz";
   public static final String RESTORE = "/v1/restore";
+  public static final String BATCH = "/v1/queries/batch";
   public static final String LIST = "/v1/lists/{name}";
 
   private Endpoints() {}
@@ -44,6 +46,7 @@ public final class Endpoints {
     AlertDestinations destinations = new AlertDestinations(backend);
     return List.of(
         new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
+        new Endpoint(POST, BATCH, OPERATOR, call -> new Batch(backend, call).submit()),
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
         new Endpoint(GET, "/v1/queries", VIEWER, queries::list),
         new Endpoint(GET, "/v1/queries/{id}", VIEWER, queries::show),

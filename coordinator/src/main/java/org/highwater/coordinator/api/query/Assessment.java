@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.highwater.admission.decision.Admission;
 import org.highwater.admission.decision.Proposal;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Json;
@@ -12,6 +14,7 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.Command;
@@ -25,24 +28,30 @@ final class Assessment {
   static final int ROUNDS = 12;
 
   private final Backend backend;
+  private final Admission admission;
   private final Proposal proposal;
   private final Allowance allowance;
   private final Catalog catalog;
   private final Verdict verdict;
 
   /**
-   * Blocks until admission knows the traffic.
-   *
+   * @param admission is asked only for a query that is well formed, and may block
    * @param replaces the number of the query that is edited
    */
   Assessment(
-      Backend backend, Query query, OptionalLong replaces, Allowance allowance, Catalog catalog) {
+      Backend backend,
+      Supplier<Admission> admission,
+      Query query,
+      OptionalLong replaces,
+      Allowance allowance,
+      Catalog catalog) {
     requireLists(query, catalog);
     this.backend = backend;
     this.allowance = allowance;
     this.catalog = catalog;
     proposal = new Proposal(query, replaces, allowance.maxShare());
-    verdict = backend.admissionWithFreshStats().assess(proposal, catalog);
+    this.admission = admission.get();
+    verdict = this.admission.assess(proposal, catalog);
   }
 
   /** The budget that is short; empty if the query fits them all. */
@@ -125,7 +134,7 @@ final class Assessment {
         .violation(share())
         .map(
             reason -> {
-              Offers offers = backend.admission().offers(proposal, catalog);
+              Offers offers = admission.offers(proposal, catalog);
               return priced()
                   .put(
                       "detail",
@@ -138,7 +147,15 @@ final class Assessment {
   private double share() {
     return allowance.token().getUnlimited() && allowance.replacedShare() == 0
         ? 0
-        : backend.admission().shareOf(verdict.cost(), catalog);
+        : admission.shareOf(verdict.cost(), catalog);
+  }
+
+  static void requireDiskRoom(Backend backend) {
+    if (backend.fleet().diskRoom() != DiskRoom.AMPLE) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE,
+          "no query is added while the voters' disks are short of room: free some, or wait for answers to expire");
+    }
   }
 
   /** Counts an assessment that was out of date by the time that the log reached it. */

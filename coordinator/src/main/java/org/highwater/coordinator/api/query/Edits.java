@@ -110,7 +110,13 @@ public final class Edits {
     }
     Allowance allowance = backend.state().queries().allowanceOf(call.token(), stored);
     Assessment assessment =
-        new Assessment(backend, query, OptionalLong.of(stored.number()), allowance, catalog);
+        new Assessment(
+            backend,
+            backend::admissionWithFreshStats,
+            query,
+            OptionalLong.of(stored.number()),
+            allowance,
+            catalog);
     boolean keepsReservation =
         !assessment.fitsBudgetsAndQuota()
             && !assessment.shortBudget().equals(Optional.of(Budget.ACCURACY))

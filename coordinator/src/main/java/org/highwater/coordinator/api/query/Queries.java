@@ -66,14 +66,18 @@ public final class Queries {
 
   /** The reply about a saved query, once the switches have it and its first epoch is fixed. */
   static Reply onceConfirmed(Backend backend, long number, Function<StoredQuery, Reply> reply) {
-    QueryState queries = backend.state().queries();
-    boolean needsLists =
-        queries
-            .find(number)
-            .filter(query -> !query.planned().query().effectiveFilter().listNames().isEmpty())
-            .isPresent();
     return backend.onceSwitchesHave(
-        needsLists, () -> backend.state().queries().findConfirmed(number).map(reply));
+        needsLists(backend, number),
+        () -> backend.state().queries().findConfirmed(number).map(reply));
+  }
+
+  static boolean needsLists(Backend backend, long number) {
+    return backend
+        .state()
+        .queries()
+        .find(number)
+        .filter(query -> !query.planned().query().effectiveFilter().listNames().isEmpty())
+        .isPresent();
   }
 
   public Reply cancel(Call call) {

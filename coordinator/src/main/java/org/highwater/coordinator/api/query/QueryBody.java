@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
@@ -21,8 +22,17 @@ final class QueryBody {
   private QueryBody() {}
 
   static Query parse(Call call, DeviceNames names) {
+    return wellFormed(() -> read(call, names));
+  }
+
+  /** Whatever its type is said to be. */
+  static Query parseJson(Call call, DeviceNames names) {
+    return wellFormed(() -> readJson(call, names));
+  }
+
+  private static Query wellFormed(Supplier<Query> reading) {
     try {
-      return read(call, names);
+      return reading.get();
     } catch (QueryTextException e) {
       throw Problem.malformed(e.field(), e.problem())
           .with(
@@ -55,6 +65,10 @@ final class QueryBody {
         return QueryText.parse(text, names);
       }
     }
+    return readJson(call, names);
+  }
+
+  private static Query readJson(Call call, DeviceNames names) {
     JsonNode json = QueryJson.readTree(call.body());
     if (json == null || !json.has("text")) {
       return QueryJson.parse(json, names);

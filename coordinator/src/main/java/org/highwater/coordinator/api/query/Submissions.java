@@ -8,7 +8,6 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
@@ -64,11 +63,7 @@ public final class Submissions {
         continue;
       }
       long version = catalog.plan().version();
-      if (backend.fleet().diskRoom() != DiskRoom.AMPLE) {
-        throw new Problem(
-            Problem.Kind.UNAVAILABLE,
-            "no query is added while the voters' disks are short of room: free some, or wait for answers to expire");
-      }
+      Assessment.requireDiskRoom(backend);
       Assessment assessment = assess(call, query, catalog);
       // A client that is told 422 must not find that an earlier attempt was saved after all.
       Outcome outcome =
@@ -93,18 +88,22 @@ public final class Submissions {
   }
 
   private Query parse(Call call) {
-    return QueryBody.parse(
-        call,
-        DeviceNames.of(
-            () -> {
-              backend.catchUp();
-              return backend.state().deviceNames();
-            }));
+    return QueryBody.parse(call, deviceNames(backend));
+  }
+
+  /** Looking a name up catches up with the log first. */
+  static DeviceNames deviceNames(Backend backend) {
+    return DeviceNames.of(
+        () -> {
+          backend.catchUp();
+          return backend.state().deviceNames();
+        });
   }
 
   private Assessment assess(Call call, Query query, Catalog catalog) {
     Allowance allowance = backend.state().queries().allowanceOf(call.token());
-    return new Assessment(backend, query, OptionalLong.empty(), allowance, catalog);
+    return new Assessment(
+        backend, backend::admissionWithFreshStats, query, OptionalLong.empty(), allowance, catalog);
   }
 
   private Outcome request(Call call, Command.Builder command) {

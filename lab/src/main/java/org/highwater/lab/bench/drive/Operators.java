@@ -2,7 +2,6 @@ package org.highwater.lab.bench.drive;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.net.URI;
 import java.util.ArrayList;
@@ -14,9 +13,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.highwater.client.BatchResult;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.HighwaterException;
 import org.highwater.client.ProblemException;
-import org.highwater.client.SavedQuery;
 import org.highwater.client.UnavailableException;
 import org.highwater.core.query.Query;
 import org.highwater.lab.bench.drive.Submission.Purpose;
@@ -62,33 +62,25 @@ public final class Operators implements AutoCloseable {
     return all;
   }
 
-  /** From eight clients at once. The results are in the entries' order. */
+  /** As one batch, without following them. The results are in the entries' order. */
   public List<Submission> submitAll(Purpose purpose, List<Entry> entries) {
-    Submission[] results = new Submission[entries.size()];
-    AtomicInteger next = new AtomicInteger();
-    clients.stream()
-        .map(
-            client ->
-                CompletableFuture.runAsync(
-                    () -> {
-                      for (int i; (i = next.getAndIncrement()) < results.length; ) {
-                        Entry entry = entries.get(i);
-                        results[i] = offer(client, purpose, entry.operator(), entry.query());
-                      }
-                    },
-                    threads))
-        .toList()
-        .forEach(CompletableFuture::join);
-    return List.of(results);
+    long startNanos = System.nanoTime();
+    List<Query> queries = entries.stream().map(Entry::query).toList();
+    List<BatchResult> results;
+    try {
+      results = clients.getFirst().submitAll(queries);
+    } catch (ProblemException | UnavailableException e) {
+      results = Collections.nCopies(entries.size(), resultOf(e));
+    }
+    List<Submission> all = new ArrayList<>();
+    for (Entry entry : entries) {
+      all.add(note(purpose, entry.operator(), entry.query(), startNanos, results.get(all.size())));
+    }
+    return all;
   }
 
   public void follow(List<Submission> admitted) {
     audience.follow(admitted);
-  }
-
-  /** Always through the same coordinator, which therefore knows of every earlier submission. */
-  public Submission submitUnfollowed(Purpose purpose, int operator, Query query) {
-    return offer(clients.getFirst(), purpose, operator, query);
   }
 
   /** Submits, and follows if it is admitted. */
@@ -125,24 +117,33 @@ public final class Operators implements AutoCloseable {
 
   private Submission offer(HighwaterClient client, Purpose purpose, int operator, Query query) {
     long startNanos = System.nanoTime();
-    SavedQuery saved = null;
-    int status = 201;
-    JsonNode problem = null;
+    BatchResult result;
     try {
-      saved = client.submit(query);
-    } catch (ProblemException e) {
-      status = e.status();
-      problem = e.problem();
-    } catch (UnavailableException e) {
-      status = 0;
-      problem = JsonNodeFactory.instance.objectNode().put("detail", e.getMessage());
+      result = new BatchResult(201, client.submit(query).json());
+    } catch (ProblemException | UnavailableException e) {
+      result = resultOf(e);
     }
+    return note(purpose, operator, query, startNanos, result);
+  }
+
+  private static BatchResult resultOf(HighwaterException failure) {
+    return failure instanceof ProblemException e
+        ? new BatchResult(e.status(), e.problem())
+        : new BatchResult(
+            0, JsonNodeFactory.instance.objectNode().put("detail", failure.getMessage()));
+  }
+
+  private Submission note(
+      Purpose purpose, int operator, Query query, long startNanos, BatchResult result) {
     double replyMs = (System.nanoTime() - startNanos) / 1e6;
     Submission submission =
-        new Submission(purpose, operator, query, replyMs, saved, status, problem);
+        result.isSaved()
+            ? new Submission(purpose, operator, query, replyMs, result.saved(), 201, null)
+            : new Submission(
+                purpose, operator, query, replyMs, null, result.status(), result.body());
     if (!submission.isAdmitted() && !submission.isRefused()) {
       failures.add(
-          "submit: status " + status + ": " + requireNonNull(problem).path("detail").asText());
+          "submit: status " + result.status() + ": " + result.body().path("detail").asText());
     }
     submissions.add(submission);
     return submission;

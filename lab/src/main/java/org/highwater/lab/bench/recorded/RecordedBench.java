@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.query.Query;
@@ -172,20 +174,25 @@ public final class RecordedBench {
         figures);
   }
 
-  /** One at a time, so that the queries get the numbers that they have in the recording. */
+  /** In order, so that the queries get the numbers that they have in the recording. */
   private List<Submission> submit(Operators operators) throws IOException {
     JsonNode refusal =
         JsonNodeFactory.instance
             .objectNode()
             .put("detail", "It did not fit when the load was recorded.");
+    List<Query> offered = load.offered();
+    Queue<Submission> replies = new ArrayDeque<>();
+    replies.addAll(operators.submitAll(Submission.Purpose.WATCH, recorded(offered, 0, watches)));
+    replies.addAll(
+        operators.submitAll(Submission.Purpose.MIX, recorded(offered, watches, offered.size())));
     List<Submission> submissions = new ArrayList<>();
-    for (Query query : load.offered()) {
+    for (Query query : offered) {
       var purpose =
           submissions.size() < watches ? Submission.Purpose.WATCH : Submission.Purpose.MIX;
       int operator = submissions.size() % StandardMix.OPERATORS;
       Submission submission =
           recording.has(query)
-              ? operators.submitUnfollowed(purpose, operator, query)
+              ? replies.remove()
               : new Submission(purpose, operator, query, Double.NaN, null, 422, refusal);
       if (recording.has(query) && !submission.isAdmitted()) {
         throw new IOException(
@@ -197,6 +204,14 @@ public final class RecordedBench {
       submissions.add(submission);
     }
     return submissions;
+  }
+
+  private List<StandardMix.Entry> recorded(List<Query> offered, int from, int to) {
+    return IntStream.range(from, to)
+        .filter(seat -> recording.has(offered.get(seat)))
+        .mapToObj(
+            seat -> new StandardMix.Entry(seat, seat % StandardMix.OPERATORS, offered.get(seat)))
+        .toList();
   }
 
   private Playlist startPlayers(Cluster cluster, List<Submission> submissions) throws IOException {

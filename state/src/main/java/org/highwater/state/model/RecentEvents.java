@@ -1,11 +1,10 @@
-package org.highwater.state.machine;
+package org.highwater.state.model;
 
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.highwater.state.model.StreamEvent;
 import org.jspecify.annotations.Nullable;
 
 /** The newest events, in bounded memory, so that live streams never wait for the disk. */
-final class RecentEvents {
+public final class RecentEvents {
 
   /** About 16 epochs of 500 queries. This and the limit on bytes were chosen by hand. */
   private static final int SLOTS = 1 << 13;
@@ -16,12 +15,12 @@ final class RecentEvents {
   private long oldest;
   private long bytes;
 
-  RecentEvents(long nextPosition) {
+  public RecentEvents(long nextPosition) {
     oldest = nextPosition;
   }
 
   /** For one thread, with consecutive positions. */
-  void add(StreamEvent event) {
+  public void add(StreamEvent event) {
     bytes += event.json().length;
     while (oldest < event.position() && (bytes > MAX_BYTES || event.position() - oldest >= SLOTS)) {
       bytes -= ring.getAndSet(slot(oldest++), null).json().length;
@@ -30,7 +29,7 @@ final class RecentEvents {
   }
 
   /** For any thread. Null if it is no longer here. */
-  @Nullable StreamEvent at(long position) {
+  public @Nullable StreamEvent at(long position) {
     StreamEvent event = ring.get(slot(position));
     return event != null && event.position() == position ? event : null;
   }
