@@ -158,7 +158,9 @@ public final class SumBound implements Bound {
     if (!random) {
       return observed + slack;
     }
-    return slope >= 1 ? 0x1p63 : Math.ceil((observed + slack + margin(observed)) / (1 - slope));
+    return slope >= 1
+        ? 0x1p63
+        : Math.ceil((observed + slack + margin(observed + slack)) / (1 - slope));
   }
 
   @Override

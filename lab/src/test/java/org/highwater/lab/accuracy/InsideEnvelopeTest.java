@@ -216,15 +216,32 @@ class InsideEnvelopeTest {
     assertThat(degradedInside(id -> samples(46_000), 1)).isEmpty();
   }
 
+  /**
+   * Traffic falls to 10,000 packets. Source 77 has 2.5% of them in one history, and must not be
+   * listed. In the other it has 7.5%, and must be. A router that picks one in 1,000 sends the same
+   * samples of both with a chance of over a sixth each, so no answer can be both ok and right.
+   */
   @Test
-  @ExpectedToFail(
-      value = "Q-9: too few samples cannot tell a share, whatever a switch does",
-      withExceptions = AssertionError.class)
-  void aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked() {
+  void aShareOfTooFewSamplesIsTrueOfBothHistoriesThatGiveThem() {
     inputRate = 1_000;
     admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
+    long header = Header.of(false, 1, 2, 17, 0);
+    IntFunction<List<Row>> samplesIfItSends =
+        packets ->
+            IntStream.of(100, 900, 2_300, 3_000, 4_700, 5_100, 6_600, 7_200, 8_800, 9_500)
+                .mapToObj(
+                    picked -> new Row(0, picked < packets ? 77 : 1, 0, 7, header, 1_000, 500_000))
+                .toList();
+    assertThat(samplesIfItSends.apply(250)).isEqualTo(samplesIfItSends.apply(750));
 
-    assertThat(degradedInside(id -> samples(1_000), 1)).isEmpty();
+    run(id -> samplesIfItSends.apply(250), 1);
+
+    Answer answer = merge.merge().getFirst();
+    List<Answer.ListedKey> listed =
+        answer.keys().stream().filter(key -> key.key().contains("0.0.0.77")).toList();
+    assertThat(answer.epsilon()).as("250 and 750 are both in doubt").isGreaterThanOrEqualTo(0.5);
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(listed).allMatch(key -> key.lower() <= 250 && key.upper() >= 750);
   }
 
   private List<Row> samples(int count) {

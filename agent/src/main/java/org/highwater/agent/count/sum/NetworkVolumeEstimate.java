@@ -51,11 +51,11 @@ public final class NetworkVolumeEstimate {
    */
   private static final int ROUND_TRIP_MS = 250;
 
-  /**
-   * A switch that is behind assumes at least the last epoch's traffic divided by this. The lab's
-   * {@code storm-down} leaves a fifth.
-   */
-  private static final int PRESUMED_ONE_IN = 5;
+  /** Promise 5 lets a share's total be presumed to be the last epoch's divided by this. */
+  private static final int PRESUMED_ONE_IN = 20;
+
+  /** But only by a switch that counts more packets an epoch than this: a million a second. */
+  private static final long PRESUMING_PACKETS = 5_000_000;
 
   /**
    * With more records an epoch, a switch needs the sampling thresholds that the others' traffic
@@ -94,10 +94,7 @@ public final class NetworkVolumeEstimate {
   private long packetsAtLeast;
   private byte[] atLeastCodes = {};
 
-  /**
-   * The lower bounds at the end of the last epoch. While the switch stays behind, the highest since
-   * it fell behind.
-   */
+  /** The lower bounds at the end of the last epoch. */
   private long lastEpochBytesAtLeast;
 
   private long lastEpochPacketsAtLeast;
@@ -109,6 +106,8 @@ public final class NetworkVolumeEstimate {
 
   /** Whether {@link #presumeLastEpoch} was called in this epoch. */
   private boolean presuming;
+
+  private boolean mayPresume;
 
   /**
    * The network's matching traffic for the whole epoch. The last epoch's holds until a tuning
@@ -157,17 +156,18 @@ public final class NetworkVolumeEstimate {
       int before = previousSlot[slot];
       if (before >= 0) {
         forecasts[slot] = forecastCodes[before];
-        int earlier = presuming ? lastEpochAtLeastCodes[before] & 0xff : 0;
-        known[slot] = (byte) Math.max(earlier, atLeastCodes[before] & 0xff);
-        ownLastEpochCodes[slot] = (byte) LogScale.floor(own.matched(compiled.sums[before]));
+        int ownCode = LogScale.floor(own.matched(compiled.sums[before]));
+        known[slot] = (byte) Math.max(ownCode, atLeastCodes[before] & 0xff);
+        ownLastEpochCodes[slot] = (byte) ownCode;
       }
     }
     lastEpochAtLeastCodes = known;
-    lastEpochBytesAtLeast = Math.max(presuming ? lastEpochBytesAtLeast : 0, bytesAtLeast);
-    lastEpochPacketsAtLeast = Math.max(presuming ? lastEpochPacketsAtLeast : 0, packetsAtLeast);
+    lastEpochBytesAtLeast = Math.max(own.bytes, bytesAtLeast);
+    lastEpochPacketsAtLeast = Math.max(own.packets, packetsAtLeast);
     lastKnownNetworkBytes =
         tuningIncludesUs ? bytesAtLeast : Math.max(lastKnownNetworkBytes, bytesAtLeast);
     ownLastEpochRecords = own.records;
+    mayPresume = newEpoch == epoch + 1 && own.packets > PRESUMING_PACKETS;
     presuming = false;
     transfer.open();
     forecastCodes = forecasts;
@@ -189,19 +189,17 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * Takes a part of the last epoch's traffic as the lower bounds, without waiting for a tuning. It
-   * is for a switch that opens an epoch late: with bounds of 0 it would count every record, do
-   * several times the work, and fall further behind. If the traffic has really fallen below that
-   * part, answers may be degraded, and say so.
+   * Takes a twentieth of the last epoch's traffic as a lower bound, without waiting for a tuning,
+   * if this switch is busy enough to be allowed that. With a bound of 0 it would count every record
+   * for every sum that it matches. If the traffic really falls further, answers may be degraded,
+   * and say so.
    */
   public void presumeLastEpoch() {
-    presuming = true;
-    bytesAtLeast = lastEpochBytesAtLeast / PRESUMED_ONE_IN;
-    packetsAtLeast = lastEpochPacketsAtLeast / PRESUMED_ONE_IN;
-    for (int slot = 0; slot < atLeastCodes.length; slot++) {
-      atLeastCodes[slot] =
-          (byte) LogScale.floor(value(lastEpochAtLeastCodes[slot]) / PRESUMED_ONE_IN);
-    }
+    presuming = mayPresume;
+  }
+
+  private long presumed(long lastEpoch) {
+    return presuming ? lastEpoch / PRESUMED_ONE_IN : 0;
   }
 
   /** Says that the switch sees 1 packet in so many, which is known only as an epoch ends. */
@@ -307,12 +305,11 @@ public final class NetworkVolumeEstimate {
         Math.max(inAll, tuningIncludesUs ? 0 : heardLastEpoch(slot)));
   }
 
-  /** A lower bound on the network's matching traffic so far; 0 if that is only presumed. */
+  /** A lower bound on the network's matching traffic so far. */
   private long heardOfNetwork(int slot) {
     SumSlot sum = compiled.sums[slot];
     long whole = sum.countsBytes() ? bytesAtLeast : packetsAtLeast;
-    long soFar = sum.filter() == compiled.unfiltered ? whole : value(atLeastCodes[slot]);
-    return presuming && soFar <= heardLastEpoch(slot) / PRESUMED_ONE_IN ? 0 : soFar;
+    return sum.filter() == compiled.unfiltered ? whole : value(atLeastCodes[slot]);
   }
 
   private long heardLastEpoch(int slot) {
@@ -421,9 +418,15 @@ public final class NetworkVolumeEstimate {
     if (standsAlone(slot, allocator) && !usesNetworkTraffic) {
       return allocator.thresholdAtLeast(own.matched(sum), own.whole(sum));
     }
+    long matched =
+        Math.max(value(atLeastCodes[slot]), presumed(value(lastEpochAtLeastCodes[slot])));
+    long whole =
+        sum.countsBytes()
+            ? Math.max(bytesAtLeast, presumed(lastEpochBytesAtLeast))
+            : Math.max(packetsAtLeast, presumed(lastEpochPacketsAtLeast));
     return allocator.thresholdAtLeast(
-        allocator.isShareOfMatched() ? Math.max(own.matched(sum), value(atLeastCodes[slot])) : 0,
-        Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast));
+        allocator.isShareOfMatched() ? Math.max(own.matched(sum), matched) : 0,
+        Math.max(own.whole(sum), whole));
   }
 
   /** A switch that is short of counters has none to spare, whatever the plan says. */
