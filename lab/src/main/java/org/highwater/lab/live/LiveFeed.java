@@ -105,7 +105,8 @@ public final class LiveFeed {
     return source;
   }
 
-  private static SourceOptions unsampled(@Nullable Integer exportDelayMs) {
+  /** The options for an exporter that samples nothing. */
+  public static SourceOptions unsampled(@Nullable Integer exportDelayMs) {
     Exports usual = Exports.DEFAULTS;
     Exports unsampled =
         new Exports(

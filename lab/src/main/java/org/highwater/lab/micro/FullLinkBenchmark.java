@@ -1,34 +1,14 @@
 package org.highwater.lab.micro;
 
 import java.io.IOException;
-import java.math.BigInteger;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import org.highwater.agent.Switch;
-import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.aggregation.tune.Tuner;
-import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.traffic.Workload;
-import org.highwater.wire.codec.Messages;
-import org.highwater.wire.codec.PlanCodec;
-import org.highwater.wire.frame.FrameFragments;
-import org.highwater.wire.link.Connection;
-import org.highwater.wire.message.Downstream;
-import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
-import org.highwater.wire.message.Tuning;
-import org.highwater.wire.message.Upstream;
-import org.highwater.wire.tls.Identity;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /**
@@ -44,22 +24,10 @@ import picocli.CommandLine.Option;
 public final class FullLinkBenchmark implements Callable<Integer> {
   private static final long FIRST_EPOCH = 1;
 
-  @Option(names = "--workload", description = "Such as dense,switches=6,seed=1 or carrier,seed=1.")
-  String spec = "carrier";
-
-  @Option(
-      names = "--force-all-but",
-      description = "Run the mix less so many distinct counts, in place of what admission takes.")
-  int leftOut = -1;
+  @Mixin LinkOptions options = new LinkOptions();
 
   @Option(names = "--threads", description = "The switch's own, and its helpers.")
   int threads = 1;
-
-  @Option(names = "--epochs", description = "The first ones include compiling the code.")
-  int epochs = 5;
-
-  @Option(names = "--cache", description = "Keeps the fleet's statistics, which take a minute.")
-  Path cache = Path.of("target", "link-statistics");
 
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new FullLinkBenchmark()).execute(arguments));
@@ -67,36 +35,20 @@ public final class FullLinkBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Workload workload = Workload.parse(spec);
-    LinkPlans plans = new LinkPlans(workload, cache);
-    Plan plan = leftOut < 0 ? plans.admitted() : plans.forced(leftOut);
-    int id = LinkPlans.fullLinks(workload)[0];
-    double likeSwitches =
-        IntStream.range(0, workload.switches())
-                .mapToDouble(each -> workload.expectedPackets(each, FIRST_EPOCH))
-                .sum()
-            / workload.expectedPackets(id, FIRST_EPOCH);
-    System.out.printf("%s: %d queries%n", workload, plan.queries().size());
+    StandInCoordinator coordinator = options.coordinator();
     run(
-        new StoredEpoch(workload.source(id, FIRST_EPOCH, FIRST_EPOCH), FIRST_EPOCH),
-        new Coordinator(plan, likeSwitches));
+        new StoredEpoch(
+            options.workload().source(options.id(), FIRST_EPOCH, FIRST_EPOCH), FIRST_EPOCH),
+        coordinator,
+        options.epochs);
     return 0;
   }
 
-  private void run(StoredEpoch link, Coordinator coordinator) {
+  private void run(StoredEpoch link, StandInCoordinator coordinator, int epochs) {
     long[] nowMs = {Epochs.startMs(FIRST_EPOCH) - 1_000};
     double[] busyMs = new double[epochs + 3];
     double[] backlogMs = new double[epochs + 3];
-    try (Switch node =
-        new Switch(
-            0,
-            List.of("coordinator"),
-            link,
-            coordinator,
-            Switch.SocketMeter.NONE,
-            new PlanCompiler(),
-            Clock.of(() -> nowMs[0]),
-            new SplittableRandom())) {
+    try (Switch node = coordinator.switchOn(link, Clock.of(() -> nowMs[0]))) {
       node.allowHelpers(threads - 1);
       double freeMs = 0;
       long lastPollMs = nowMs[0];
@@ -112,9 +64,9 @@ public final class FullLinkBenchmark implements Callable<Integer> {
         busyMs[(int) Epochs.at(nowMs[0] - 1)] += tookMs;
         lastPollMs = pauseMs > 0 ? nowMs[0] : lastPollMs;
         nowMs[0] += pauseMs;
-        if (coordinator.stats.getEpoch() > shown || Epochs.at(nowMs[0]) > shown + 2) {
+        if (coordinator.stats().getEpoch() > shown || Epochs.at(nowMs[0]) > shown + 2) {
           shown++;
-          print(shown, link.packets(), busyMs[shown], backlogMs[shown], coordinator.stats);
+          print(shown, link.packets(), busyMs[shown], backlogMs[shown], coordinator.stats());
         }
       }
     }
@@ -137,91 +89,5 @@ public final class FullLinkBenchmark implements Callable<Integer> {
                     stats.getCountersNeeded(),
                     stats.getReportBytes() / 1_000,
                     stats.getThrottled()));
-  }
-
-  /** The other end of the switch's connection, in memory, with the coordinators' real tuner. */
-  private static final class Coordinator implements Connection, Connection.Dialer {
-    /** The switch hears of the network this often, and this late, as on a real cluster. */
-    private static final int TUNING_INTERVAL_MS = 200;
-
-    private static final int MOST_STAND_INS = 16;
-
-    private final Plan plan;
-    private final double likeSwitches;
-    private final List<Progress> unheard = new ArrayList<>();
-    private final Set<Long> local;
-    private final Tuner tuner = new Tuner();
-    private @Nullable Listener listener;
-    private StatsMessage stats = StatsMessage.getDefaultInstance();
-    private @Nullable Tuning due;
-    private long spokeMs;
-    private long frames;
-    private final FrameFragments fragments = new FrameFragments();
-
-    /**
-     * @param likeSwitches the fleet's traffic over this switch's
-     */
-    Coordinator(Plan plan, double likeSwitches) {
-      this.likeSwitches = likeSwitches;
-      this.plan = plan;
-      local = StandaloneSwitch.localMeasurements(plan);
-      tuner.setPlan(plan);
-    }
-
-    @Override
-    public Connection dial(String address, Listener from) {
-      listener = from;
-      return this;
-    }
-
-    @Override
-    public void send(byte[] message) {
-      byte[] whole = fragments.reassemble(message);
-      if (whole == null || Messages.isFrame(whole)) {
-        frames += whole == null ? 0 : 1;
-        return;
-      }
-      Upstream upstream = Messages.parseControl(message, Upstream.parser());
-      if (upstream.hasProgress()) {
-        unheard.add(upstream.getProgress());
-      }
-      if (upstream.hasStats() && !upstream.getStats().getForecast()) {
-        stats = upstream.getStats();
-      }
-    }
-
-    void speak(long nowMs) {
-      if (listener == null || nowMs < spokeMs + TUNING_INTERVAL_MS) {
-        return;
-      }
-      long epoch = Epochs.at(nowMs);
-      Downstream.Builder news =
-          Downstream.newBuilder()
-              .setServing(true)
-              .setProbed(true)
-              .setAcknowledged(frames)
-              .setWindowStart(epoch)
-              .setPlanWatermarkEpoch(epoch + 1);
-      if (due == null) {
-        listener.opened(this, new Identity(Identity.Role.COORDINATOR, "lab", BigInteger.ONE));
-        news.setPlan(PlanCodec.update(plan, 0, 0));
-      } else {
-        news.setTuning(due.toByteString());
-      }
-      spokeMs = nowMs;
-      int standIns = Math.min(MOST_STAND_INS, plan.switches());
-      for (Progress progress : unheard) {
-        for (int id = 0; id < standIns; id++) {
-          tuner.hearSwitch(
-              id, StandaloneSwitch.ofStandIn(local, progress, id, likeSwitches / standIns));
-        }
-      }
-      unheard.clear();
-      due = tuner.tuning(nowMs);
-      listener.received(this, Messages.control(news.build()));
-    }
-
-    @Override
-    public void close() {}
   }
 }
