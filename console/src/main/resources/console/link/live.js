@@ -17,8 +17,8 @@ const REDRAW_AFTER_MS = 60;
 const CATCH_UP_MS = 2000;
 /** An answer is due 3 s after the close. The rest allows for the way to the browser. */
 const OVERDUE_MS = 4000;
-/** A revision comes at most 40 s after the close, and a little sooner or later than the one before it. */
-const REVISED_EPOCHS = 10;
+/** A revision comes at most 100 s after the close, and a little sooner or later than the one before it. */
+const REVISED_EPOCHS = 22;
 const REVISION_JITTER_MS = 1000;
 
 const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, refusal: null, trouble: null, catchingUp: true });

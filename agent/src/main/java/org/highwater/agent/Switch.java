@@ -47,9 +47,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   /** How often it looks for the plan or the tuning that it waits for. Chosen by judgement. */
   private static final int WAITING_POLL_MS = 50;
 
-  /** A switch that is further behind than this skips ahead: nobody would take its reports. */
-  private static final int HOPELESS_MS = Epochs.LATE_REPORT_MS + 2 * Epochs.LENGTH_MS;
-
   /**
    * The meter hears of the backlog this often, by the records' time. The uplink sends about 6 kB
    * meanwhile.
@@ -345,7 +342,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (now < Epochs.startMs(epoch) || plan.get() == Plan.NONE) {
       return false;
     }
-    long earliest = Math.max(plan.get().validFromEpoch(), Epochs.at(now - HOPELESS_MS));
+    // Nobody would take the reports of an earlier epoch.
+    long revisable = Epochs.at(now) - Epochs.revisableEpochs(source.holding().longestWaitMs());
+    long earliest = Math.max(plan.get().validFromEpoch(), revisable);
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);

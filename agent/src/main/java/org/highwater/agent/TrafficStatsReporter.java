@@ -129,6 +129,7 @@ final class TrafficStatsReporter {
 
   private boolean offer(StatsMessage.Builder stats) {
     stats.setLackingFields(source.lackingFields());
+    stats.setLongestWaitMs(source.holding().longestWaitMs());
     return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
   }
 }

@@ -3,8 +3,8 @@ import { get, pause } from '../../link/api.js';
 import { closedEpoch, digest } from '../../link/live.js';
 import { useEffect, useMemo, useState } from '../../view.js';
 
-/** An epoch takes revisions for a minute. A hidden tab misses their news, so it is read again until then. */
-const OPEN_EPOCHS = 14;
+/** An epoch takes revisions for up to 100 s. A hidden tab misses their news, so it is read again until then. */
+const OPEN_EPOCHS = 22;
 const REREAD_AFTER_EPOCHS = 4;
 const RETRY_MS = 2000;
 

@@ -12,11 +12,6 @@ import org.highwater.traffic.export.Protocol;
 
 /** Checks the options of a source of exports, and fills in their defaults. */
 public final class ExportSettings {
-  /** The usual inactive timeout of routers, and the longest active timeout that the docs advise. */
-  private static final int USUAL_TIMEOUT_MS = 15_000;
-
-  /** An exporter notices a timeout at its next scan. softflowd was measured to take up to 2 s. */
-  private static final int EXPIRY_SCAN_MS = 2_000;
 
   private static final List<Prefix> THIS_HOST =
       List.of(new Prefix(false, 0, 127L << 24, 8), new Prefix(true, 0, 1, 128));
@@ -55,7 +50,8 @@ public final class ExportSettings {
             + " that are written at once, add 'sampling_rate: 1, export_delay_ms: 250' to the source."
             + " For a flow cache, give its timeout as active_timeout_ms");
     boolean hasNoFlowCache =
-        options.exports().activeTimeoutMs() == 0 && options.exportDelayMsOr(0) < EXPIRY_SCAN_MS;
+        options.exports().activeTimeoutMs() == 0
+            && options.exportDelayMsOr(0) < CollectorSettings.EXPIRY_SCAN_MS;
     return settings(Protocol.FLOWS, options, maxSamplingRate, hasNoFlowCache);
   }
 
@@ -92,9 +88,9 @@ public final class ExportSettings {
     Exports exports = options.exports();
     boolean flows = protocol == Protocol.FLOWS;
     int flowDelayMs =
-        Math.min(
-            SourceOptions.MAX_EXPORT_DELAY_MS,
-            Math.max(USUAL_TIMEOUT_MS, exports.activeTimeoutMs()) + EXPIRY_SCAN_MS);
+        (int)
+            CollectorSettings.holdMs(
+                Math.max(CollectorSettings.USUAL_TIMEOUT_MS, exports.activeTimeoutMs()));
     return new CollectorSettings(
         protocol,
         exports.exporters().isEmpty()
@@ -103,7 +99,7 @@ public final class ExportSettings {
         options.edges(),
         exports.stampByArrival() || !flows,
         options.exportDelayMsOr(flows ? flowDelayMs : 0),
-        options.exportDelayMsOr(flows ? SourceOptions.MAX_EXPORT_DELAY_MS : 0),
+        options.exportDelayMsOr(flows ? CollectorSettings.MAX_DELAY_MS : 0),
         exports.activeTimeoutMs() > 0 || options.exportDelayMs() != null,
         exports.repeatsFlowStart() ? exports.activeTimeoutMs() : 0,
         exports.trustSilence(),

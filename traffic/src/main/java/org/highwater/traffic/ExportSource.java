@@ -120,7 +120,10 @@ final class ExportSource implements RecordSource {
   @Override
   public Holding holding() {
     return new Holding(
-        collector.delayMs(), collector.bufferedBytes(), collector.bufferLimitBytes());
+        collector.delayMs(),
+        settings.longestWaitMs(),
+        collector.bufferedBytes(),
+        collector.bufferLimitBytes());
   }
 
   @Override

@@ -26,6 +26,9 @@ final class PipeSource implements RecordSource {
   /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
   private static final int CAPTURE_DELAY_MS = 250;
 
+  /** Leaves a few seconds of the 30 in which its report still gets into a revision. */
+  private static final int LONGEST_CAPTURE_DELAY_MS = 25_000;
+
   /** Opening a named pipe waits for its writer, so the reading thread does it. */
   interface Opener {
     InputStream open() throws IOException;
@@ -96,6 +99,10 @@ final class PipeSource implements RecordSource {
       throw new UnsuitableInputException(
           "a tcpdump or dumpcap on this host hides drops and merged packets; leave it out, and set 'from: capture://%s'"
               .formatted(cards));
+    }
+    if (options.exportDelayMsOr(0) > LONGEST_CAPTURE_DELAY_MS) {
+      throw new UnsuitableInputException(
+          "a capture's export_delay_ms must be at most " + LONGEST_CAPTURE_DELAY_MS);
     }
     if (options.exports().samplingRate() > 1) {
       throw new UnsuitableInputException("a capture is never scaled; leave sampling_rate out");

@@ -12,9 +12,10 @@ public interface RecordSource extends AutoCloseable {
    * What a listener holds back while it waits for an exporter.
    *
    * @param delayMs how long after an epoch's close it waits
+   * @param longestWaitMs the longest that it may come to wait, whatever the exporter does
    */
-  record Holding(long delayMs, long bufferedBytes, long limitBytes) {
-    public static final Holding NOTHING = new Holding(0, 0, 0);
+  record Holding(long delayMs, int longestWaitMs, long bufferedBytes, long limitBytes) {
+    public static final Holding NOTHING = new Holding(0, 0, 0, 0);
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.highwater.traffic.Sources.require;
 
 import java.util.List;
 import org.highwater.core.flow.InputSampling;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +27,6 @@ public record SourceOptions(
 
   /** About 0.5 MB, which is the small fixed input buffer that a switch's budget allows. */
   public static final int DEFAULT_QUEUE_RECORDS = 8_192;
-
-  /** Leaves a few seconds of the 30 in which a report still gets into a revision. */
-  public static final int MAX_EXPORT_DELAY_MS = 25_000;
 
   /** The operator's word that every interface in the input is at the edge. */
   public static final List<String> ALL_INTERFACES = List.of("all");
@@ -73,8 +71,8 @@ public record SourceOptions(
       exporters = List.copyOf(exporters);
       require(samplingRate >= 0, "the sampling rate must be 1 or more");
       require(
-          activeTimeoutMs >= 0 && activeTimeoutMs < MAX_EXPORT_DELAY_MS,
-          "the active timeout must be under " + MAX_EXPORT_DELAY_MS + " ms");
+          activeTimeoutMs >= 0 && activeTimeoutMs < CollectorSettings.MAX_DELAY_MS,
+          "the active timeout must be under " + CollectorSettings.MAX_DELAY_MS + " ms");
       require(
           !repeatsFlowStart || activeTimeoutMs > 0, "repeats_flow_start needs active_timeout_ms");
       require(
@@ -88,8 +86,9 @@ public record SourceOptions(
   public SourceOptions {
     edgeInterfaces = List.copyOf(edgeInterfaces);
     require(
-        exportDelayMs == null || (exportDelayMs >= 0 && exportDelayMs <= MAX_EXPORT_DELAY_MS),
-        "the export delay must be from 0 to " + MAX_EXPORT_DELAY_MS + " ms");
+        exportDelayMs == null
+            || (exportDelayMs >= 0 && exportDelayMs <= CollectorSettings.MAX_DELAY_MS),
+        "the export delay must be from 0 to " + CollectorSettings.MAX_DELAY_MS + " ms");
     require(
         queueRecords >= 512 && queueRecords <= 1 << 20,
         "the queue must hold from 512 to 1048576 records");

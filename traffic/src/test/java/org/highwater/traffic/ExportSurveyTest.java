@@ -59,10 +59,31 @@ class ExportSurveyTest extends ScriptedRouter {
 
   @Test
   void aTimeoutThatIsTooLongIsNamed() {
+    exportLongFlows(120_000, false);
+    assertThat(advice().yaml())
+        .contains("TO FIX: it holds flows for up to 120 s")
+        .doesNotContain("active_timeout_ms:");
+  }
+
+  @Test
+  void aTimeoutOfAMinuteNeedsNoChange() {
     exportLongFlows(60_000, false);
     assertThat(advice().yaml())
-        .contains("TO FIX: it holds flows for up to 60 s")
-        .doesNotContain("active_timeout_ms:");
+        .contains("active_timeout_ms: 60000")
+        .doesNotContain("TO FIX", "sampling_rate:");
+  }
+
+  @Test
+  void aRateThatIsStatedEveryTenMinutesIsPromised() {
+    run(
+        100,
+        ms -> {
+          if (ms == 50) {
+            export(1, OPTIONS, about(149, 1).with(34, 1_000).with(36, 60));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(advice().yaml()).contains("\n  sampling_rate: 1000").doesNotContain("TO FIX");
   }
 
   @Test

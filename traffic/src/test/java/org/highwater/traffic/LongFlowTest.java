@@ -172,7 +172,7 @@ class LongFlowTest extends DrivenCollector {
   void aTimeoutThatIsTooLongLeavesTheSwitchOutAndSaysWhatToSet() {
     export(60_000, 250_000);
     assertThat(bytesOfCompleteEpochs(0, 50)).isEmpty();
-    assertThat(collector.problem(40)).contains("up to 60 s", "timeouts to 15 s or less");
+    assertThat(collector.problem(40)).contains("up to 60 s", "timeouts to 60 s or less");
   }
 
   @Test

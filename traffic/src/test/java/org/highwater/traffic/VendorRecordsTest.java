@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
@@ -17,24 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Records as real routers and the specifications lay them out. */
 class VendorRecordsTest extends ScriptedRouter {
-  /** As softflowd did with seven flows: a record every 2 s, and then one that is 1.7 s late. */
-  @Test
-  void aProbeThatMissesItsScanSpoilsTheOpenEpochs() {
-    delayMs = 17_000;
-    run(
-        120,
-        ms -> {
-          long dueMs = ms == 61_750 ? 60_050 : ms;
-          if (ms > 12_000 && ms != 60_050 && dueMs % 2_000 == 50) {
-            export(1, FLOWS, packets(VICTIM, 2_000).from(dueMs - 11_000, dueMs - 9_000));
-          }
-        });
-    assertMissing(11, "exporter_stalls");
-    assertMissing(12, "exporter_stalls");
-    assertThat(counted(6, VICTIM)).isEqualTo(5_000);
-    assertThat(counted(13, VICTIM)).isEqualTo(5_000);
-  }
-
   private static final String SEGMENT = "2001:db8:1:2:3:4:5:6";
   private static final byte[] FRAME = Frames.ethernet(Frames.TCP_V4, 0x800);
 
@@ -444,5 +427,39 @@ class VendorRecordsTest extends ScriptedRouter {
 
     assertMissing(3, "sets_unusable");
     assertThat(counted(4, "198.51.100.2")).isEqualTo(50);
+  }
+
+  /** As softflowd did with seven flows: a record every 2 s, and then one that is 1.7 s late. */
+  @Test
+  void aProbeThatMissesItsScanSpoilsTheOpenEpochs() {
+    delayMs = 17_000;
+    run(
+        120,
+        ms -> {
+          long dueMs = ms == 61_750 ? 60_050 : ms;
+          if (ms > 12_000 && ms != 60_050 && dueMs % 2_000 == 50) {
+            export(1, FLOWS, packets(VICTIM, 2_000).from(dueMs - 11_000, dueMs - 9_000));
+          }
+        });
+    assertMissing(11, "exporter_stalls");
+    assertMissing(12, "exporter_stalls");
+    assertThat(counted(6, VICTIM)).isEqualTo(5_000);
+    assertThat(counted(13, VICTIM)).isEqualTo(5_000);
+  }
+
+  /** Nokia's l2-ip template names only physical ports. */
+  @Test
+  void physicalPortsStandInForInterfacesOnceTheListIsSeenToNameThem() {
+    LongConsumer twoPorts =
+        ms -> export(1, FLOWS, flow(VICTIM, 1).with(252, 7), flow(OTHER, 1).with(252, 8));
+    edges = new EdgeInterfaces(List.of("7"));
+    run(30, twoPorts);
+    assertThat(counted(3, VICTIM)).isEqualTo(50);
+    assertThat(counted(3, OTHER)).isZero();
+    assertThat(givenInterfaces).containsOnly(7);
+
+    edges = new EdgeInterfaces(List.of("1007"));
+    run(30, twoPorts);
+    assertMissing(3, "records_unknown_interface");
   }
 }

@@ -22,6 +22,7 @@ import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
 
 /**
  * Follows each query's matching traffic, as its answers state it, and finds the envelopes that
@@ -51,7 +52,7 @@ final class EnvelopeGrowth {
   private static final int RETRY_EPOCHS = 12;
 
   /** A revision comes at most this long after its epoch. */
-  private static final int REVISION_EPOCHS = 8;
+  private static final int REVISION_EPOCHS = Epochs.MAX_REVISABLE_EPOCHS;
 
   private record Heard(MatchedTraffic seen, boolean revision, int contributors) {
     /** Switches that wait for flow exports are only in revisions, and their traffic counts too. */

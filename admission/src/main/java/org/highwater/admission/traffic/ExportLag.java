@@ -25,7 +25,7 @@ public final class ExportLag {
   /** A switch's traffic is that of the busiest of so many epochs. */
   private static final int PEAK_EPOCHS = 3;
 
-  private static final int KEPT_EPOCHS = 2 * Epochs.LATE_REPORT_MS / Epochs.LENGTH_MS;
+  private static final int KEPT_EPOCHS = Epochs.MAX_REVISABLE_EPOCHS + PEAK_EPOCHS;
 
   private record Volume(long records, long packets, long bytes, long flows, long addressPairs) {
     static Volume of(TrafficStats stats) {

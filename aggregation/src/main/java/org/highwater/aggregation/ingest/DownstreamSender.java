@@ -233,7 +233,7 @@ final class DownstreamSender {
     long behindMs =
         Math.min(
             requireNonNull(session.status).getBehindMs() - session.clockOffsetMs,
-            2L * Epochs.LATE_REPORT_MS);
+            (long) Epochs.MAX_REVISABLE_EPOCHS * Epochs.LENGTH_MS);
     long now = mesh.time().nowMs();
     if (behindMs < LATE_TUNING_STEP_MS || Epochs.at(now - behindMs) == Epochs.at(now)) {
       return tuning;

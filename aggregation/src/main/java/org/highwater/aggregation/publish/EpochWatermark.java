@@ -26,8 +26,8 @@ public final class EpochWatermark {
   /** A switch is told about this many epochs, in the bits of one word. */
   static final int MAX_EPOCHS = Long.SIZE;
 
-  /** Epochs stay open to revisions for this many after their own: 40 s from their close. */
-  static final int REVISABLE_EPOCHS = 8;
+  /** Epochs stay open to revisions for at least this many after their own: 40 s from the close. */
+  static final int REVISABLE_EPOCHS = Epochs.revisableEpochs(0);
 
   /** An epoch that lacks answers when this many more have begun was caught in an outage. */
   private static final int OUTAGE_EPOCHS = REVISABLE_EPOCHS / 2;
@@ -47,6 +47,7 @@ public final class EpochWatermark {
   private final Map<String, Need> peersNeeds = new HashMap<>();
   private final AnswerLog log;
   private final ReportStore store;
+  private int revisableEpochs = REVISABLE_EPOCHS;
   private long windowStart;
   private long firstOpenEpoch;
 
@@ -71,6 +72,16 @@ public final class EpochWatermark {
   public EpochWatermark(AnswerLog log, ReportStore store) {
     this.log = log;
     this.store = store;
+  }
+
+  /** A fleet that waits for flow exports needs more than {@link #REVISABLE_EPOCHS}. */
+  public void setRevisableEpochs(int epochs) {
+    revisableEpochs = epochs;
+  }
+
+  /** A longer window keeps epochs open, and opens none again. */
+  private long firstRevisableIn(long epoch) {
+    return Math.clamp(windowStart, epoch - revisableEpochs, epoch - REVISABLE_EPOCHS);
   }
 
   /** Whether a query that is active in the epoch has no answer for it yet. */
@@ -128,7 +139,7 @@ public final class EpochWatermark {
    * reports keep coming: an outage's epochs are published before the fleet's backlog is all in.
    */
   private long firstNeeded(long currentEpoch) {
-    long usual = currentEpoch - REVISABLE_EPOCHS;
+    long usual = firstRevisableIn(currentEpoch);
     boolean held = currentEpoch <= heldUntilEpoch;
     if (store.takeOldestArrival() < usual && held) {
       heldUntilEpoch = Math.max(heldUntilEpoch, currentEpoch + OUTAGE_EPOCHS);
@@ -138,7 +149,7 @@ public final class EpochWatermark {
     boolean wasAway = currentEpoch - refreshedEpoch > 1;
     wasAway |= !log.inTouch();
     if (overdue > 1 || wasAway) {
-      long start = Math.min(firstOpenEpoch, currentEpoch - 1) - REVISABLE_EPOCHS;
+      long start = firstRevisableIn(Math.min(firstOpenEpoch, currentEpoch - 1));
       awayEpoch = wasAway ? currentEpoch : awayEpoch;
       openWhenAway = wasAway ? start : openWhenAway;
       heldStart = held ? Math.min(heldStart, start) : start;

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** The whole fleet, pieced together from what each coordinator says of its own switches. */
 final class FleetRegistry implements Fleet {
 
+  /** By then a switch that is alive has reconnected after an outage, and sealed an epoch. */
+  private static final int FIRST_STATS_MS = 3 * Epochs.LENGTH_MS;
+
   private record Homes(BitSet switches, long heardMs) {}
 
   private record Named(BitSet switches, long heardMs) {}
@@ -39,6 +42,8 @@ final class FleetRegistry implements Fleet {
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
+  private long startedMs = Long.MAX_VALUE;
+  private volatile int revisableEpochs = Epochs.revisableEpochs(0);
   private long askAtMs = Long.MIN_VALUE;
   private volatile DeviceSet enrolled = DeviceSet.EMPTY;
   private volatile List<Peer> peers = List.of();
@@ -125,6 +130,32 @@ final class FleetRegistry implements Fleet {
         .filter(each -> each.heardMs() >= sinceMs)
         .forEach(each -> switches.or(each.switches()));
     return switches;
+  }
+
+  /**
+   * Works out {@link #revisableEpochs} from the longest wait that any switch states. One that has
+   * yet to state any may be waiting for its first exports.
+   */
+  int refreshRevisableEpochs(Catalog catalog) {
+    startedMs = Math.min(startedMs, clock.monotonicMs());
+    boolean justStarted = clock.monotonicMs() - startedMs < FIRST_STATS_MS;
+    BitSet connected = new BitSet();
+    homes.keySet().forEach(name -> connected.or(switchesAt(name)));
+    int waitMs =
+        catalog.enrolled().stream()
+            .map(
+                id ->
+                    recentStats.longestWaitMs(
+                        id, justStarted || connected.get(id) ? Epochs.LATE_EXPORT_MS : 0))
+            .max()
+            .orElse(0);
+    revisableEpochs = Epochs.revisableEpochs(waitMs);
+    return revisableEpochs;
+  }
+
+  @Override
+  public int revisableEpochs() {
+    return revisableEpochs;
   }
 
   void refresh(Catalog catalog, long windowStart) {

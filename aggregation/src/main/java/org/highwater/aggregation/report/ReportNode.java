@@ -335,6 +335,7 @@ public final class ReportNode {
   }
 
   private void followLog() {
+    watermark.setRevisableEpochs(fleet.refreshRevisableEpochs(catalog));
     watermark.refresh(
         catalog,
         currentEpoch(),

@@ -126,6 +126,11 @@ final class TrafficStatsHistory {
     return clockOffsetsMs.getOrDefault(device, 0L);
   }
 
+  int longestWaitMs(int device, int ifUnheardMs) {
+    Heard heard = bySwitch.get(device);
+    return heard == null ? ifUnheardMs : heard.newest().getLongestWaitMs();
+  }
+
   Heard of(int device) {
     return bySwitch.getOrDefault(device, Heard.NOTHING);
   }

@@ -43,7 +43,7 @@ import org.highwater.wire.message.Tuning;
  * thread.
  */
 public final class Tuner {
-  private static final int EPOCHS_KEPT = 9;
+  private static final int EPOCHS_AHEAD = 9;
 
   /** Switches tell their progress only now and then, so a forecast may fall only this fast. */
   private static final double FORECAST_KEPT = 0.97;
@@ -182,7 +182,7 @@ public final class Tuner {
   }
 
   private boolean isKept(long some) {
-    return some > epoch - EPOCHS_KEPT && some < epoch + EPOCHS_KEPT;
+    return some >= epoch - Epochs.MAX_REVISABLE_EPOCHS && some < epoch + EPOCHS_AHEAD;
   }
 
   private Epoch at(long some) {
@@ -228,7 +228,7 @@ public final class Tuner {
   public Tuning tuning(long unixMs) {
     if (Epochs.at(unixMs) != epoch) {
       epoch = Epochs.at(unixMs);
-      epochs.headMap(epoch - EPOCHS_KEPT).clear();
+      epochs.headMap(epoch - Epochs.MAX_REVISABLE_EPOCHS - 1).clear();
       bySwitch.values().removeIf(ofSwitch -> !isKept(ofSwitch.epoch()));
       lastEpoch = fleet;
     }

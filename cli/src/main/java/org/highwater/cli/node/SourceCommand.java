@@ -43,7 +43,7 @@ public final class SourceCommand {
     @Option(
         names = "--for",
         paramLabel = "DURATION",
-        defaultValue = "60s",
+        defaultValue = "130s",
         converter = Durations.class,
         description =
             "How long to watch: at least twice the time between the router's templates. Default: ${DEFAULT-VALUE}.")

@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * coordinator can carry on from {@link #progress} with the same result.
  */
 final class RevisionFollower {
-  /** A report may be 30 s late, and its revision may take another 10 s. */
-  static final int OPEN_EPOCHS = (Epochs.LATE_REPORT_MS + 10_000) / Epochs.LENGTH_MS;
 
   /** After an outage, switches are asked for the reports of this many epochs at once. */
   static final int REVISED_EPOCHS = 64;
@@ -51,6 +49,7 @@ final class RevisionFollower {
   private final NavigableMap<Long, Integer> openRevisions = new TreeMap<>();
   private final Map<Long, Answer> parsed = new HashMap<>();
   private @Nullable DeviceSet awaited;
+  private long lateRevisionEpoch;
 
   /**
    * @param lastEpoch of the rule or of its query, whichever ends first
@@ -61,6 +60,8 @@ final class RevisionFollower {
     this.stored = stored;
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
+    lateRevisionEpoch =
+        Math.max(from.getLateRevisionEpoch(), rule.getAwaitsExports() ? firstEpoch : 0);
     from.getRevisedEpochsList().forEach(one -> noteFinal(one.getEpoch(), one.getRevision()));
     from.getOpenEpochsList()
         .forEach(open -> openRevisions.put(open.getEpoch(), open.getRevision()));
@@ -77,7 +78,8 @@ final class RevisionFollower {
   }
 
   AlertProgress.Builder progress() {
-    AlertProgress.Builder progress = tracker.progress().toBuilder();
+    AlertProgress.Builder progress =
+        tracker.progress().toBuilder().setLateRevisionEpoch(lateRevisionEpoch);
     openRevisions.forEach(
         (epoch, revision) ->
             progress.addOpenEpochs(OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
@@ -98,6 +100,10 @@ final class RevisionFollower {
   List<Alert> accept(Answer answer) {
     if (answer.revision() > 0 && awaited != null) {
       awaited = awaited.plus(answer.contributors());
+    }
+    long newestEpoch = openRevisions.isEmpty() ? nextEpoch() - 1 : openRevisions.lastKey();
+    if (answer.revision() > 0 && newestEpoch >= answer.epoch() + Epochs.revisableEpochs(0)) {
+      lateRevisionEpoch = Math.max(lateRevisionEpoch, answer.epoch());
     }
     if (answer.epoch() < nextEpoch()) {
       noteFinal(answer.epoch(), answer.revision());
@@ -130,7 +136,7 @@ final class RevisionFollower {
 
   /** Whether a revision could still add a switch to one of the last answers. */
   boolean lacksSwitchesAtTheEnd() {
-    for (long epoch = lastEpoch; epoch >= lastEpoch - OPEN_EPOCHS; epoch--) {
+    for (long epoch = lastEpoch; epoch >= lastEpoch - openEpochs(); epoch--) {
       Answer answer = epoch < nextEpoch() ? latestFinal(epoch) : open(epoch);
       if (answer != null && !answer.missing().isEmpty()) {
         return true;
@@ -141,13 +147,13 @@ final class RevisionFollower {
 
   /** Whether it has caught up with the answers that can have been final by now. */
   boolean isCurrentAt(long presentEpoch) {
-    return nextEpoch() >= presentEpoch - OPEN_EPOCHS - 2;
+    return nextEpoch() >= presentEpoch - openEpochs() - 2;
   }
 
-  /** The keys that the answers of the last 40 s list, as far as those are still open. */
+  /** The keys that revisable answers list, as far as those are still open. */
   Set<String> keysOpenAt(long presentEpoch) {
     Set<String> keys = new HashSet<>();
-    for (long epoch : openRevisions.tailMap(presentEpoch - OPEN_EPOCHS).keySet()) {
+    for (long epoch : openRevisions.tailMap(presentEpoch - openEpochs()).keySet()) {
       Answer answer = open(epoch);
       if (answer != null) {
         answer.keys().forEach(listed -> keys.add(tracker.keyOf(listed)));
@@ -173,7 +179,14 @@ final class RevisionFollower {
   private boolean isFinal(Answer answer) {
     return answer.missing().isEmpty()
         || (awaited != null && !awaited.isEmpty() && answer.missing().intersect(awaited).isEmpty())
-        || openRevisions.lastKey() >= answer.epoch() + OPEN_EPOCHS;
+        || openRevisions.lastKey() >= answer.epoch() + openEpochs();
+  }
+
+  /** How long a revision is waited for: longer while slow exports have lately needed that. */
+  private int openEpochs() {
+    return lateRevisionEpoch > 0 && nextEpoch() <= lateRevisionEpoch + Epochs.MAX_REVISABLE_EPOCHS
+        ? Epochs.MAX_REVISABLE_EPOCHS
+        : Epochs.revisableEpochs(0);
   }
 
   private void noteFinal(long epoch, int revision) {

@@ -26,7 +26,7 @@ class RevisionFollowerTest {
       QueryText.parse("SELECT dst_port HAVING bytes > 100 WITHIN 10%");
   private static final Query SHARE =
       QueryText.parse("SELECT dst_port HAVING bytes > 10% WITHIN 10%");
-  private static final int DELAY_EPOCHS = 4;
+
   private static final AlertRule RULE =
       AlertRule.newBuilder()
           .setOnKeys(true)
@@ -36,6 +36,7 @@ class RevisionFollowerTest {
           .build();
 
   private final Map<List<Long>, Answer> published = new HashMap<>();
+  private int delayEpochs = 4;
 
   private static Answer answer(
       long epoch, int revision, String contributors, double threshold, double estimate) {
@@ -88,7 +89,7 @@ class RevisionFollowerTest {
       List<Alert> alerts =
           new ArrayList<>(
               publish(follower, answer(now, 0, first, isShare ? 10 : 100, promptBytes)));
-      int old = now - DELAY_EPOCHS;
+      int old = now - delayEpochs;
       if (old >= 0 && delayed.charAt(old) != '?') {
         double bytes =
             (prompt.charAt(old) != 'x' ? 0 : isShare ? 50 : 200)
@@ -107,6 +108,34 @@ class RevisionFollowerTest {
   void aKeyThatOnlyRevisionsListIsOneIncident() {
     assertThat(newsOf(ABSOLUTE, "................", "..xxxxxx........"))
         .containsExactly("7 key firing", "13 key resolved");
+  }
+
+  @Test
+  void soItIsIfTheyComeNinetySecondsLate() {
+    delayEpochs = 18;
+    assertThat(newsOf(ABSOLUTE, ".".repeat(50), ".".repeat(22) + "xxxxxx" + ".".repeat(22)))
+        .containsExactly("41 key firing", "47 key resolved");
+  }
+
+  @Test
+  void aNewRuleOfAFleetWithSlowExportsIsNotDegradedAcrossChangesOfLeader() {
+    AlertRule rule = RULE.toBuilder().setFirstEpoch(100).setAwaitsExports(true).build();
+    AlertProgress progress = AlertProgress.newBuilder().setNextEpoch(100).build();
+    for (long now = 100; now < 200; now++) {
+      RevisionFollower leader =
+          new RevisionFollower(
+              rule,
+              ABSOLUTE,
+              progress,
+              Long.MAX_VALUE,
+              (epoch, revision) -> published.get(List.of(epoch, (long) revision)));
+      assertThat(publish(leader, answer(now, 0, "", 100, 0))).isEmpty();
+      if (now >= 118) {
+        assertThat(publish(leader, answer(now - 18, 1, "0-1", 100, 0))).isEmpty();
+      }
+      assertThat(leader.isCurrentAt(now + 1)).isTrue();
+      progress = leader.progress().build();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.highwater.core.catalog;
 import java.util.List;
 import java.util.Map;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /** What this coordinator knows about switches and its peers right now. Safe for any thread. */
@@ -88,6 +89,11 @@ public interface Fleet {
   /** What the disks of a majority of the voters have room for. */
   default DiskRoom diskRoom() {
     return DiskRoom.AMPLE;
+  }
+
+  /** For how many epochs after its own an epoch takes revisions, outages apart. */
+  default int revisableEpochs() {
+    return Epochs.revisableEpochs(0);
   }
 
   /** The first epoch whose reports are still taken for revisions; 0 if there is no such limit. */

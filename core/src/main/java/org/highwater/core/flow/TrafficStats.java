@@ -98,6 +98,6 @@ public record TrafficStats(
     return epoch
         >= currentEpoch
             - FRESH_EPOCHS
-            - Math.min(input.delayMs(), Epochs.LATE_REPORT_MS) / Epochs.LENGTH_MS;
+            - Math.min(input.delayMs(), Epochs.LATE_EXPORT_MS) / Epochs.LENGTH_MS;
   }
 }

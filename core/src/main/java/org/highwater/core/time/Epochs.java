@@ -10,8 +10,17 @@ public final class Epochs {
   /** Reports that arrive up to this long after the close are promised a place in a revision. */
   public static final int LATE_REPORT_MS = 30_000;
 
+  /** The same for a switch that waits for a router's flow exports. */
+  public static final int LATE_EXPORT_MS = 90_000;
+
+  /** A late report is in a revision within this long. */
+  private static final int REVISION_MS = 10_000;
+
   /** A forecast from less of an epoch than this would be mostly noise. Chosen by judgement. */
   public static final int MIN_FORECAST_MS = 250;
+
+  /** The most that {@link #revisableEpochs} gives. */
+  public static final int MAX_REVISABLE_EPOCHS = revisableEpochs(LATE_EXPORT_MS);
 
   private Epochs() {}
 
@@ -28,6 +37,12 @@ public final class Epochs {
    */
   public static double forecastFactor(int elapsedMs, int minElapsedMs) {
     return (double) LENGTH_MS / Math.max(minElapsedMs, elapsedMs);
+  }
+
+  /** For how many epochs after its own an epoch takes revisions, if a source may wait this long. */
+  public static int revisableEpochs(long sourceWaitMs) {
+    return Math.ceilDiv(
+        Math.clamp(sourceWaitMs, LATE_REPORT_MS, LATE_EXPORT_MS) + REVISION_MS, LENGTH_MS);
   }
 
   public static long at(long unixMs) {

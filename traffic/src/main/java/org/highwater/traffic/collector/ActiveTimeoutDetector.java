@@ -3,7 +3,6 @@ package org.highwater.traffic.collector;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.SourceOptions;
 
 /**
  * Finds evidence that an exporter has a short active timeout (RFC 5470, section 5.1.1): two records
@@ -54,7 +53,7 @@ public final class ActiveTimeoutDetector {
         && Math.abs(lengthMs - lengthsMs[slot]) <= LENGTH_TOLERANCE_MS) {
       return true;
     }
-    boolean overdue = endMs - endsMs[slot] > SourceOptions.MAX_EXPORT_DELAY_MS;
+    boolean overdue = endMs - endsMs[slot] > CollectorSettings.MAX_DELAY_MS;
     if (lengthsMs[slot] == 0 || overdue || (same && gapMs >= -MAX_GAP_MS)) {
       flows[slot] = flow;
       endsMs[slot] = endMs;

@@ -2,6 +2,7 @@ package org.highwater.traffic.collector;
 
 import java.util.List;
 import org.highwater.core.query.Prefix;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.export.Protocol;
 
@@ -35,4 +36,26 @@ public record CollectorSettings(
     long bufferBytes,
     int streams,
     boolean ipv4Only,
-    boolean writesTrains) {}
+    boolean writesTrains) {
+  /** Leaves a few seconds of the 90 in which a report still gets into a revision. */
+  public static final int MAX_DELAY_MS = Epochs.LATE_EXPORT_MS - 5_000;
+
+  /** The usual inactive timeout of routers. */
+  public static final int USUAL_TIMEOUT_MS = 15_000;
+
+  /** An exporter notices a timeout at its next scan. softflowd was measured to take up to 2 s. */
+  public static final int EXPIRY_SCAN_MS = 2_000;
+
+  /** How long an exporter with this timeout may hold traffic. A Huawei router with 60 s took 71. */
+  public static long holdMs(long timeoutMs) {
+    long scanMs = timeoutMs <= USUAL_TIMEOUT_MS ? EXPIRY_SCAN_MS : timeoutMs / 5;
+    return Math.min(timeoutMs + scanMs, Math.max(timeoutMs, MAX_DELAY_MS));
+  }
+
+  /** The longest after its close that an epoch may stay open, whatever the exporter does. */
+  public int longestWaitMs() {
+    return protocol == Protocol.FLOWS || delayMs > USUAL_TIMEOUT_MS
+        ? ExportDelay.LONGEST_WAIT_MS
+        : Epochs.LATE_REPORT_MS;
+  }
+}

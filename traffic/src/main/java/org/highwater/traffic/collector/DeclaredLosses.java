@@ -25,6 +25,8 @@ final class DeclaredLosses {
   /** A statement may come this much later than its last interval suggests. */
   private static final int JITTER_MS = 1_000;
 
+  private static final int USUAL_INTERVAL_MS = 29_000;
+
   /** Options can be an hour apart. */
   private static final int FORGOTTEN_AFTER_MS = 2 * 3_600_000;
 
@@ -64,7 +66,7 @@ final class DeclaredLosses {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
     }
     if (last != null || byScope.size() < MAX_SCOPES) {
-      long intervalMs = last == null ? ExportDelay.LONGEST_WAIT_MS : arrivedMs - last.arrivedMs();
+      long intervalMs = last == null ? USUAL_INTERVAL_MS : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
     }
   }
@@ -102,10 +104,12 @@ final class DeclaredLosses {
             .anyMatch(
                 each ->
                     drainedMs - each.arrivedMs()
-                        < MISSED_STATEMENTS
-                            * Math.max(each.intervalMs(), ExportDelay.LONGEST_WAIT_MS));
+                        < MISSED_STATEMENTS * Math.max(each.intervalMs(), USUAL_INTERVAL_MS));
     return losing
-        ? new Doubt(Counter.EXPORTER_DECLARED_LOSSES, "the router", ExportDelay.LONGEST_WAIT_MS)
+        ? new Doubt(
+            Counter.EXPORTER_DECLARED_LOSSES,
+            "the router",
+            Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()))
         : null;
   }
 

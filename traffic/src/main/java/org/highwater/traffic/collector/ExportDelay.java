@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import java.util.function.LongSupplier;
+import org.highwater.core.time.Epochs;
 
 /** How long a listener waits after an epoch's close, for its records and for a silent stream. */
 final class ExportDelay {
@@ -10,11 +11,11 @@ final class ExportDelay {
    */
   static final int SILENCE_GRACE_MS = 3_000;
 
-  /**
-   * No epoch is waited for longer, which leaves a second for its report to get into a revision.
-   * With one flow softflowd speaks every 12 s, and so needs all of this after the usual 17 s.
-   */
-  static final int LONGEST_WAIT_MS = 29_000;
+  /** No epoch is waited for longer, which leaves a second for its report to get into a revision. */
+  static final int LONGEST_WAIT_MS = Epochs.LATE_EXPORT_MS - 1_000;
+
+  /** With one flow and a timeout of 10 s, softflowd speaks every 12 s. */
+  private static final int QUIET_GRACE_MS = 12_000;
 
   /**
    * A record that was slow after a silence may show a stall and not a habit, so it raises the delay
@@ -43,7 +44,12 @@ final class ExportDelay {
   long patienceMs() {
     return isFixed() && !settings.trustSilence()
         ? settings.delayMs() + SILENCE_GRACE_MS
-        : LONGEST_WAIT_MS;
+        : Math.clamp(delayMs + QUIET_GRACE_MS, Epochs.LATE_REPORT_MS - 1_000, LONGEST_WAIT_MS);
+  }
+
+  /** The same for a stream of flows that has fallen idle, and may speak only once a minute. */
+  long idlePatienceMs() {
+    return isFixed() ? patienceMs() : LONGEST_WAIT_MS;
   }
 
   /** Waits for an exporter that holds traffic this long. False if that is needless or too long. */

@@ -126,7 +126,7 @@ final class FlowIntake extends StreamIntake {
     if (hasOnlySamples()) {
       return samples.silence(drainedMs);
     }
-    long patienceMs = router.delay.patienceMs();
+    long patienceMs = carriesFlows ? router.delay.idlePatienceMs() : router.delay.patienceMs();
     if (arrival.earliestMs() >= router.dueMs()) {
       // It has been heard in time, so the rest may be on its way.
       patienceMs = Math.min(patienceMs + LONGEST_TRANSIT_MS, ExportDelay.LONGEST_WAIT_MS);
@@ -149,7 +149,10 @@ final class FlowIntake extends StreamIntake {
       return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
     }
     long epoch = epochs.first();
-    long endMs = Math.max(Epochs.closeMs(epoch), losses.latestEndMs(epoch));
+    long closeMs = Epochs.closeMs(epoch);
+    // With a long timeout, no options may follow the last flow in time. Those since the close do.
+    boolean timeIsUp = drainedMs >= closeMs + ExportDelay.LONGEST_WAIT_MS;
+    long endMs = timeIsUp ? closeMs : Math.max(closeMs, losses.latestEndMs(epoch));
     if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), endMs, settings.samplingRate())) {
       return new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, id, ExportDelay.LONGEST_WAIT_MS);
     }
@@ -256,6 +259,7 @@ final class FlowIntake extends StreamIntake {
       router.repeatedStarts = new RepeatedStarts(timeouts.statedMs(), nowMs);
       // Its earlier records only seemed late.
       router.holdsTooLongUntilMs = nowMs;
+      timeouts.forgetShownHold();
     }
     return RepeatedStarts.UNKNOWN;
   }

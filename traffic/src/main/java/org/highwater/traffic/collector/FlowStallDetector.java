@@ -56,6 +56,7 @@ final class FlowStallDetector {
   private double usualPerMs;
   private boolean beyondChance;
   private boolean scanWasLate;
+  private boolean isHabit;
   private long datagramsSince;
 
   /** Whether the last datagram is the first to show that the stream has its old pace again. */
@@ -85,6 +86,10 @@ final class FlowStallDetector {
     long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
     backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
+      isHabit =
+          gapMs > LONG_SILENCE_MS
+              && silenceMs > gapMs / 2
+              && lastMs < settledMs + SCAN_MS + LONG_SILENCE_MS;
       // A backlog may itself come in fits and starts.
       silenceMs = gapMs + (lastMs < settledMs + BACKLOG_MS ? silenceMs : 0);
       silentFromMs = lastMs;
@@ -125,6 +130,11 @@ final class FlowStallDetector {
     return firstRecordByMs;
   }
 
+  /** Whether the last long silence followed on another, as those of a probe on a slow link do. */
+  boolean isHabit() {
+    return isHabit;
+  }
+
   /** Whether the exporter has not once been quiet since this time. */
   boolean wasAudibleSince(long timeMs) {
     return timeMs >= audibleSinceMs;
@@ -146,6 +156,9 @@ final class FlowStallDetector {
             && ageMs > agesMs.get() + LATE_SCAN_MS
             && ageMs - silenceMs <= agesMs.get();
     if (mistimed || ((explained || missedScan) && startMs <= resumedMs)) {
+      if (isHabit) {
+        agesMs.add(ageMs, lastMs);
+      }
       return stalled();
     }
     agesMs.add(ageMs, lastMs);

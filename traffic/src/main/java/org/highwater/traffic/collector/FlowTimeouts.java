@@ -3,7 +3,6 @@ package org.highwater.traffic.collector;
 import java.util.Locale;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
-import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
@@ -54,6 +53,10 @@ final class FlowTimeouts {
     return statedTimeout && statedHoldMs <= router.delay.ms() ? (int) statedHoldMs : 0;
   }
 
+  void forgetShownHold() {
+    shownHoldMs = 0;
+  }
+
   boolean areKnown() {
     return statedTimeout || showedTimeout || settings.timeoutStated();
   }
@@ -85,23 +88,28 @@ final class FlowTimeouts {
   void checkAge(RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
     ExportDelay delay = router.delay;
     long ageMs = arrival.earliestMs() - startMs;
+    boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
     boolean heldUp = stalls.heldUp(startMs, ageMs, delay.ms());
     boolean showsTimeout = lookForTimeout(one, startMs, endMs, endReason, arrival);
     if (!heldUp && stalls.wasAudibleSince(startMs)) {
       alwaysWaitFor(ageMs);
-    } else if (!heldUp && !showsTimeout) {
+    } else if (heldUp ? stalls.isHabit() : !showsTimeout) {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
     boolean finalized = Epochs.at(startMs) < epochs.first();
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());
-    } else if (ageMs > (finalized ? delay.ms() : SourceOptions.MAX_EXPORT_DELAY_MS)) {
+    } else if (ageMs > (finalized ? delay.ms() : CollectorSettings.MAX_DELAY_MS)) {
       rejectLateExporter(ageMs, 2 * ageMs, arrival);
     } else if (finalized) {
       router.counters.add(Counter.RECORDS_LATE);
     }
     if (finalized) {
-      epochs.losses().markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);
+      // Such a record may only repeat its flow's first start, and would then be spread too thinly.
+      long last = longerThanEver ? Epochs.at(endMs) : 0;
+      epochs
+          .losses()
+          .markIncompleteThrough(Math.max(last, epochs.first() - 1), Counter.RECORDS_LATE);
     }
   }
 
@@ -122,7 +130,7 @@ final class FlowTimeouts {
     return String.format(
         Locale.ROOT,
         "%s: traffic is exported up to %.0f s after it flowed, and at most %.0f s can be waited for."
-            + " Set the exporter's active and inactive timeouts to 15 s or less, check its clock,"
+            + " Set the exporter's active and inactive timeouts to 60 s or less, check its clock,"
             + " and leave export_delay_ms unset",
         id,
         ageMs / 1000.0,
@@ -131,8 +139,10 @@ final class FlowTimeouts {
 
   /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
-    boolean canWait = statedHoldMs <= settings.longestDelayMs() - Collector.MAX_SKEW_MS;
-    return Math.max(shownHoldMs, canWait ? statedHoldMs : 0);
+    long longestMs = settings.longestDelayMs() - Collector.MAX_SKEW_MS;
+    long neededMs = CollectorSettings.holdMs(statedHoldMs) - Collector.MAX_SKEW_MS;
+    boolean canWait = statedHoldMs > 0 && statedHoldMs <= longestMs;
+    return Math.max(shownHoldMs, canWait ? Math.min(longestMs, neededMs) : 0);
   }
 
   /** Takes the longest timeout that the options state at present, or 0. */
@@ -140,7 +150,7 @@ final class FlowTimeouts {
     statedTimeout = includesActive;
     statedHoldMs = timeoutMs;
     if (timeoutMs > 0) {
-      router.delay.extendForAWhile(timeoutMs, arrival.latestMs());
+      router.delay.extendForAWhile(longestHoldMs(), arrival.latestMs());
     }
     if (timeoutMs > router.delay.ms()) {
       rejectLateExporter(timeoutMs, timeoutMs + ExportDelay.SILENCE_GRACE_MS, arrival);

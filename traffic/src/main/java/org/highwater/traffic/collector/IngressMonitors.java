@@ -16,7 +16,7 @@ import org.highwater.core.time.Epochs;
  * second is evidence that the monitor on ingress is absent.
  *
  * <p>Without sampling, one such record is proof. With ingress sampled 1 in i and egress 1 in e, k
- * samples in a row are all from egress by a chance of (i / (i + e))^k. Memory is 2 kB a port.
+ * samples in a row are all from egress by a chance of (i / (i + e))^k. Memory is 4 kB a port.
  */
 final class IngressMonitors {
   /** Chosen, not measured: more edge ports than one router has. */
@@ -31,10 +31,10 @@ final class IngressMonitors {
   private static final int GUARDED_SECONDS = 60;
 
   /** An earlier part of a record is in no open epoch. */
-  private static final int LONGEST_SPAN_SECONDS = 30;
+  private static final int LONGEST_SPAN_SECONDS = ExportDelay.LONGEST_WAIT_MS / 1_000;
 
   /** More than the guard, a span and the longest wait together. */
-  private static final int REMEMBERED_SECONDS = 128;
+  private static final int REMEMBERED_SECONDS = 256;
 
   /** Whole seconds of one port's traffic of one family, both ends included. */
   private record Span(int port, int family, long first, long last) {

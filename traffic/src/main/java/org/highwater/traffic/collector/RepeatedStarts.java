@@ -8,15 +8,14 @@ import java.util.Map;
  * its records: a record begins where the flow's last one ended. So a timeout that is longer than
  * was stated shows as a long record, as it does for other routers.
  *
- * <p>It remembers flows for 30 to 60 s, in two generations of at most 10 MB each. When those fill,
- * it leaves out short records first, and knows that it has.
+ * <p>It remembers flows for over two timeouts, in two generations of at most 10 MB each. When those
+ * fill, it leaves out short records first, and knows that it has.
  */
 final class RepeatedStarts {
   /** What {@link #spanMs} gives if the flow's last record may have been missed. */
   static final long UNKNOWN = -1;
 
-  /** Longer than any timeout that can be waited for. */
-  private static final int GENERATION_MS = 30_000;
+  private static final int SHORTEST_GENERATION_MS = 30_000;
 
   private static final int GENERATION_FLOWS = 1 << 17;
 
@@ -27,6 +26,7 @@ final class RepeatedStarts {
   private record Last(int endMs, int exportedMs) {}
 
   private final int timeoutMs;
+  private final int generationMs;
   private Map<Long, Last> present = new HashMap<>();
   private Map<Long, Last> earlier = new HashMap<>();
   private long presentFromMs;
@@ -35,6 +35,7 @@ final class RepeatedStarts {
 
   RepeatedStarts(int timeoutMs, long startMs) {
     this.timeoutMs = timeoutMs;
+    generationMs = Math.max(SHORTEST_GENERATION_MS, 2 * timeoutMs + SCAN_MS);
     presentFromMs = startMs;
     missed(startMs);
   }
@@ -53,7 +54,7 @@ final class RepeatedStarts {
     Last last = present.containsKey(flow) ? present.get(flow) : earlier.get(flow);
     remember(flow, durationMs, nowMs - endMs, nowMs);
     long startMs = endMs - durationMs;
-    long previousMs = Math.max(startMs, nowMs - GENERATION_MS);
+    long previousMs = Math.max(startMs, nowMs - generationMs);
     if (last != null && last.endMs() <= durationMs) {
       long spanMs = durationMs - last.endMs();
       boolean mayHaveMissedOne = spanMs > timeoutMs + SCAN_MS && endMs - spanMs < missedAnyMs;
@@ -73,7 +74,7 @@ final class RepeatedStarts {
   }
 
   private void remember(long flow, long durationMs, long idleMs, long nowMs) {
-    if (present.size() >= GENERATION_FLOWS || Math.abs(nowMs - presentFromMs) >= GENERATION_MS) {
+    if (present.size() >= GENERATION_FLOWS || Math.abs(nowMs - presentFromMs) >= generationMs) {
       if (!earlier.isEmpty()) {
         missedAnyMs = Math.max(missedAnyMs, presentFromMs);
         missedShortMs = Math.max(missedShortMs, presentFromMs);
@@ -88,8 +89,8 @@ final class RepeatedStarts {
     }
     if (durationMs < timeoutMs / 2 && present.size() >= GENERATION_FLOWS / 4) {
       missedShortMs = nowMs;
-    } else if (durationMs < Integer.MAX_VALUE - GENERATION_MS) {
-      long knownIdleMs = Math.max(0, Math.min(idleMs - SCAN_MS, GENERATION_MS));
+    } else if (durationMs < Integer.MAX_VALUE - generationMs) {
+      long knownIdleMs = Math.max(0, Math.min(idleMs - SCAN_MS, generationMs));
       present.put(flow, new Last((int) durationMs, (int) (durationMs + knownIdleMs)));
     }
   }

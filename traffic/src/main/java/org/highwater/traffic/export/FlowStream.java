@@ -265,13 +265,19 @@ final class FlowStream implements ExportStream {
     carriedPackets |= !template.describesTraffic();
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
-    long input = template.value(Element.INGRESS_INTERFACE, bytes, at);
-    facts.sawInterfaces(input, template.value(Element.EGRESS_INTERFACE, bytes, at));
+    long input = template.input(bytes, at);
+    facts.sawInterfaces(input, template.output(bytes, at));
+    boolean physical =
+        !template.has(Element.INGRESS_INTERFACE) && template.has(Element.INGRESS_PORT);
+    if (physical && !facts.listsPhysicalPorts(edges, input)) {
+      sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
+      return;
+    }
     boolean leaving =
         (edges.isAll() && !facts.forwardsBetweenInterfaces())
             ? wasSeenLeaving(template, bytes, at)
             : template.value(Element.DIRECTION, bytes, at) == EGRESS;
-    if (leaving && !template.has(Element.INGRESS_INTERFACE)) {
+    if (leaving && !physical && !template.has(Element.INGRESS_INTERFACE)) {
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
       return;
     }

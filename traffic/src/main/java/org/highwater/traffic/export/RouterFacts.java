@@ -36,6 +36,7 @@ final class RouterFacts {
   boolean exportsIpv6;
 
   private boolean namesInterfaces;
+  private boolean listsPhysicalPorts;
   private boolean forwardsBetweenInterfaces;
 
   void statedRates(long domain, SamplingRates rates) {
@@ -53,6 +54,12 @@ final class RouterFacts {
   void sawInterfaces(long input, long output) {
     namesInterfaces |= input != 0;
     forwardsBetweenInterfaces |= input != output && input != 0 && output != 0;
+  }
+
+  /** Takes a physical port. Until one is on the list, the list may be of logical interfaces. */
+  boolean listsPhysicalPorts(EdgeInterfaces edges, long port) {
+    listsPhysicalPorts |= edges.contains(port);
+    return listsPhysicalPorts;
   }
 
   /** False for a probe on one link, which gives one interface as the way in and the way out. */

@@ -63,8 +63,8 @@ final class SflowStream implements ExportStream {
   SflowStream(EdgeInterfaces edges, Counters counters, RecordBatch one) {
     this.one = one;
     packets = new PacketRecords(one, ExportSink.NO_TIME);
-    directions = new SampleDirections(edges);
     balances = new PortBalances(edges);
+    directions = new SampleDirections(edges, balances);
     this.counters = counters;
   }
 

@@ -49,6 +49,8 @@ public enum Element {
   UNSENT_PACKETS(167),
   UNSENT_BYTES(168),
   NAT_EVENT(230),
+  INGRESS_PORT(252),
+  EGRESS_PORT(253),
   SELECTOR_ID(302),
   SELECTOR_ALGORITHM(304),
   PACKET_INTERVAL(305),
@@ -126,6 +128,8 @@ public enum Element {
   boolean mayVary() {
     return switch (this) {
       case EGRESS_INTERFACE,
+          INGRESS_PORT,
+          EGRESS_PORT,
           END_REASON,
           METERING_PROCESS,
           TEMPLATE_ID,

@@ -1,5 +1,7 @@
 package org.highwater.traffic.ipfix;
 
+import org.highwater.core.time.Epochs;
+
 /**
  * Finds proof that an exporter keeps a flow's first start in all its records, as Junos may: a
  * record with the key and start of an earlier one, which ends after that one was exported.
@@ -16,7 +18,7 @@ public final class RepeatedStartDetector {
   private static final int SECOND_MS = 1_000;
 
   /** A flow keeps its slot for the longest timeout that can be waited for. */
-  private static final int KEPT_MS = 30_000;
+  private static final int KEPT_MS = Epochs.LATE_EXPORT_MS;
 
   private final long[] flows = new long[SLOTS];
   private final long[] exportedMs = new long[SLOTS];

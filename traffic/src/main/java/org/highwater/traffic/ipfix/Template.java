@@ -179,7 +179,7 @@ public final class Template {
             ? FrameParser.parse(link, bytes, start, end, start + frameBytes, timeMs, batch)
             : FrameParser.parse(link, bytes, start, end, timeMs, batch);
     if (outcome.hasRecord()) {
-      batch.setLastInIf(value(Element.INGRESS_INTERFACE, bytes, at));
+      batch.setLastInIf(input(bytes, at));
     }
     return outcome;
   }
@@ -206,6 +206,23 @@ public final class Template {
   /** An integer element of the record last located, or 0 if the template lacks it. */
   public long value(Element element, byte[] bytes, int at) {
     return i64(bytes, at + word[element.ordinal()]) & mask[element.ordinal()];
+  }
+
+  /** The input's ifIndex, or in a template without one, that of the physical port. */
+  public long input(byte[] bytes, int at) {
+    return value(
+        has(Element.INGRESS_INTERFACE) ? Element.INGRESS_INTERFACE : Element.INGRESS_PORT,
+        bytes,
+        at);
+  }
+
+  public long output(byte[] bytes, int at) {
+    return value(
+        has(Element.INGRESS_INTERFACE) || has(Element.EGRESS_INTERFACE)
+            ? Element.EGRESS_INTERFACE
+            : Element.EGRESS_PORT,
+        bytes,
+        at);
   }
 
   /** A hash of what the options record last located is about, whether or not that is read. */
@@ -269,7 +286,7 @@ public final class Template {
         header,
         packetCount,
         byteCount);
-    batch.setLastInIf(value(Element.INGRESS_INTERFACE, bytes, at));
+    batch.setLastInIf(input(bytes, at));
   }
 
   /** Roughly the bytes of memory that it takes. */

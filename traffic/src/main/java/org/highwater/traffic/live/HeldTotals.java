@@ -10,7 +10,7 @@ import org.highwater.core.time.Epochs;
  */
 final class HeldTotals {
   /** As many as the buffer can span. */
-  private static final int EPOCHS = 32;
+  private static final int EPOCHS = 64;
 
   /** An epoch's beginning is scaled up by at most two, as a switch does when its traffic surges. */
   private static final int MIN_COVERED_MS = Epochs.LENGTH_MS / 2;

@@ -101,7 +101,7 @@ public final class LossLog {
       case EXPORTER_RATE_CHANGES -> "the sampling rate changed, at a moment that is not known";
       case EXPORTER_RATE_UNCONFIRMED ->
           "the sampling rate was not stated again after an epoch's end; have the exporter repeat"
-              + " its options every 10 s, or promise the rate as sampling_rate";
+              + " its options every 60 s or sooner, or promise the rate as sampling_rate";
       case RECORDS_UNKNOWN_DIRECTION ->
           "traffic may have been seen leaving, and would count twice; sample or export one-way flows on"
               + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out";
@@ -116,7 +116,7 @@ public final class LossLog {
               + " add 'families: [ipv4]' to its source";
       case EXPORTER_TIMEOUT_UNKNOWN ->
           "the exporter has neither stated its active timeout nor been seen to apply one, so it may"
-              + " be holding back a long flow. Set its timeouts to 15 s or less, and give the active"
+              + " be holding back a long flow. Set its timeouts to 60 s or less, and give the active"
               + " one as active_timeout_ms";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };

@@ -19,13 +19,13 @@ final class RecordBuffer {
   /** Divides an epoch, and fits a byte. */
   private static final int BUCKET_MS = 250;
 
-  /** 128 s, a power of two that holds twice the age at which unread records are dropped. */
-  private static final int BUCKETS = 512;
+  /** 256 s, a power of two that holds twice the age at which unread records are dropped. */
+  private static final int BUCKETS = 1_024;
 
   /** The times of all records that are held at once must lie within this. */
   static final int SPAN_MS = (BUCKETS - 1) * BUCKET_MS;
 
-  /** Chosen, not measured: a block for each of the 100 buckets that are open takes under 1 MB. */
+  /** Chosen, not measured: a block for each of the 360 buckets of 90 s takes 3 MB. */
   private static final int BLOCK_BYTES = 8_192;
 
   private static final int LONGEST_RECORD = 1 + 8 + 32 + 5 + 9 + 9;

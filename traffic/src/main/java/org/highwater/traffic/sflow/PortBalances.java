@@ -75,6 +75,12 @@ public final class PortBalances {
     lostSamples += samples;
   }
 
+  /** Whether this port's counters show that its input is sampled, once. */
+  public boolean confirm(long index) {
+    PortBalance port = ports.get(index);
+    return port != null && port.isConfirmed();
+  }
+
   /** Whether the agent has sent any port's counters. */
   public boolean arePolled() {
     return polled;

@@ -61,10 +61,12 @@ public final class SampleDirections {
   }
 
   private final EdgeInterfaces edges;
+  private final PortBalances balances;
   private final Map<Long, Port> ports = new HashMap<>();
   private boolean namedAnInput;
 
-  public SampleDirections(EdgeInterfaces edges) {
+  public SampleDirections(EdgeInterfaces edges, PortBalances balances) {
+    this.balances = balances;
     this.edges = edges;
   }
 
@@ -110,6 +112,12 @@ public final class SampleDirections {
     port.ingressCredit = 1;
     if (isIndex(sample.sampler()) && sample.sampler() != input) {
       port.takenForBundle = true;
+      if (balances.confirm(sample.sampler())) {
+        // So it is a member, which samples from egress may name in place of its bundle.
+        Port member = port(sample.sampler());
+        member.ingressRate = sample.rate();
+        member.ingressCredit = 1;
+      }
 
     } else if (sample.sampler() == input && port.takenForBundle) {
       // It samples for itself after all, so those samples were from egress.

@@ -11,6 +11,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.collector.ActiveTimeoutDetector;
 import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
@@ -49,6 +50,7 @@ final class RouterSurvey {
   private final RepeatedStartDetector starts = new RepeatedStartDetector();
   private final long firstMs;
   private long nowMs;
+  private boolean statesRatesSeldom;
 
   RouterSurvey(Protocol protocol, long firstMs) {
     this.protocol = protocol;
@@ -62,6 +64,8 @@ final class RouterSurvey {
       if (stream == null) {
         note(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
       } else {
+        long waitedMs = nowMs - CollectorSettings.MAX_DELAY_MS;
+        statesRatesSeldom |= stream.decoder.hasUnconfirmedRate(waitedMs, waitedMs, 0);
         stream.carriesTraffic |= stream.decoder.read(datagram, length, stream);
       }
     } catch (MalformedInputException damage) {
@@ -96,6 +100,11 @@ final class RouterSurvey {
         .filter(each -> each.getValue() >= (firstMs + nowMs) / 2)
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  /** Whether a rate in use has ever gone unconfirmed for longer than an epoch can wait. */
+  boolean statesRatesSeldom() {
+    return statesRatesSeldom;
   }
 
   private void note(Counter problem) {

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.SortedSet;
 import java.util.stream.Stream;
-import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.collector.Collector;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.survey.RouterSurvey.StreamSurvey;
@@ -31,6 +31,7 @@ public final class SourceAdvice {
     describeStreams(streams);
     describeInterfaces(router.interfaces);
     describeRates(router.rates);
+    describeUnconfirmedRate(router);
     List<StreamSurvey> ofFlows = streams.stream().filter(each -> each.carriesFlows).toList();
     if (!ofFlows.isEmpty()) {
       describeTimeouts(ofFlows, router);
@@ -88,17 +89,30 @@ public final class SourceAdvice {
     }
   }
 
+  private void describeUnconfirmedRate(RouterSurvey router) {
+    if (!router.statesRatesSeldom()) {
+      return;
+    }
+    if (router.rates.size() == 1) {
+      lines.add(
+          "  # It states its rate too seldom to wait for. Change this line along with its sampler.");
+      lines.add("  sampling_rate: " + router.rates.first());
+    } else {
+      changes.add(new LossLog().line(Counter.EXPORTER_RATE_UNCONFIRMED));
+    }
+  }
+
   private void describeTimeouts(List<StreamSurvey> streams, RouterSurvey router) {
     LongSummaryStatistics timeoutsMs =
         streams.stream()
             .mapToLong(each -> Math.max(each.statedTimeoutMs, each.shownTimeoutMs))
             .summaryStatistics();
     long holdMs = Math.max(timeoutsMs.getMax(), router.repeatsFlowStart ? 0 : router.longestHoldMs);
-    if (holdMs + Collector.MAX_SKEW_MS > SourceOptions.MAX_EXPORT_DELAY_MS) {
+    if (holdMs + Collector.MAX_SKEW_MS > CollectorSettings.MAX_DELAY_MS) {
       changes.add(
           "it holds flows for up to "
               + holdMs / 1_000
-              + " s; set its active and inactive timeouts to 15 s or less");
+              + " s; set its active and inactive timeouts to 60 s or less");
     } else if (timeoutsMs.getMin() == 0) {
       changes.add(
           "it has neither stated nor shown its active timeout; give that as active_timeout_ms");

@@ -14,6 +14,7 @@ import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
@@ -81,6 +82,9 @@ final class Alerts {
             .setOnDegraded(body.flag("on_degraded", true))
             .setForEpochs(body.count("for_epochs", 1))
             .setHoldDownEpochs(body.count("hold_down_epochs", DEFAULT_HOLD_DOWN_EPOCHS))
+            .setAwaitsExports(
+                backend.fleet().devices().stream()
+                    .anyMatch(each -> each.sourceDelayMs() > Epochs.LATE_REPORT_MS))
             .setQuery(query.number());
     if (!rule.getOnKeys() && !rule.getOnDegraded()) {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");

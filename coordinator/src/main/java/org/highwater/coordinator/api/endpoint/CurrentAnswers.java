@@ -23,8 +23,6 @@ import org.highwater.state.model.StoredQuery;
  * it. Then it is the latest revision of the newest epoch that is as old as those revisions were.
  */
 final class CurrentAnswers {
-  /** A revision comes at most 40 s after its epoch's close. */
-  private static final int RECENT_EPOCHS = 10;
 
   /** One epoch's revision comes a little sooner or later than the last one's did. */
   private static final int JITTER_MS = 1_000;
@@ -88,7 +86,7 @@ final class CurrentAnswers {
             .orElse(Math.min(stored.highestEpoch(), query.lastEpoch()));
     List<Answer> newestFirst = new ArrayList<>();
     long delayMs = 0;
-    for (int age = 0; age < RECENT_EPOCHS; age++) {
+    for (int age = 0; age < recentEpochs(); age++) {
       byte[] json = stored.readLatest(query.number(), newestEpoch - age);
       if (json != null) {
         Answer answer = AnswerJson.parseHead(json);
@@ -110,10 +108,14 @@ final class CurrentAnswers {
         .map(answer -> new Current(query, answer, lateIn(answer)));
   }
 
-  /** Spares reading ten answers of every query for as long as a switch is simply down. */
+  private int recentEpochs() {
+    return backend.fleet().revisableEpochs() + 2;
+  }
+
+  /** Spares reading many answers of every query for as long as a switch is simply down. */
   private boolean isAnyRevised(PlannedQuery query, long newestEpoch) {
     AnswerState stored = backend.state().answers();
-    return LongStream.range(0, RECENT_EPOCHS)
+    return LongStream.range(0, recentEpochs())
         .anyMatch(age -> stored.read(query.number(), newestEpoch - age, 1) != null);
   }
 

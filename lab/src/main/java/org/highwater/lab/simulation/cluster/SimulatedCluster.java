@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
@@ -15,6 +16,7 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.SavedCluster;
+import org.highwater.traffic.RecordSource;
 import org.highwater.wire.tls.Identity;
 
 /** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
@@ -39,6 +41,9 @@ public final class SimulatedCluster {
   /** By id. */
   public final List<Host> switches = new ArrayList<>();
 
+  /** By id, what a switch reads when it next starts. */
+  IntFunction<RecordSource> sources;
+
   public SimulatedCluster(Scenario scenario, Timeline timeline, SplittableRandom random) {
     this.scenario = scenario;
     this.timeline = timeline;
@@ -51,6 +56,7 @@ public final class SimulatedCluster {
             random.nextInt(3, 10),
             random.nextInt(12) == 0,
             random.nextInt(10) == 0);
+    sources = traffic::sourceOf;
     List<Host> voters =
         IntStream.range(0, random.nextInt(3) == 0 ? 5 : 3)
             .mapToObj(
@@ -124,7 +130,7 @@ public final class SimulatedCluster {
         new Switch(
             id,
             addresses,
-            traffic.sourceOf(id),
+            sources.apply(id),
             network.dialerOf(host),
             seen.uplinks.of(host),
             new PlanCompiler(),

@@ -1,0 +1,139 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.collector.CollectorSettings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Routers with their vendors' timeouts, at a listener that has only its defaults. */
+class LongTimeoutsTest extends ScriptedRouter {
+  private int timeoutMs = 60_000;
+  private int optionsMs = 10_000;
+  private int scanMs;
+  private boolean statesTimeout = true;
+  private boolean keepsStart;
+
+  @BeforeEach
+  void useDefaults() {
+    delayMs = 17_000;
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    timeoutStated = false;
+    samplingRate = 0;
+    bufferBytes = 8 << 20;
+  }
+
+  /** A steady flow of 100,000 packets a second, among short ones. */
+  private void route(int seconds, LongUnaryOperator rateAt) {
+    run(
+        seconds,
+        ms -> {
+          if (ms % optionsMs == 50) {
+            Fields options = about(144, 2).with(34, rateAt.applyAsLong(ms));
+            export(1, OPTIONS, statesTimeout ? options.with(36, timeoutMs / 1_000) : options);
+          }
+          export(1, FLOWS, flow(OTHER, 1));
+          long endMs = ms - scanMs;
+          if (endMs > timeoutMs && endMs % timeoutMs == 7_050) {
+            long samples = 100L * timeoutMs / rateAt.applyAsLong(ms);
+            export(
+                1,
+                FLOWS,
+                packets(VICTIM, samples).from(keepsStart ? 7_050 : endMs - timeoutMs, endMs));
+          }
+          assertThat(collector.completeUntilMs()).isGreaterThan(ms - Epochs.LATE_EXPORT_MS);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "30000, 10000, 0, true, false, 2",
+    "60000, 10000, 0, true, false, 2",
+    "60000, 10000, 11000, true, false, 2",
+    "60000, 30000, 0, true, false, 2",
+    "60000, 60000, 0, true, false, 2",
+    "10000, 60000, 0, true, false, 2",
+    "60000, 10000, 0, false, false, 26",
+    "60000, 10000, 0, true, true, 38"
+  })
+  void aRouterIsRightInEveryEpochOnceItsTimeoutIsKnown(
+      int timeout, int options, int scan, boolean states, boolean keeps, int firstEpoch) {
+    timeoutMs = timeout;
+    optionsMs = options;
+    scanMs = scan;
+    statesTimeout = states;
+    keepsStart = keeps;
+    route(450, ms -> 100);
+    for (long epoch = 2; epoch < 70; epoch++) {
+      if (epoch >= firstEpoch || collector.isComplete(epoch)) {
+        assertThat(List.of(counted(epoch, VICTIM), counted(epoch, OTHER)))
+            .as("epoch %d", epoch)
+            .containsExactly(500_000L, 5_000L);
+      }
+    }
+  }
+
+  @Test
+  void aRateThatIsStatedEveryTenMinutesMustBePromised() {
+    optionsMs = 600_000;
+    route(300, ms -> 100);
+    assertMissing(30, "exporter_rate_unconfirmed");
+    samplingRate = 100;
+    route(300, ms -> 100);
+    assertThat(counted(30, VICTIM)).isEqualTo(500_000);
+  }
+
+  @Test
+  void anIdleRouterThatSpeaksOnceAMinuteIsInEveryEpoch() {
+    run(
+        400,
+        ms -> {
+          if (ms % 60_000 == 50) {
+            export(1, OPTIONS, about(144, 2).with(34, 100).with(36, 15));
+          }
+          if (ms < 20_000) {
+            export(1, FLOWS, flow(OTHER, 1));
+          }
+        });
+    for (long epoch = 1; epoch < 60; epoch++) {
+      assertThat(counted(epoch, OTHER)).isEqualTo(epoch < 4 ? 5_000 : 0);
+    }
+  }
+
+  @Test
+  void aTimeoutOfTwoMinutesKeepsTheSwitchOutAndIsNamed() {
+    timeoutMs = 120_000;
+    route(300, ms -> 100);
+    assertMissing(30, "records_late");
+    assertThat(collector.problem(30)).contains("120 s", "60 s or less");
+  }
+
+  @Test
+  void aChangeOfRateCostsTheEpochsOfTheFlowsThatSpanIt() {
+    route(450, ms -> ms < 185_000 ? 100 : 1_000);
+    for (long epoch = 25; epoch <= 37; epoch++) {
+      assertMissing(epoch, "exporter_rate_changes");
+    }
+    assertThat(counted(60, VICTIM)).isEqualTo(500_000);
+  }
+
+  @Test
+  void aBufferThatIsTooSmallIsNotExceededAndIsNamed() {
+    bufferBytes = 1 << 20;
+    route(300, ms -> 100);
+    assertThat(collector.bufferedBytes()).isLessThanOrEqualTo(bufferBytes);
+    assertThat(counters.snapshot()).containsKey("records_queue_full");
+    for (long epoch = 2; epoch < 40; epoch++) {
+      if (collector.isComplete(epoch)) {
+        assertThat(counted(epoch, VICTIM)).isEqualTo(500_000);
+      } else {
+        assertMissing(epoch, "records_queue_full");
+      }
+    }
+  }
+}
