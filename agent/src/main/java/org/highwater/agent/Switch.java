@@ -182,6 +182,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (sealed && holdsSeal) {
       heldSeals.put(frameEpoch, frame);
     } else {
+      uplink.setAside(meter.queuedBytes());
       uplink.enqueue(frameEpoch, frame, sealed);
     }
   }
@@ -301,6 +302,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private void measure(RecordBatch batch, int from, int to) {
     stats.sawRecord(batch.timeMs[from]);
     meter.measure(batch, from, to, cursor.selection());
+    uplink.setAside(meter.queuedBytes());
     if (cursor.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
     }

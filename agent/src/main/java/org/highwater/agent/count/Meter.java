@@ -172,7 +172,7 @@ public final class Meter {
     SamplingThresholds thresholds = new SamplingThresholds(next);
     preAggregation.open(thresholds, next.sumsReadInterface);
     totals.open(next);
-    pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0);
+    pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0, plan.switches());
     sums.open(next);
     secret = plan.secrets().inForce(epoch);
     long minuteSecret = secret.valueIn(epoch);
@@ -292,6 +292,7 @@ public final class Meter {
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
+    pairs.observe(elapsedMs);
     reporter.observe(elapsedMs, backlogBytes);
     retune();
     if (flushesEarly && elapsedMs >= sums.earlyFlushDueMs() && elapsedMs < Epochs.LENGTH_MS) {
@@ -320,6 +321,11 @@ public final class Meter {
   /** The bytes that would be waiting on a link that never failed. */
   public long ownBacklog() {
     return reporter.ownBacklog();
+  }
+
+  /** Encoded reports that are in no frame yet. They count against the send buffer. */
+  public int queuedBytes() {
+    return pairs.bufferBytes();
   }
 
   /** Written since the last epoch was opened. */

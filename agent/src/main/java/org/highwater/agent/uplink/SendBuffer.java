@@ -88,17 +88,28 @@ final class SendBuffer {
   private final EventCounters events;
   private long droppedEpoch = Long.MIN_VALUE;
   private int bytes;
+  private int setAside;
 
   SendBuffer(EventCounters events) {
     this.events = events;
   }
 
-  void add(long epoch, byte[] frame, boolean sealed) {
-    while (bytes + frame.length > CAPACITY || epochs.size() > MAX_EPOCHS) {
+  void setAside(int otherBytes) {
+    setAside = otherBytes;
+    makeRoom(0);
+  }
+
+  private void makeRoom(int more) {
+    while (!epochs.isEmpty()
+        && (setAside + bytes + more > CAPACITY || epochs.size() > MAX_EPOCHS)) {
       if (epochs.size() > MAX_EPOCHS || !(dropAnswered() || discardDeliveredFrame())) {
         drop(epochs.firstEntry().getValue());
       }
     }
+  }
+
+  void add(long epoch, byte[] frame, boolean sealed) {
+    makeRoom(frame.length);
     if (epoch != droppedEpoch) {
       Held held = epochs.computeIfAbsent(epoch, Held::new);
       held.frames.add(frame);

@@ -81,6 +81,10 @@ final class Sender {
     buffer = new SendBuffer(events);
   }
 
+  void setAside(int bytes) {
+    buffer.setAside(bytes);
+  }
+
   void enqueue(long epoch, byte[] frame, boolean sealed) {
     buffer.add(epoch, frame, sealed);
     sealedEpoch = sealed ? Math.max(epoch, sealedEpoch) : sealedEpoch;

@@ -91,6 +91,11 @@ public final class Uplink implements Connection.Listener {
     polledMs = startedMs;
   }
 
+  /** Keeps so much of the send buffer for encoded reports that are in no frame yet. */
+  public void setAside(int bytes) {
+    sender.setAside(bytes);
+  }
+
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
     sender.enqueue(epoch, frame, sealed);
     sendFrames(clock.monotonicMs());

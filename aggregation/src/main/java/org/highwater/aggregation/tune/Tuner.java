@@ -301,7 +301,8 @@ public final class Tuner {
   /**
    * Coordinators use the highest level of any switch, so the fleet loses nothing by following it.
    * Beyond that, counts that are beyond their envelope are sampled less, the largest first, until
-   * the rest of the epoch fits what the coordinators can merge.
+   * the whole epoch's reports below the cuts fit what the coordinators can merge. What was sent
+   * above the cuts does not count, or a late cut would have to be far deeper.
    */
   private void raiseLevels(EpochProgress now, Epoch known, double factor) {
     double spent = now.get(Quantity.REPORTS.key()).others;
@@ -312,15 +313,14 @@ public final class Tuner {
         known.levels.merge(id, Math.min(PairSampling.MAX_LEVEL, agreed), Math::max);
       }
       double kept = PairSampling.keptPart(known.levels.getOrDefault(id, 0));
-      double toCome = (factor - 1) * now.get(Quantity.DEMAND.key(id)).others * kept;
+      double reports = factor * now.get(Quantity.DEMAND.key(id)).others * kept;
       if (agreed >= 0 || now.get(Quantity.PAIRS.key(id)).others > distinctCounts.get(id)) {
-        beyond.put(id, toCome);
+        beyond.put(id, reports);
       } else {
-        spent += toCome;
+        spent += reports;
       }
     }
-    double restOfEpoch = mergeCapacity * (1 - 1 / factor);
-    double allowed = Math.max(mergeCapacity - spent, LoadShedding.MIN_PART * restOfEpoch);
+    double allowed = Math.max(mergeCapacity - spent, LoadShedding.MIN_PART * mergeCapacity);
     while (beyond.values().stream().mapToDouble(Double::doubleValue).sum() > allowed) {
       long largest = Collections.max(beyond.entrySet(), Map.Entry.comparingByValue()).getKey();
       beyond.put(

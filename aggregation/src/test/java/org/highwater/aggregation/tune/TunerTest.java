@@ -84,7 +84,7 @@ class TunerTest {
     assertThat(levels(home.lateTuning(Epochs.startMs(epoch) - 1_000))).containsKey(LARGE);
   }
 
-  /** Half of the epoch has made 9 parts of reports, and there is room for 4 more. */
+  /** Half of the epoch has made 9 parts of reports, and a whole one has room for 13. */
   @Test
   void theLargestCountBeyondItsEnvelopeMakesRoomAtTheCoordinators() {
     home.setMergeCapacity(13 * HONEST * EACH);
@@ -94,7 +94,7 @@ class TunerTest {
 
     Map<Long, Integer> levels = levels(halfway());
     assertThat(levels).containsOnlyKeys(LARGE);
-    assertThat(8 * PairSampling.keptPart(levels.get(LARGE)) + 1).isBetween(3.7, 4.2);
+    assertThat(8 * PairSampling.keptPart(levels.get(LARGE)) + 1).isBetween(6.0, 6.7);
     assertThat(levels(halfway())).isEqualTo(levels);
   }
 
@@ -239,11 +239,7 @@ class TunerTest {
     VolumeList list = new VolumeList();
     list.add(LARGE, LogScale.floor(ofLarge), LogScale.floor(ofLarge));
     list.add(SMALL, LogScale.floor(ofSmall), LogScale.floor(ofSmall));
-    return Progress.newBuilder()
-        .setEpoch(epoch)
-        .setReports(ofLarge + ofSmall)
-        .setDistinctCounts(list.build())
-        .build();
+    return Progress.newBuilder().setEpoch(epoch).setDistinctCounts(list.build()).build();
   }
 
   private Progress beyond(long measurement, int level) {

@@ -1,5 +1,6 @@
 package org.highwater.core.bound;
 
+import java.util.stream.IntStream;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Query;
 
@@ -30,6 +31,9 @@ public enum PairSampling {
   /** The chance that a {@link #LOSSY} filter aims for. Its rounding and clashes are within 2⁻²⁰. */
   public static final double LOSSY_PASS = 0.75;
 
+  private static final double[] KEPT_PARTS =
+      IntStream.rangeClosed(0, MAX_LEVEL).mapToDouble(PairSampling::halved).toArray();
+
   private final int hashBits;
   private final int mantissaBits;
   private final double leastPass;
@@ -47,8 +51,7 @@ public enum PairSampling {
     this.leastPass = leastPass;
     this.mostPass = mostPass;
     for (int level = 0; level <= MAX_LEVEL; level++) {
-      double probability = StrictMath.pow(0.5, (double) level / LEVELS_PER_HALVING);
-      cuts[level] = roundedDown((long) Math.scalb(probability, hashBits));
+      cuts[level] = roundedDown((long) Math.scalb(halved(level), hashBits));
     }
   }
 
@@ -83,6 +86,10 @@ public enum PairSampling {
 
   /** The part of the sampled pairs that is left after raising a level by so many. */
   public static double keptPart(int levels) {
+    return levels >= 0 && levels <= MAX_LEVEL ? KEPT_PARTS[levels] : halved(levels);
+  }
+
+  private static double halved(int levels) {
     return StrictMath.pow(0.5, (double) levels / LEVELS_PER_HALVING);
   }
 

@@ -49,6 +49,12 @@ public final class Budgets {
   public static final int CLOSING_BYTES = 225_000;
 
   /**
+   * Of those, the most that is planned for traffic beyond its envelope. It leaves in a third of a
+   * second, so a storm's answers have time for a failover too (journal/pair-bands.md).
+   */
+  public static final int PROMPT_CLOSING_BYTES = 64_000;
+
+  /**
    * A switch sends no more than this beyond what its home has acknowledged. So if the home fails,
    * little of the uplink's second has been spent on frames that must be sent again. It is about a
    * quarter of a second of the uplink.

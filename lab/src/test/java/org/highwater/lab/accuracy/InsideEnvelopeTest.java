@@ -136,9 +136,6 @@ class InsideEnvelopeTest {
 
   /** The first query's traffic does not change, and no packet of the flood matches it. */
   @Test
-  @ExpectedToFail(
-      value = "Q-8: a count is charged for the long keys of others in the same pack",
-      withExceptions = AssertionError.class)
   void aSteadyCountIsAnsweredAsAskedWhenOthersKeysTurnToIpv6() {
     long tcp = Header.of(false, 1, 2, 6, 0);
     Supplier<Row> steady = () -> new Row(0, 1, 0, anyAddress(), tcp, 1, 500);
@@ -301,9 +298,6 @@ class InsideEnvelopeTest {
 
   /** The storm goes on for a tenth of its last epoch, whose pairs are 86% of the envelope. */
   @Test
-  @ExpectedToFail(
-      value = "Q-9: a distinct count is taken to be beyond its envelope if it was last epoch",
-      withExceptions = AssertionError.class)
   void theEpochInWhichAStormEndsIsAnsweredAsAsked() {
     admit(
         1,

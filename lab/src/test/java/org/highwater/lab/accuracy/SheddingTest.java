@@ -30,7 +30,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A flood turns to one count after another, so that the switch's last resorts apply. The first
@@ -81,9 +80,6 @@ class SheddingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-7: what the flooded counts send inside their envelopes takes all the room",
-      withExceptions = AssertionError.class)
   void soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount() {
     aBystanderIsAnsweredAsAskedThoughAllItsPairsFollowTheBurst(16, 3_500);
   }
@@ -96,14 +92,11 @@ class SheddingTest {
     assertThat(flood(1, true, 300_000, 4_980, 1).get(0).status()).isEqualTo(Answer.Status.OK);
   }
 
-  /** Nothing is shed once the epoch's time is up. No source has records then, but a test can. */
+  /** No source has records then, but a test can. */
   @Test
-  void aSwitchThatHadToDiscardReportsContributesToNoAnswer() {
-    List<Answer> answers = flood(1, true, 600_000, Epochs.LENGTH_MS, 0);
-
-    assertThat(meter.problem()).contains("more reports than coordinators would decode");
-    assertThat(answers)
-        .allSatisfy(answer -> assertThat(answer.status()).isEqualTo(Answer.Status.NO_DATA));
+  void aBurstAfterTheEpochsTimeIsUpIsShedToo() throws UnknownHostException {
+    everyBoundHoldsAndTheBystanderIsAnsweredAsAsked(1, true, Epochs.LENGTH_MS, 0);
+    assertThat(meter.problem()).isEmpty();
   }
 
   private List<Answer> flood(int counts, boolean v6, int packets, int fromMs, int lengthMs) {

@@ -67,7 +67,10 @@ class CounterAuditTest {
       double counted = (double) inventory.tableEntries();
       long other = 0;
       for (Map.Entry<String, Long> field : inventory.bytesByField().entrySet()) {
-        if (NOT_COUNTERS.matcher(field.getKey()).matches()) {
+        if (field.getKey().startsWith("EncodedPack.")) {
+          // Packs that wait are in the send buffer, as frames are.
+          assertThat(field.getValue()).isLessThan(Budgets.SEND_BUFFER_BYTES / 2);
+        } else if (NOT_COUNTERS.matcher(field.getKey()).matches()) {
           other += field.getValue();
         } else if (!KEYED.matcher(field.getKey()).matches()) {
           counted +=

@@ -27,7 +27,7 @@ public final class PackBomb {
     for (int key = 0; key < (padded ? MOST_SYMBOLS - REPORTS : 1); key++) {
       streams[SymbolStream.KEYS.ordinal()].oneByte(PairPack.WHOLE_KEY);
     }
-    pack.varint(1).varint(measurement).varint(0).varint(REPORTS);
+    pack.varint(0).varint(1).varint(measurement).varint(0).varint(REPORTS);
     Arrays.stream(streams).forEach(stream -> pack.varint(stream.size()));
     new ArithmeticCoder().encode(pack.varint(1), streams);
     pack.oneByte(PairPack.V6 | KEY_BYTES);
@@ -47,6 +47,6 @@ public final class PackBomb {
   public byte[] frame(long epoch, int sequence, EpochTrailer seal) {
     ByteSink frame = new ByteSink();
     Frame.writeHead(frame, epoch, sequence, seal);
-    return frame.fixed(Frame.HAS_PACK, Long.BYTES).append(pack).toArray();
+    return frame.fixed(Frame.HAS_PACK, Long.BYTES).varint(pack.size()).append(pack).toArray();
   }
 }

@@ -31,6 +31,11 @@ public final class BitSink {
     }
   }
 
+  /** How many bits it holds. */
+  public int size() {
+    return Byte.SIZE * bytes.size() + pendingBits;
+  }
+
   /** Pads to a whole byte, and is then empty. */
   public void moveTo(ByteSink sink) {
     int rest = Integer.reverseBytes((int) (pending << (Integer.SIZE - pendingBits)));

@@ -3,6 +3,7 @@ package org.highwater.wire.frame;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.highwater.core.flow.InputLoss;
@@ -30,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  * 8 bytes the shards that have a section; then for each, a varint length and its blocks
  * </pre>
  *
- * If the highest bit of the shards is set, a {@link PairPack} follows.
+ * If the highest bit of the shards is set, {@link PairPack}s follow, each after a varint length.
+ * Together they have no more reports than one may.
  */
 public final class Frame {
   static final long HAS_PACK = 1L << 63;
+  static final int MAX_PACKS = 32;
 
   private static final int UNKNOWN_FIELDS_SHIFT = 31;
   private static final long HAS_LOSS = 1L << 41;
@@ -69,11 +72,20 @@ public final class Frame {
     return new Frame(new ByteSource(message));
   }
 
-  /** Reads the pack, if there is one. The result is valid until this thread's next call. */
+  /** Reads the packs, if there are any. The result is valid until this thread's next call. */
   public UnpackedPairs pairs() {
+    return pairs(id -> Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, without the pairs that a merge would discard.
+   *
+   * @param cutOfId for a measurement's id, the coupon from which on its pairs are left out
+   */
+  public UnpackedPairs pairs(LongUnaryOperator cutOfId) {
     return packed
         ? PairUnpacker.unpack(
-            new ByteSource(bytes).reset(bytes, starts[starts.length - 1], bytes.length))
+            new ByteSource(bytes).reset(bytes, starts[starts.length - 1], bytes.length), cutOfId)
         : UnpackedPairs.NONE;
   }
 

@@ -23,6 +23,9 @@ public final class FrameBuilder {
   private final ByteSink[] sections = new ByteSink[Measurement.SHARDS];
   private final ByteSink scratch = new ByteSink();
   private final ByteSink pack = new ByteSink();
+  private int packCount;
+  private int packedReports;
+  private int packedMeasurements;
   private long present;
   private int size;
   private long epoch;
@@ -72,12 +75,26 @@ public final class FrameBuilder {
    * @param reports by slot, to which each pair adds one
    */
   public int add(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
-    if (pack.size() > 0 || pairs.isLarge()) {
+    EncodedPack taken = pairs.take(slots);
+    taken.addReportsTo(reports);
+    return add(taken);
+  }
+
+  /** Puts the pack into a frame, and returns the bytes that it took. */
+  public int add(EncodedPack pairs) {
+    if (packCount == Frame.MAX_PACKS
+        || packedReports + pairs.reports() > PairPack.MAX_REPORTS
+        || packedMeasurements + pairs.measurements() > PairPack.MAX_REPORTS
+        || size + pairs.bytes() > 2 * FULL_BYTES) {
       flush();
     }
-    pairs.writeTo(pack, slots, reports);
+    int before = pack.size();
+    pack.varint(pairs.bytes()).append(pairs.encoded, 0, pairs.bytes());
+    packCount++;
+    packedReports += pairs.reports();
+    packedMeasurements += pairs.measurements();
     words += pairs.words();
-    int added = pack.size();
+    int added = pack.size() - before;
     size += added;
     if (size >= FULL_BYTES) {
       flush();
@@ -107,6 +124,9 @@ public final class FrameBuilder {
     }
     scratch.append(pack);
     pack.clear();
+    packCount = 0;
+    packedReports = 0;
+    packedMeasurements = 0;
     size = 0;
     output.frame(epoch, scratch.toArray(), seal != null);
   }

@@ -17,6 +17,7 @@ import org.highwater.wire.codec.BitSource;
  * random goes into plain bits.
  *
  * <pre>
+ * varint  the floor level of its {@link Band}, or 0
  * varint  measurements; for each, varint its id less the last one's, varint level × 2, plus 1 if exact
  * varint  reports       5 varints: the symbols in each stream
  * byte    1 if the symbols are arithmetic coded, 0 if Huffman coded;  varint length;  the symbols
@@ -40,6 +41,9 @@ import org.highwater.wire.codec.BitSource;
  */
 final class PairPack {
   static final int MAX_REPORTS = 4_096;
+
+  /** Of its pairs' {@link #plainBytes}. It keeps a pack of long keys within one message. */
+  static final int MAX_PLAIN_BYTES = 38_000;
 
   static final int V6 = 0x80;
   static final int EXACT = 0x40;
@@ -67,17 +71,31 @@ final class PairPack {
   /** The rank of a measurement that is named by its place. */
   static final int UNRANKED = 255 >>> FLAG_BITS;
 
+  private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
+
   private PairPack() {}
 
+  /** What a pair takes before it is packed: its key's kind, its key and its coupon. */
+  static int plainBytes(int kind) {
+    return 1 + (kind & LENGTH) + couponBytes(kind);
+  }
+
+  static int couponBytes(int kind) {
+    return (kind & EXACT) != 0 ? Long.BYTES : COMPACT_BYTES;
+  }
+
   /**
-   * Writes the highest of so many coupons that lie at random below the limit. That is its hash at
-   * the precision of the limit, and then as many more bits as the coupon keeps. The hash's distance
-   * from the limit is in a Golomb code (Golomb 1966), which saves about log₂(k!) bits on k coupons.
+   * Writes the highest of so many coupons that lie at random between the floor and the limit. That
+   * is its hash at the precision of the limit, and then as many more bits as the coupon keeps. The
+   * hash's distance from the limit is in a Golomb code (Golomb 1966), which saves about log₂(k!)
+   * bits on k coupons.
    */
-  static void writeCoupon(BitSink bits, PairSampling sampling, long coupon, long limit, int left) {
+  static void writeCoupon(
+      BitSink bits, PairSampling sampling, long coupon, long floor, long limit, int left) {
     int finer = sampling.exponent(limit - 1) - sampling.exponent(coupon);
-    long value = sampling.significand(coupon) >>> finer;
-    long end = sampling.significand(limit - 1) + 1;
+    long least = atPrecision(sampling, floor, sampling.exponent(limit - 1));
+    long value = (sampling.significand(coupon) >>> finer) - least;
+    long end = sampling.significand(limit - 1) + 1 - least;
     long start = medianOfHighest(end, left);
     for (; value < start; start = medianOfHighest(end, left)) {
       bits.bits(1, 1);
@@ -88,17 +106,18 @@ final class PairPack {
     bits.bits(sampling.significand(coupon), finer);
   }
 
-  static long readCoupon(BitSource bits, PairSampling sampling, long limit, int left) {
-    if (limit <= 0 || limit > sampling.cut(0)) {
+  static long readCoupon(BitSource bits, PairSampling sampling, long floor, long limit, int left) {
+    if (limit <= floor || limit > sampling.cut(0)) {
       throw new BadFrameException("no coupon is below " + limit);
     }
     int exponent = sampling.exponent(limit - 1);
-    long end = sampling.significand(limit - 1) + 1;
+    long least = atPrecision(sampling, floor, exponent);
+    long end = sampling.significand(limit - 1) + 1 - least;
     long start = medianOfHighest(end, left);
     for (; start > 0 && bits.bits(1) == 1; start = medianOfHighest(end, left)) {
       end = start;
     }
-    long significand = start + bits.below(end - start);
+    long significand = least + start + bits.below(end - start);
     while (exponent > 0 && significand >>> sampling.mantissaBits() == 0) {
       int missing = Long.numberOfLeadingZeros(significand) - (63 - sampling.mantissaBits());
       int count = Math.min(exponent, missing);
@@ -106,6 +125,10 @@ final class PairPack {
       exponent -= count;
     }
     return sampling.coupon(exponent, significand);
+  }
+
+  private static long atPrecision(PairSampling sampling, long coupon, int exponent) {
+    return sampling.significand(coupon) >>> (exponent - sampling.exponent(coupon));
   }
 
   /** About the median of the highest of so many values below the end; 0 for a single value. */

@@ -3,17 +3,22 @@ package org.highwater.wire.frame;
 import java.util.Arrays;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
+import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.BitSink;
 import org.highwater.wire.codec.ByteSink;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes one {@link PairPack} at a time, from keys that it is given in order. */
 final class PairPackWriter {
   private static final int NO_PLACE = -1;
 
-  /** Of a slot, or of a report among a key's, in the low end of a word that is sorted. */
+  /** Of a place, or of a report among a key's, in the low end of a word that is sorted. */
   private static final int INDEX_BITS = 16;
 
   private static final int INDEX = (1 << INDEX_BITS) - 1;
+
+  /** About what a symbol takes once it is coded. */
+  private static final int SYMBOL_BITS = 4;
 
   /** Their tables are large, and the switches of one thread pack in turn. */
   private static final ThreadLocal<Huffman> HUFFMAN = ThreadLocal.withInitial(Huffman::new);
@@ -28,7 +33,7 @@ final class PairPackWriter {
   private static final class KeyReports {
     final long[] coupons = new long[PairPack.MAX_REPORTS];
 
-    /** Each one's rank, and below that its slot. Those of one coupon are in rising order. */
+    /** Each one's rank, and below that its place. Those of one coupon are in rising order. */
     final int[] measurements = new int[PairPack.MAX_REPORTS];
 
     /** By the first report of a coupon: where its reports end. */
@@ -71,11 +76,39 @@ final class PairPackWriter {
   private final ByteSink[] streams = new ByteSink[SymbolStream.values().length];
   private final BitSink bits = new BitSink();
 
-  /** By slot: its place in the pack's list of measurements, and its rank. */
+  /** A measurement of the pack that is begun. */
+  private static final class Part {
+    final int slot;
+    final int place;
+    final PairSampling sampling;
+    final int level;
+    int rank;
+    int reports;
+    int words;
+    int lastKind;
+    float bits;
+
+    Part(int slot, int place, PairSampling sampling, int level) {
+      this.slot = slot;
+      this.place = place;
+      this.sampling = sampling;
+      this.level = level;
+    }
+  }
+
+  /** By slot, its place in {@link #parts}. */
   private int[] places = {};
 
-  private byte[] ranks = {};
-  private int measurements;
+  private Part[] parts = {};
+  private @Nullable Band band;
+  private int reportCount;
+  private int plainBytes;
+
+  /** Of the key in hand. */
+  private int kind;
+
+  /** The bits that have been put down to some measurement. */
+  private int attributedBits;
 
   PairPackWriter() {
     Arrays.setAll(streams, stream -> new ByteSink());
@@ -83,14 +116,15 @@ final class PairPackWriter {
 
   /**
    * @param expected by slot, about how many reports it will have. With 0 it can have none
+   * @param ofBand null unless all its pairs will be of one
    */
-  void begin(PairPacker.Slots slots, int[] expected) {
+  void begin(PairPacker.Slots slots, int[] expected, @Nullable Band ofBand) {
+    band = ofBand;
     places = new int[expected.length];
-    ranks = new byte[expected.length];
-    measurements = (int) Arrays.stream(expected).filter(reports -> reports > 0).count();
-    long[] commonestFirst = new long[measurements];
+    parts = new Part[(int) Arrays.stream(expected).filter(reports -> reports > 0).count()];
+    long[] commonestFirst = new long[parts.length];
     head.clear();
-    head.varint(measurements);
+    head.varint(band == null ? 0 : band.floorLevel()).varint(parts.length);
     long lastId = 0;
     for (int slot = 0, place = 0; slot < expected.length; slot++) {
       places[slot] = expected[slot] > 0 ? place : NO_PLACE;
@@ -98,17 +132,30 @@ final class PairPackWriter {
         int exact = slots.sampling(slot) == PairSampling.EXACT ? 1 : 0;
         head.varint(slots.id(slot) - lastId).varint(2L * slots.level(slot) + exact);
         lastId = slots.id(slot);
-        commonestFirst[place++] = (long) -expected[slot] << INDEX_BITS | slot;
+        parts[place] = new Part(slot, place, slots.sampling(slot), slots.level(slot));
+        commonestFirst[place] = (long) -expected[slot] << INDEX_BITS | place;
+        place++;
       }
     }
     Arrays.sort(commonestFirst);
-    for (int rank = 0; rank < measurements; rank++) {
-      int slot = (int) commonestFirst[rank] & INDEX;
-      ranks[slot] = (byte) Math.min(rank, PairPack.UNRANKED);
+    for (int rank = 0; rank < parts.length; rank++) {
+      Part part = parts[(int) commonestFirst[rank] & INDEX];
+      part.rank = Math.min(rank, PairPack.UNRANKED);
       if (rank < PairPack.UNRANKED) {
-        bits.below(places[slot], measurements);
+        bits.below(part.place, parts.length);
       }
     }
+    attributedBits = 0;
+  }
+
+  /** In the pack that is begun; 0 if none is. */
+  int reports() {
+    return reportCount;
+  }
+
+  boolean hasRoomFor(int reports, int theirPlainBytes) {
+    return reportCount + reports <= PairPack.MAX_REPORTS
+        && plainBytes + theirPlainBytes <= PairPack.MAX_PLAIN_BYTES;
   }
 
   boolean hasPlaceFor(int slot) {
@@ -120,7 +167,8 @@ final class PairPackWriter {
    * @param lastStart the same for the key before; negative if it is no longer there
    */
   void beginKey(byte[] bytes, int start, int lastStart) {
-    int length = bytes[start] & PairPack.LENGTH;
+    kind = bytes[start] & 0xff;
+    int length = kind & PairPack.LENGTH;
     boolean written =
         lastStart >= 0
             && bytes[start] == bytes[lastStart]
@@ -174,12 +222,22 @@ final class PairPackWriter {
 
   /** Adds a report to the key in hand. Its coupon is no higher than the last one's. */
   void addReport(int slot, long coupon) {
+    Part part = parts[places[slot]];
     KeyReports reports = KEY_REPORTS.get();
     reports.coupons[reports.size] = coupon;
-    reports.measurements[reports.size++] = ranks[slot] << INDEX_BITS | slot;
+    reports.measurements[reports.size++] = part.rank << INDEX_BITS | part.place;
+    // A measurement's level takes a word, and so does the header of each run of one family's rows.
+    part.words += part.reports == 0 ? 2 : part.lastKind == kind ? 0 : 1;
+    part.words +=
+        Budgets.wordsOfReport(
+            kind & PairPack.LENGTH, (kind & PairPack.V6) != 0, (kind & PairPack.EXACT) != 0);
+    part.lastKind = kind;
+    part.reports++;
+    reportCount++;
+    plainBytes += PairPack.plainBytes(kind);
   }
 
-  void endKey(PairPacker.Slots slots) {
+  void endKey() {
     KeyReports reports = KEY_REPORTS.get();
     int coupons = reports.group();
     for (int from = 0, to; from < coupons; from = to) {
@@ -187,33 +245,43 @@ final class PairPackWriter {
       while (to < coupons && reports.areInOneGroup(from, to)) {
         to++;
       }
-      writeGroup(reports, from, to, to < coupons, slots);
+      writeGroup(reports, from, to, to < coupons);
+    }
+    int allBits = bits.size();
+    for (ByteSink stream : streams) {
+      allBits += SYMBOL_BITS * stream.size();
+    }
+    float bitsEach = (float) (allBits - attributedBits) / reports.size;
+    attributedBits = allBits;
+    for (int report = 0; report < reports.size; report++) {
+      parts[reports.measurements[report] & INDEX].bits += bitsEach;
     }
     reports.size = 0;
   }
 
-  private void writeGroup(
-      KeyReports reports, int from, int to, boolean moreGroups, PairPacker.Slots slots) {
+  private void writeGroup(KeyReports reports, int from, int to, boolean moreGroups) {
     int first = reports.firstOf(from);
     int flags =
         (to - from > 1 ? PairPack.MANY_COUPONS : 0) | (moreGroups ? PairPack.MORE_GROUPS : 0);
     long limit = Long.MAX_VALUE;
     for (int at = first; at < reports.ends[first]; at++) {
-      int slot = reports.measurements[at] & INDEX;
+      Part part = parts[reports.measurements[at] & INDEX];
       int next = at + 1 < reports.ends[first] ? PairPack.MORE_MEASUREMENTS : flags;
-      symbol(SymbolStream.MEASUREMENTS, ranks[slot] << PairPack.FLAG_BITS | next);
-      if (ranks[slot] == PairPack.UNRANKED) {
-        bits.below(places[slot], measurements);
+      symbol(SymbolStream.MEASUREMENTS, part.rank << PairPack.FLAG_BITS | next);
+      if (part.rank == PairPack.UNRANKED) {
+        bits.below(part.place, parts.length);
       }
-      limit = Math.min(limit, slots.sampling(slot).cut(slots.level(slot)));
+      limit = Math.min(limit, part.sampling.cut(part.level));
     }
     if (to - from > 1) {
       writeGamma(SymbolStream.GROUP_SIZES, to - from - 1);
     }
-    PairSampling sampling = slots.sampling(reports.measurements[first] & INDEX);
+    PairSampling sampling = parts[reports.measurements[first] & INDEX].sampling;
+    long floor = band == null ? 0 : sampling.cut(band.floorLevel());
+    limit = band == null ? limit : Math.min(limit, sampling.cut(band.topLevel()));
     for (int at = from; at < to; at++) {
       long coupon = reports.coupons[reports.firstOf(at)];
-      PairPack.writeCoupon(bits, sampling, coupon, limit, to - at);
+      PairPack.writeCoupon(bits, sampling, coupon, floor, limit, to - at);
       limit = coupon;
     }
   }
@@ -229,10 +297,8 @@ final class PairPackWriter {
     streams[stream.ordinal()].oneByte(symbol);
   }
 
-  /** Appends the pack, which has so many reports. */
-  void finish(ByteSink sink, int reports, boolean arithmetic) {
-    int start = sink.size();
-    sink.append(head).varint(reports);
+  EncodedPack finish(boolean arithmetic) {
+    ByteSink sink = head.varint(reportCount);
     for (ByteSink stream : streams) {
       sink.varint(stream.size());
     }
@@ -242,11 +308,19 @@ final class PairPackWriter {
       HUFFMAN.get().encode(sink.oneByte(0), streams);
     }
     bits.moveTo(sink);
-    while (Byte.SIZE * (sink.size() - start) < reports) {
+    while (Byte.SIZE * sink.size() < reportCount) {
       sink.oneByte(0);
     }
     for (ByteSink stream : streams) {
       stream.clear();
     }
+    EncodedPack pack = new EncodedPack(sink.toArray(), band, parts.length);
+    for (Part part : parts) {
+      int bytes = Math.round(sink.size() * part.bits / Math.max(1, attributedBits));
+      pack.describe(part.place, part.slot, part.level, part.reports, bytes, part.words);
+    }
+    reportCount = 0;
+    plainBytes = 0;
+    return pack;
   }
 }

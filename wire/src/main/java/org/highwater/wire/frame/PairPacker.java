@@ -1,17 +1,17 @@
 package org.highwater.wire.frame;
 
 import java.util.Arrays;
+import java.util.function.Consumer;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
 
 /**
  * Collects a switch's sampled pairs, and compresses them into {@link PairPack}s by sorting them and
  * writing each key as its difference from the last. Call {@link #add} until it {@link #isFull},
- * then {@link #writeRun} to make room, and {@link #writeTo} to take a pack.
+ * then {@link #writeRun} to make room, and {@link #take} to take a pack.
  *
  * <p>The more pairs are sorted together, the fewer bits their keys take. So when it is full it
  * writes only a run of neighbouring keys, and sweeps on through the keys with each run, as
@@ -22,9 +22,6 @@ import org.highwater.wire.codec.ByteSource;
 public final class PairPacker {
   /** The most pairs that wait. Each holds a counter meanwhile. */
   public static final int CAPACITY = PairPack.MAX_REPORTS;
-
-  /** Keeps a pack of long keys within one message. */
-  private static final int FULL_BYTES = 38_000;
 
   /** Runs pack as well as about so many pairs would that were all sorted together. */
   public static final int SORTED_TOGETHER = 7_500;
@@ -43,16 +40,19 @@ public final class PairPacker {
    */
   private static final double V6_PART = 0.42;
 
-  /** In {@link #slotOf}, marks a pair that has been encoded. */
+  /** In {@link #slotOf}, marks a pair that has been encoded or dropped. */
   private static final char WRITTEN = Character.MAX_VALUE;
+
+  /** A band of fewer pairs would not repay a pack of its own. */
+  private static final int MIN_BAND = 192;
+
+  private static final int OCTAVES = PairSampling.MAX_LEVEL / PairSampling.LEVELS_PER_HALVING + 1;
 
   /** Enough to number {@link #CAPACITY} pairs. */
   private static final int INDEX_BITS = 12;
 
   /** As many bytes of a string as fit in one word beside a pair's index. */
   private static final int DIGIT_BYTES = 6;
-
-  private static final int COMPACT_BYTES = PairSampling.COMPACT.couponBytes(0);
 
   /** The distinct counts that pairs belong to, by slot. Ids rise with the slot. */
   public interface Slots {
@@ -62,8 +62,13 @@ public final class PairPacker {
 
     PairSampling sampling(int slot);
 
-    /** No pair that waits has a coupon above this level's cut. */
+    /** It may rise at any time. Pairs that wait above its cut are then dropped. */
     int level(int slot);
+
+    /** The level at which the epoch began, from which {@link Band}s are counted. */
+    default int plannedLevel(int slot) {
+      return level(slot);
+    }
 
     /** Whether to use arithmetic coding, which saves 4% and takes twice as long to decode. */
     default boolean isUplinkShort() {
@@ -93,30 +98,27 @@ public final class PairPacker {
   /** For IPv4 and IPv6: the string of the last pair that a run took. */
   private final byte[][] sweptTo = {{}, {}};
 
-  /** Of the pack that is begun: its pairs, and their strings' bytes. */
-  private int written;
-
-  private int writtenBytes;
-  private int[] writtenBySlot = {};
-
-  /** By slot, the kind of its last key in that pack. */
-  private byte[] lastKinds = {};
-
-  /** The most words that the pack that is begun, or else the last one, is decoded into. */
-  private int words;
-
   public boolean isEmpty() {
-    return size + written == 0;
+    return size + pack.reports() == 0;
   }
 
-  /** Whether the next pack needs a frame to itself. */
-  boolean isLarge() {
-    return written > 0 || size > CAPACITY - RUN || strings.size() >= FULL_BYTES;
+  /** How many pairs wait, and could still be dropped. */
+  public int waiting() {
+    return size;
   }
 
-  /** How many pairs the next pack would have. */
-  public int pairs() {
-    return size + written;
+  /** Adds, by slot, how much of its room the waiting pairs take, times the factor. */
+  public void addFillTo(double[] bySlot, double factor) {
+    boolean byBytes = (double) strings.size() / MAX_WAITING_BYTES > (double) size / CAPACITY;
+    for (int pair = 0; pair < size; pair++) {
+      bySlot[slotOf[pair]] +=
+          byBytes ? factor * length(starts[pair]) / MAX_WAITING_BYTES : factor / CAPACITY;
+    }
+  }
+
+  /** Whether less than a quarter of its room is free. */
+  public boolean isCrowded() {
+    return size > CAPACITY - RUN || strings.size() > MAX_WAITING_BYTES - MAX_WAITING_BYTES / RUNS;
   }
 
   public boolean isFull() {
@@ -165,17 +167,18 @@ public final class PairPacker {
     if (key.isWide()) {
       key.writeWide(strings, ingress, labels);
     }
-    int couponBytes = couponBytes(kind);
+    int couponBytes = PairPack.couponBytes(kind);
     strings.fixed(Long.reverseBytes(~coupon << (64 - 8 * couponBytes)), couponBytes);
   }
 
   /**
    * Makes room by encoding the next run of the pairs that wait.
    *
-   * @return whether that has filled a pack, which must then be taken by {@link #writeTo}
+   * @return whether that has filled a pack, which must then be taken by {@link #take}
    */
   public boolean writeRun(Slots slots) {
     sortAll(slots);
+    beginPack(slots);
     int firstV6 = size;
     while (firstV6 > 0 && (strings.array()[starts[pairAt(firstV6 - 1)]] & PairPack.V6) != 0) {
       firstV6--;
@@ -187,50 +190,129 @@ public final class PairPacker {
     while (next < to && !isAhead(starts[pairAt(next)], sweptTo[family])) {
       next++;
     }
-    int before = written;
-    int last = encode(slots, from, next, to, RUN, FULL_BYTES / RUNS);
+    int before = pack.reports();
+    int last = encode(from, next, to, RUN, PairPack.MAX_PLAIN_BYTES / RUNS);
     if (last >= 0) {
       sweptTo[family] = Arrays.copyOfRange(strings.array(), last, last + length(last));
     }
     dropWritten();
-    return written == before
-        || written > CAPACITY - RUN
-        || writtenBytes > FULL_BYTES - FULL_BYTES / RUNS;
+    return pack.reports() == before || !pack.hasRoomFor(RUN, PairPack.MAX_PLAIN_BYTES / RUNS);
+  }
+
+  /** Makes one pack: of the runs so far, or if there are none of as many waiting pairs as fit. */
+  public EncodedPack take(Slots slots) {
+    if (pack.reports() == 0) {
+      sortAll(slots);
+      beginPack(slots);
+      encode(0, 0, size, CAPACITY, PairPack.MAX_PLAIN_BYTES);
+      dropWritten();
+    }
+    return pack.finish(slots.isUplinkShort());
   }
 
   /**
-   * Writes one pack: the runs so far, or if there are none as many of the pairs that wait as fit.
-   * It must not be {@linkplain #isEmpty empty}.
+   * Makes a pack of each {@link Band} that has enough pairs, and first of the runs so far. Other
+   * pairs wait on.
+   */
+  public void takeBands(Slots slots, Consumer<EncodedPack> taker) {
+    if (pack.reports() > 0) {
+      taker.accept(take(slots));
+    }
+    sortAll(slots);
+    long[] byBand = new long[size];
+    for (int place = 0; place < size; place++) {
+      int pair = pairAt(place);
+      long band = (long) slotOf[pair] * OCTAVES + octave(slots, pair);
+      byBand[place] = band << INDEX_BITS | place;
+    }
+    sorter.sort(byBand, 0, size, INDEX_BITS, INDEX_BITS + 3 * Byte.SIZE);
+    for (int first = 0, count; first < size; first += count) {
+      int band = (int) (byBand[first] >>> INDEX_BITS);
+      for (count = 0;
+          first + count < size && byBand[first + count] >>> INDEX_BITS == band;
+          count++) {
+        run[count] = (char) pairAt((int) byBand[first + count] & CAPACITY - 1);
+      }
+      int slot = band / OCTAVES;
+      int floorLevel = floorLevel(slots, slot, band % OCTAVES);
+      if (count >= MIN_BAND && floorLevel <= PairSampling.MAX_LEVEL) {
+        int[] expected = new int[slot + 1];
+        expected[slot] = count;
+        pack.begin(slots, expected, new Band(slot, band % OCTAVES, floorLevel));
+        encodeRun(fitting(count));
+        taker.accept(pack.finish(slots.isUplinkShort()));
+      }
+    }
+    dropWritten();
+  }
+
+  private int octave(Slots slots, int pair) {
+    int slot = slotOf[pair];
+    long coupon = coupon(starts[pair]);
+    int octave = 0;
+    while (floorLevel(slots, slot, octave) <= PairSampling.MAX_LEVEL
+        && coupon < slots.sampling(slot).cut(floorLevel(slots, slot, octave))) {
+      octave++;
+    }
+    return octave;
+  }
+
+  private static int floorLevel(Slots slots, int slot, int octave) {
+    return slots.plannedLevel(slot) + (octave + 1) * PairSampling.LEVELS_PER_HALVING;
+  }
+
+  /** How many of the run's first pairs one pack holds. */
+  private int fitting(int count) {
+    for (int pairs = 0, bytes = 0; pairs < count; pairs++) {
+      bytes += length(starts[run[pairs]]);
+      if (bytes > PairPack.MAX_PLAIN_BYTES) {
+        return pairs;
+      }
+    }
+    return count;
+  }
+
+  /**
+   * Appends what {@link #take} makes.
    *
    * @param reports by slot, to which each pair written adds one
    */
   public void writeTo(ByteSink sink, Slots slots, int[] reports) {
-    if (written == 0) {
-      sortAll(slots);
-      encode(slots, 0, 0, size, CAPACITY, FULL_BYTES);
-      dropWritten();
-    }
-    Arrays.setAll(reports, slot -> reports[slot] + writtenBySlot[slot]);
-    pack.finish(sink, written, slots.isUplinkShort());
-    written = 0;
-    writtenBytes = 0;
+    EncodedPack taken = take(slots);
+    taken.addReportsTo(reports);
+    sink.append(taken.encoded, 0, taken.bytes());
   }
 
-  /** Also begins a pack if none is begun, which can then hold the measurements that wait now. */
   private void sortAll(Slots slots) {
+    dropAboveCuts(slots);
     for (int pair = 0; pair < size; pair++) {
       order[pair] = pair;
     }
     sort(0, size, 0);
-    if (written == 0) {
-      writtenBySlot = new int[slots.count()];
-      lastKinds = new byte[slots.count()];
-      words = 0;
+  }
+
+  /** Unless one is begun. It can hold the measurements that wait now. */
+  private void beginPack(Slots slots) {
+    if (pack.reports() == 0) {
       int[] waitingBySlot = new int[slots.count()];
       for (int pair = 0; pair < size; pair++) {
         waitingBySlot[slotOf[pair]]++;
       }
-      pack.begin(slots, waitingBySlot);
+      pack.begin(slots, waitingBySlot, null);
+    }
+  }
+
+  /** Drops the waiting pairs that are no longer below their cuts. */
+  public void dropAboveCuts(Slots slots) {
+    boolean any = false;
+    for (int pair = 0; pair < size; pair++) {
+      if (coupon(starts[pair]) >= slots.sampling(slotOf[pair]).cut(slots.level(slotOf[pair]))) {
+        slotOf[pair] = WRITTEN;
+        any = true;
+      }
+    }
+    if (any) {
+      dropWritten();
     }
   }
 
@@ -240,7 +322,7 @@ public final class PairPacker {
    *
    * @return the start of the last one's string; negative if there was none
    */
-  private int encode(Slots slots, int from, int next, int to, int mostPairs, int mostBytes) {
+  private int encode(int from, int next, int to, int mostPairs, int mostBytes) {
     int count = 0;
     for (int step = 0, bytes = 0; step < to - from && count < mostPairs; step++) {
       int pair = pairAt(next + step < to ? next + step : next + step - to + from);
@@ -251,33 +333,19 @@ public final class PairPacker {
       if (pack.hasPlaceFor(slotOf[pair])) {
         run[count++] = (char) pair;
         bytes += length;
-        writtenBytes += length;
       }
     }
-    for (int i = 0; i < count; ) {
-      i = writeKey(i, count, slots);
-    }
-    for (int i = 0; i < count; i++) {
-      noteWritten(slotOf[run[i]], strings.array()[starts[run[i]]]);
-      slotOf[run[i]] = WRITTEN;
-    }
-    written += count;
+    encodeRun(count);
     return count == 0 ? -1 : starts[run[count - 1]];
   }
 
-  private void noteWritten(int slot, byte kind) {
-    // A measurement's level takes a word, and so does the header of each run of one family's rows.
-    words += writtenBySlot[slot] == 0 ? 2 : lastKinds[slot] == kind ? 0 : 1;
-    words +=
-        Budgets.wordsOfReport(
-            kind & PairPack.LENGTH, (kind & PairPack.V6) != 0, (kind & PairPack.EXACT) != 0);
-    lastKinds[slot] = kind;
-    writtenBySlot[slot]++;
-  }
-
-  /** The most words that the last pack is decoded into. */
-  int words() {
-    return words;
+  private void encodeRun(int count) {
+    for (int i = 0; i < count; ) {
+      i = writeKey(i, count);
+    }
+    for (int i = 0; i < count; i++) {
+      slotOf[run[i]] = WRITTEN;
+    }
   }
 
   private boolean isAhead(int start, byte[] of) {
@@ -328,7 +396,7 @@ public final class PairPacker {
   }
 
   /** Writes one key of the run with all its reports, and returns where the next begins. */
-  private int writeKey(int from, int end, Slots slots) {
+  private int writeKey(int from, int end) {
     int start = starts[run[from]];
     pack.beginKey(strings.array(), start, from == 0 ? -1 : starts[run[from - 1]]);
     int next = from;
@@ -342,7 +410,7 @@ public final class PairPacker {
       last = coupon;
       coupon = coupon(starts[run[next]]);
     }
-    pack.endKey(slots);
+    pack.endKey();
     return next;
   }
 
@@ -357,18 +425,13 @@ public final class PairPacker {
   }
 
   private long coupon(int start) {
-    int count = couponBytes(strings.array()[start]);
+    int count = PairPack.couponBytes(strings.array()[start]);
     long inverted = ByteSource.fixedAt(strings.array(), start + length(start) - count, count);
     return ~Long.reverseBytes(inverted) >>> (64 - 8 * count);
   }
 
   private int length(int start) {
-    int kind = strings.array()[start];
-    return 1 + (kind & PairPack.LENGTH) + couponBytes(kind);
-  }
-
-  private static int couponBytes(int kind) {
-    return (kind & PairPack.EXACT) != 0 ? Long.BYTES : COMPACT_BYTES;
+    return PairPack.plainBytes(strings.array()[start]);
   }
 
   private int pairAt(int place) {

@@ -1,12 +1,13 @@
 package org.highwater.wire.frame;
 
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.BitSource;
 import org.highwater.wire.codec.ByteSource;
 
-/** Reads a {@link PairPack}. */
+/** Reads a frame's {@link PairPack}s. */
 final class PairUnpacker {
   private static final ThreadLocal<PairUnpacker> OF_THREAD =
       ThreadLocal.withInitial(PairUnpacker::new);
@@ -27,6 +28,7 @@ final class PairUnpacker {
   private final int[] placesByRank = new int[PairPack.UNRANKED];
   private final UnpackedPairs pairs = new UnpackedPairs(PairPack.MAX_REPORTS);
   private final long[] cuts = new long[PairPack.MAX_REPORTS];
+  private final long[] wantedBelow = new long[PairPack.MAX_REPORTS];
 
   /** The places of the measurements of the group that is being read. */
   private final int[] group = new int[PairPack.MAX_REPORTS];
@@ -34,6 +36,15 @@ final class PairUnpacker {
   /** The last key, from its highest bit on. */
   private final long[] key = new long[PairPack.LENGTH / Long.BYTES + 1];
 
+  private final ByteSource onePack = new ByteSource(new byte[0]);
+
+  /** How many the frame's further packs may have. */
+  private int reportsAllowed;
+
+  /** Of the pack in hand: where its measurements begin among the frame's. */
+  private int firstPlace;
+
+  private int floorLevel;
   private int measurements;
   private int reportsLeft;
 
@@ -42,16 +53,38 @@ final class PairUnpacker {
 
   private PairUnpacker() {}
 
-  /** The result is valid until this thread's next call. */
-  static UnpackedPairs unpack(ByteSource pack) {
-    return OF_THREAD.get().read(pack);
+  /**
+   * The result is valid until this thread's next call.
+   *
+   * @param packs each after its length
+   * @param cutOfId for a measurement's id, the coupon from which on its pairs are left out
+   */
+  static UnpackedPairs unpack(ByteSource packs, LongUnaryOperator cutOfId) {
+    return OF_THREAD.get().readAll(packs, cutOfId);
   }
 
-  private UnpackedPairs read(ByteSource pack) {
+  private UnpackedPairs readAll(ByteSource packs, LongUnaryOperator cutOfId) {
+    pairs.clear();
+    reportsAllowed = PairPack.MAX_REPORTS;
+    for (int count = 0; packs.remaining() > 0; count++) {
+      if (count == Frame.MAX_PACKS) {
+        throw new BadFrameException("more than " + count + " packs");
+      }
+      int length = packs.varintUpTo(packs.remaining());
+      int start = packs.skip(length);
+      read(onePack.reset(packs.array(), start, start + length), cutOfId);
+    }
+    pairs.sortByPlace();
+    return pairs;
+  }
+
+  private void read(ByteSource pack, LongUnaryOperator cutOfId) {
     int bytes = pack.remaining();
-    readMeasurements(pack);
+    floorLevel = pack.varintUpTo(PairSampling.MAX_LEVEL);
+    readMeasurements(pack, cutOfId);
     // This bounds the work and the memory that a hostile switch gets for a byte.
-    reportsLeft = pack.varintUpTo(Math.min(PairPack.MAX_REPORTS, Byte.SIZE * bytes));
+    reportsLeft = pack.varintUpTo(Math.min(reportsAllowed, Byte.SIZE * bytes));
+    reportsAllowed -= reportsLeft;
     readSymbols(pack);
     BitSource bits = new BitSource(pack);
     Arrays.fill(placesByRank, measurements);
@@ -59,7 +92,6 @@ final class PairUnpacker {
       placesByRank[rank] = (int) bits.below(measurements);
     }
     kind = -1;
-    pairs.clear();
     while (reportsLeft > 0) {
       readKey(bits);
       pairs.addKey(kind, key);
@@ -67,13 +99,12 @@ final class PairUnpacker {
         more = readGroup(bits);
       }
     }
-    pairs.sortByPlace();
-    return pairs;
   }
 
-  private void readMeasurements(ByteSource pack) {
-    measurements = pack.varintUpTo(PairPack.MAX_REPORTS);
-    pairs.measurements = measurements;
+  private void readMeasurements(ByteSource pack, LongUnaryOperator cutOfId) {
+    firstPlace = pairs.measurements;
+    measurements = pack.varintUpTo(PairPack.MAX_REPORTS - firstPlace);
+    pairs.measurements += measurements;
     long id = 0;
     for (int place = 0; place < measurements; place++) {
       id += pack.varint();
@@ -82,9 +113,10 @@ final class PairUnpacker {
       }
       int code = pack.varintUpTo(2 * PairSampling.MAX_LEVEL + 1);
       PairSampling sampling = PairSampling.of(code % 2 == 1);
-      pairs.ids[place] = id;
-      pairs.levels[place] = code / 2;
-      cuts[place] = sampling.cut(code / 2);
+      pairs.ids[firstPlace + place] = id;
+      pairs.levels[firstPlace + place] = code / 2;
+      cuts[place] = sampling.cut(Math.max(code / 2, floorLevel - PairSampling.LEVELS_PER_HALVING));
+      wantedBelow[place] = cutOfId.applyAsLong(id);
     }
   }
 
@@ -97,7 +129,7 @@ final class PairUnpacker {
       all += sizes[stream];
       ends[stream] = all;
     }
-    pairs.symbols = all;
+    pairs.symbols += all;
     if (pack.varintUpTo(1) == 1) {
       arithmetic.decode(pack, sizes, symbols);
     } else {
@@ -185,10 +217,13 @@ final class PairUnpacker {
       throw new BadFrameException("more reports than stated");
     }
     PairSampling sampling = PairSampling.of((kind & PairPack.EXACT) != 0);
+    long floor = floorLevel == 0 ? 0 : sampling.cut(floorLevel);
     for (; coupons > 0; coupons--) {
-      limit = PairPack.readCoupon(bits, sampling, limit, coupons);
+      limit = PairPack.readCoupon(bits, sampling, floor, limit, coupons);
       for (int member = 0; member < members; member++) {
-        pairs.add(group[member], limit);
+        if (limit < wantedBelow[group[member]]) {
+          pairs.add(firstPlace + group[member], limit);
+        }
       }
     }
     return (symbol & PairPack.MORE_GROUPS) != 0;

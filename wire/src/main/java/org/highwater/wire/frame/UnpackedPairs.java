@@ -3,9 +3,9 @@ package org.highwater.wire.frame;
 import java.util.Arrays;
 
 /**
- * The pairs of one {@link PairPack}, by measurement. A measurement is named by its <em>place</em>
- * in the pack, from 0. Its pairs are those numbered from {@link #first} up to the next place's, in
- * the order of their keys.
+ * The pairs of one frame's {@link PairPack}s, by measurement. Each pack's measurements have
+ * <em>places</em>, from 0 through the whole frame, so one id can have several. A place's pairs are
+ * those numbered from {@link #first} up to the next place's, in the order of their keys.
  */
 public final class UnpackedPairs {
   static final UnpackedPairs NONE = new UnpackedPairs(0);
@@ -46,6 +46,8 @@ public final class UnpackedPairs {
   }
 
   void clear() {
+    measurements = 0;
+    symbols = 0;
     keyWords = 0;
     size = 0;
   }

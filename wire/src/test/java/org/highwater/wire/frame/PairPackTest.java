@@ -67,7 +67,7 @@ class PairPackTest {
       SplittableRandom random = new SplittableRandom(seed);
       List<String> sent = new ArrayList<>();
       List<String> read = new ArrayList<>();
-      Slots slots = new Slots(1 + random.nextInt(400), arithmetic);
+      Slots slots = new Slots(1 + random.nextInt(seed % 3 == 0 ? 10 : 400), arithmetic);
       for (byte[] message : frames(random, slots, sent)) {
         assertThat(message.length).isLessThanOrEqualTo(Messages.MAX_UPSTREAM_BYTES);
         read.addAll(read(message));
@@ -130,9 +130,14 @@ class PairPackTest {
   void aPackHasABitForEachReport() {
     byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY], true);
     assertThat(pack).hasSize(PairPacker.CAPACITY / Byte.SIZE).endsWith(0, 0);
-    assertThat(PairUnpacker.unpack(new ByteSource(pack)).first(1)).isEqualTo(PairPacker.CAPACITY);
-    assertThatThrownBy(() -> PairUnpacker.unpack(new ByteSource(Arrays.copyOf(pack, 511))))
+    assertThat(unpack(pack).first(1)).isEqualTo(PairPacker.CAPACITY);
+    assertThatThrownBy(() -> unpack(Arrays.copyOf(pack, 511)))
         .isInstanceOf(BadFrameException.class);
+  }
+
+  private static UnpackedPairs unpack(byte[] pack) {
+    byte[] packs = new ByteSink().varint(pack.length).append(pack, 0, pack.length).toArray();
+    return PairUnpacker.unpack(new ByteSource(packs), id -> Long.MAX_VALUE);
   }
 
   private static byte[] packOfOneKey(long[] hashes, boolean arithmetic) {
@@ -198,7 +203,14 @@ class PairPackTest {
       sent.add(text(slots.id(slot), slots.level(slot), bytes.toArray(), coupon));
       packer.add(slot, key, batch, 0, sampling, coupon);
       while (packer.isFull()) {
-        if (packer.writeRun(slots)) {
+        if (random.nextInt(3) == 0) {
+          packer.takeBands(
+              slots,
+              pack -> {
+                pack.addReportsTo(reports);
+                frames.add(pack);
+              });
+        } else if (packer.writeRun(slots)) {
           frames.add(packer, slots, reports);
         }
       }

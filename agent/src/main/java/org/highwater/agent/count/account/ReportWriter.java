@@ -1,11 +1,10 @@
 package org.highwater.agent.count.account;
 
-import java.util.Arrays;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EncodedPack;
 import org.highwater.wire.frame.FrameBuilder;
-import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +31,6 @@ public final class ReportWriter {
   private @Nullable FrameBuilder discarded;
   private long words;
 
-  /** Of the latest packs, each counting half as much as the next. */
-  private double recentPackWords;
-
-  private double recentPackBytes;
   private long backlog;
   private long ownBacklog;
   private long epochBytes;
@@ -70,19 +65,10 @@ public final class ReportWriter {
     countWords();
   }
 
-  /**
-   * Writes one pack of pairs, and returns the bytes that each took on average.
-   *
-   * @param reports all 0; by slot, each pair adds one
-   */
-  public double report(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
-    long wordsBefore = frames.words();
-    int bytes = output().add(pairs, slots, reports);
-    queue(bytes);
+  /** Writes one pack of pairs. */
+  public void report(EncodedPack pack) {
+    queue(output().add(pack));
     countWords();
-    recentPackWords = recentPackWords / 2 + (double) (frames.words() - wordsBefore);
-    recentPackBytes = recentPackBytes / 2 + bytes;
-    return (double) bytes / Arrays.stream(reports).sum();
   }
 
   private FrameBuilder output() {
@@ -99,11 +85,6 @@ public final class ReportWriter {
   /** What is left of {@link Budgets#PLANNED_WORDS}; negative beyond it. */
   public long wordRoom() {
     return Budgets.PLANNED_WORDS - words;
-  }
-
-  /** The bytes that pairs have lately taken for each word that they are decoded into. */
-  public double pairBytesAWord() {
-    return recentPackWords > 0 ? recentPackBytes / recentPackWords : Long.BYTES;
   }
 
   /** Whether reports were discarded, so that the epoch must be sealed as partial. */

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.CounterBudget;
-import org.highwater.agent.count.account.EnvelopeMonitor;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.plan.CompiledPlan;
@@ -15,12 +14,12 @@ import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
-import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.EncodedPack;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
@@ -33,9 +32,10 @@ import org.highwater.wire.message.SamplingLevel;
  * (Gibbons and Tirthapura 2001).
  *
  * <p>A sampled pair passes a duplicate filter ({@link PairFilters}), and waits in the {@link
- * PairPacker} to be sorted and encoded with others. If the uplink would overflow, the {@link
- * PairThrottle} lowers cuts. The filters take up to four fifths of the counters, and the waiting
- * pairs 4,096. {@code DistinctBound} gives the error.
+ * PairPacker} to be sorted and encoded with others. The pack then waits in a {@link PackQueue}
+ * until {@link PackRelease} lets it go. If the uplink would overflow, the {@link PairThrottle}
+ * lowers cuts. The filters take up to four fifths of the counters, and the pairs in the packer
+ * 4,096. {@code DistinctBound} gives the error.
  */
 public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   /** So many pairs' cache misses are taken together. */
@@ -44,8 +44,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   /** This near the close, packs leave whole: runs would double what is left to send after it. */
   private static final int CLOSING_MS = 500;
 
-  /** Beyond the uplink's limit the throttle must hear sooner: a whole pack can take 100 kB. */
-  private static final int SMALL_PACK = 512;
+  /** About what a pair takes once it is packed. */
+  private static final int USUAL_PAIR_BYTES = 4;
 
   /** Runs save 6% of the bytes for four times the sorting, so only a busy uplink gets them. */
   private static final double RUNS_FROM_PART = 0.5;
@@ -62,6 +62,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final long[] salted = new long[FETCHED];
   private final int[] unseenPairs = new int[FETCHED];
   private final PairPacker waiting = new PairPacker();
+  private final PackQueue queue = new PackQueue();
   private final BlockBuilder block = new BlockBuilder();
   private final PairCardinalityEstimator cardinalities = new PairCardinalityEstimator();
 
@@ -69,7 +70,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private final TrafficTotals totals;
   private final ReportWriter writer;
   private final PairThrottle throttle;
-  private final EnvelopeMonitor envelopes;
+  private final PackRelease release;
   private final ToLongFunction<Boolean> closingBytes;
   private final SplittableRandom random;
 
@@ -96,13 +97,9 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   private float[] unreportedDemand = {};
 
   private float[] progressPairs = {};
-  private int progressReports;
-
-  /** What a full packer holds, by the last pack. */
-  private int waitingBytes;
 
   /**
-   * @param closingBytes the sums' part of {@link #closingBytes}
+   * @param closingBytes see {@link PairThrottle.Slots#closingBytes}
    */
   public PairSampler(
       CounterBudget budget,
@@ -117,14 +114,13 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     this.writer = writer;
     this.random = random;
     throttle = new PairThrottle(writer);
-    // The estimator reads low, which is margin enough.
-    envelopes = new EnvelopeMonitor(cardinalities::used, this::matchedRecords, 1);
+    release = new PackRelease(writer);
   }
 
   /**
    * @param sumsNeed the counters that sums needed in the last epoch
    */
-  public void open(CompiledPlan next, int[] previousSlot, int sumsNeed) {
+  public void open(CompiledPlan next, int[] previousSlot, int sumsNeed, int switches) {
     compiled = next;
     slots = next.pairs;
     levels = new short[slots.length];
@@ -135,9 +131,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     hasNewLevel = false;
     unreportedDemand = new float[slots.length];
     progressPairs = new float[slots.length];
-    progressReports = 0;
-    throttle.open(slots.length);
-    envelopes.open(previousSlot);
+    throttle.open(slots.length, release.usualBytes());
+    release.open(switches);
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
     slotSalt = random.nextLong();
@@ -233,27 +228,40 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         wide.labels(batch, row),
         sampling,
         sampling.coupon(hash));
-    if (throttle.isSparing(slot)
-        && throttle.mayExhaustGrace(
-            slot, pairs.key().bytes(Header.isV6(batch.header[row])) + Long.BYTES)) {
-      pack();
-      throttle.settleGrace(this, slot);
-    }
     while (waiting.isFull()) {
       makeRoom();
-    }
-    if (throttle.isShortOfRoom() && waiting.pairs() >= SMALL_PACK) {
-      flush();
     }
   }
 
   private void makeRoom() {
-    if (!usesUplinkBeyond(RUNS_FROM_PART) || writer.remainingMs() <= CLOSING_MS) {
-      flush();
-    } else if (waiting.writeRun(this)) {
-      packOne();
-      throttle.enforce(this);
+    if (!throttle.hasRoom(this)) {
+      throttle.thinUntil(this, () -> !isCrowded());
+      if (!isCrowded()) {
+        return;
+      }
     }
+    if (isSurge()) {
+      waiting.takeBands(this, this::enqueue);
+      if (waiting.isCrowded()) {
+        pack();
+      }
+    } else if (!usesUplinkBeyond(RUNS_FROM_PART) || writer.remainingMs() <= CLOSING_MS) {
+      pack();
+    } else if (waiting.writeRun(this)) {
+      enqueue(waiting.take(this));
+    } else {
+      return;
+    }
+    shedAndRelease();
+  }
+
+  private boolean isCrowded() {
+    waiting.dropAboveCuts(this);
+    return waiting.isCrowded();
+  }
+
+  private boolean isSurge() {
+    return release.isSurge(throttle.keptBytes(this) + USUAL_PAIR_BYTES * waiting.waiting());
   }
 
   @Override
@@ -263,38 +271,81 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   /** Whether the epoch's reports so far take more than this part of what could have been sent. */
   private boolean usesUplinkBeyond(double part) {
-    return writer.epochBytes() > part * Budgets.REPORT_BYTES_PER_MS * writer.elapsedMs();
+    return writer.epochBytes() + queue.bytes()
+        > part * Budgets.REPORT_BYTES_PER_MS * writer.elapsedMs();
   }
 
   private void pack() {
     while (!waiting.isEmpty()) {
-      packOne();
+      enqueue(waiting.take(this));
     }
   }
 
-  private void packOne() {
-    int[] reports = new int[slots.length];
-    double bytesEach = writer.report(waiting, this, reports);
-    waitingBytes = (int) (bytesEach * Arrays.stream(reports).sum());
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (reports[slot] > 0) {
-        double demand = reports[slot] / keptPart(slot);
-        reported[slot] += reports[slot];
-        unreportedDemand[slot] += (float) demand;
-        throttle.note(slot, demand * bytesEach);
-        throttle.noteBeyond(envelopePart(slot) > 1 ? reports[slot] * bytesEach : 0);
-      }
+  private void enqueue(EncodedPack pack) {
+    for (int place = 0; place < pack.measurements(); place++) {
+      int slot = pack.slot(place);
+      double kept = PairSampling.keptPart(pack.level(place) - slots[slot].level());
+      unreportedDemand[slot] += (float) (pack.reports(place) / kept);
+      throttle.note(slot, pack.bytes(place) / kept, pack.words(place) / kept);
     }
+    queue.add(pack);
+  }
+
+  private void shedAndRelease() {
+    release.noteDemand(throttle.demandBytes());
+    throttle.enforce(this);
+    observe(writer.elapsedMs());
+  }
+
+  /** Writes the packs that are due by this time. Call it before the writer is told of that time. */
+  public void observe(int elapsedMs) {
+    while (!queue.isEmpty() && release.isDue(elapsedMs, queue)) {
+      releaseOne();
+    }
+  }
+
+  private void releaseOne() {
+    EncodedPack pack = queue.take();
+    if (pack.reports() > 0) {
+      pack.addReportsTo(reported);
+      release.noteReleased(pack.bytes());
+      writer.report(pack);
+    }
+  }
+
+  /** What the packs that wait take of the send buffer. */
+  public int bufferBytes() {
+    return queue.bufferBytes();
+  }
+
+  @Override
+  public int queuedBytes() {
+    return queue.bytes();
+  }
+
+  @Override
+  public int queuedWords() {
+    return queue.words();
+  }
+
+  @Override
+  public void addDiscardableTo(double[] bytes, double[] words) {
+    queue.addBandsTo(bytes, words);
+  }
+
+  @Override
+  public void addUnpackedTo(double[] bytes) {
+    waiting.addFillTo(bytes, USUAL_PAIR_BYTES * PairPacker.CAPACITY);
   }
 
   @Override
   public double keptPart(int slot) {
-    return isDegraded(slot) ? PairSampling.keptPart(levels[slot] - slots[slot].level()) : 1;
+    return PairSampling.keptPart(levels[slot] - slots[slot].level());
   }
 
   @Override
   public double envelopePart(int slot) {
-    return envelopes.part(slot, writer.elapsedMs());
+    return cardinalities.used(slot);
   }
 
   @Override
@@ -303,25 +354,16 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   @Override
-  public double promisedBytes(int slot) {
-    PairSlot pairs = slots[slot];
-    return pairs.reservedBytes() > 0
-        ? pairs.reservedBytes()
-        : pairs.reservedPairs()
-            * pairs.sampling().reportedPart(pairs.level())
-            * (pairs.key().bytes(false) + pairs.sampling().couponBytes(pairs.level()));
-  }
-
-  @Override
   public void sampleLess(int slot) {
-    raiseLevel(slot, levels[slot] + PairSampling.LEVELS_PER_STEP);
+    raiseLevel(
+        slot, Math.max(levels[slot] + PairSampling.LEVELS_PER_STEP, queue.nextDiscardLevel(slot)));
     ownLevels[slot] = (short) (levels[slot] - slots[slot].level());
     hasNewLevel = true;
   }
 
   @Override
   public long closingBytes(boolean onlyReserved) {
-    return closingBytes.applyAsLong(onlyReserved) + waitingBytes;
+    return closingBytes.applyAsLong(onlyReserved);
   }
 
   /**
@@ -332,10 +374,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   private void raiseLevel(int slot, int level) {
-    if (level > levels[slot]) {
-      pack();
-      levels[slot] = (short) Math.min(PairSampling.MAX_LEVEL, level);
-    }
+    levels[slot] = (short) Math.clamp(level, levels[slot], PairSampling.MAX_LEVEL);
+    queue.discardAbove(slot, levels[slot]);
   }
 
   /** Whether it has raised a level that coordinators have not been told of. */
@@ -361,21 +401,28 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
             SamplingLevel.newBuilder().setMeasurement(id(slot)).setAbovePlan(ownLevels[slot]));
       }
     }
-    progress
-        .setDistinctCounts(list.build())
-        .setReports(progress.getReports() + reported() - progressReports);
-    progressReports = reported();
+    progress.setDistinctCounts(list.build());
     hasNewLevel = false;
   }
 
-  /** Hands over the reports so far. */
+  /** Packs the pairs so far, and writes them unless they are to wait. */
   public void flush() {
-    pack();
-    throttle.enforce(this);
+    if (throttle.hasRoom(this)) {
+      if (isSurge()) {
+        waiting.takeBands(this, this::enqueue);
+      }
+      pack();
+    }
+    shedAndRelease();
   }
 
   public void close() {
     pack();
+    throttle.enforce(this);
+    while (!queue.isEmpty()) {
+      releaseOne();
+    }
+    release.close(throttle.demandBytes(), throttle.keptBytes(this));
     for (int slot = 0; slot < slots.length; slot++) {
       if (matchedRecords(slot) > 0) {
         Summary summary =
@@ -387,7 +434,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
         writer.report(id(slot), block, levels[slot], summary);
       }
     }
-    envelopes.close();
   }
 
   private long matchedRecords(int slot) {
@@ -415,6 +461,11 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   @Override
   public PairSampling sampling(int slot) {
     return slots[slot].sampling();
+  }
+
+  @Override
+  public int plannedLevel(int slot) {
+    return slots[slot].level();
   }
 
   @Override

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The counts are too many and too even for any to be packed in bands, so no pack is discarded. */
 class PairThrottleTest {
   private static final int SLOTS = 80;
   private static final int BATCH_BYTES = 20_000;
@@ -27,6 +28,9 @@ class PairThrottleTest {
 
   /** Bytes that each would have sent at its planned level. */
   private final double[] demand = new double[SLOTS];
+
+  /** Bytes that are not yet packed. */
+  private final double[] batch = new double[SLOTS];
 
   /** Each has an envelope of an even part of the uplink, unless a test says otherwise. */
   private double envelopeBytes = (double) Budgets.REPORT_BYTES_PER_EPOCH / SLOTS;
@@ -125,7 +129,7 @@ class PairThrottleTest {
   void spareRoomAfterTheCloseIsUsedBeyondTheEnvelopeToo() {
     envelopeBytes = 1;
     closingBytes = 10_000;
-    backlogAtClose(ms -> 1.1);
+    backlogAtClose(ms -> 1.03);
 
     assertThat(levels).containsOnly(0);
   }
@@ -149,6 +153,25 @@ class PairThrottleTest {
     @Override
     public void sampleLess(int slot) {
       levels[slot] += PairSampling.LEVELS_PER_STEP;
+      batch[slot] *= PairSampling.keptPart(PairSampling.LEVELS_PER_STEP);
+    }
+
+    @Override
+    public int queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public int queuedWords() {
+      return 0;
+    }
+
+    @Override
+    public void addDiscardableTo(double[] bytes, double[] words) {}
+
+    @Override
+    public void addUnpackedTo(double[] bytes) {
+      Arrays.setAll(bytes, slot -> bytes[slot] + batch[slot]);
     }
 
     @Override
@@ -165,9 +188,8 @@ class PairThrottleTest {
   private double backlogAtClose(ToDoubleBiFunction<Integer, Integer> load, double backlog) {
     ReportWriter reporter = new ReportWriter(null);
     PairThrottle throttle = new PairThrottle(reporter);
-    throttle.open(SLOTS);
+    throttle.open(SLOTS, 0);
     reporter.open();
-    double[] batch = new double[SLOTS];
 
     for (int ms = 0; ms < Epochs.LENGTH_MS; ms++) {
       for (int slot = 0; slot < SLOTS; slot++) {
@@ -176,11 +198,14 @@ class PairThrottleTest {
         batch[slot] += bytes * PairSampling.COMPACT.probability(levels[slot]);
       }
       backlog = Math.max(0, backlog - Budgets.REPORT_BYTES_PER_MS);
+      reporter.observe(ms, (long) backlog);
+      if (Arrays.stream(batch).sum() >= BATCH_BYTES && !throttle.hasRoom(new Counts())) {
+        throttle.thinUntil(new Counts(), () -> Arrays.stream(batch).sum() < 0.75 * BATCH_BYTES);
+      }
       if (Arrays.stream(batch).sum() >= BATCH_BYTES) {
-        reporter.observe(ms, (long) backlog);
         for (int slot = 0; slot < SLOTS; slot++) {
           reporter.queue((int) batch[slot]);
-          throttle.note(slot, batch[slot] / PairSampling.keptPart(levels[slot]));
+          throttle.note(slot, batch[slot] / PairSampling.keptPart(levels[slot]), 0);
           backlog += batch[slot];
           batch[slot] = 0;
         }
