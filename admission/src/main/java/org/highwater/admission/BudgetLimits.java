@@ -35,12 +35,6 @@ public record BudgetLimits(
 
   private static final int SKETCH_COUNTERS = 370;
 
-  /**
-   * The most of an uplink that a distinct count may take once such counts hold half of it. Of 15
-   * rules that were tried on seven seeds, this simplest one admitted as many of the mix as any.
-   */
-  private static final double LATE_DISTINCT_PART = 0.03;
-
   /** Every listed key goes through the log, to every disk and to every stream. */
   private static final int ANSWER_KEYS = KeyAllowance.KEYS_PER_EPOCH;
 
@@ -49,12 +43,6 @@ public record BudgetLimits(
 
   /** Nine tenths of a core. */
   private static final int PROCESSOR_MICROS = 900 * Epochs.LENGTH_MS;
-
-  /**
-   * It leaves the mix's sums their 120 kB on the busiest switch of {@code wide}. It must not pass
-   * {@link Budgets#PLANNED_WORDS}, since it bounds the words of pairs too.
-   */
-  private static final double DISTINCT_UPLINK_PART = 0.87;
 
   /**
    * A full link has so many address pairs, and one unfiltered count then needs 53% of the counters.
@@ -86,30 +74,13 @@ public record BudgetLimits(
   }
 
   /**
-   * How much distinct counts may hold together. A few of them could take everything, and lock out
-   * hundreds of sums that cost next to nothing.
+   * The counters that distinct counts may hold together, which is what a switch gives its duplicate
+   * filters beside many sums.
    *
    * @param addressPairs of the switch in an epoch
    */
-  public double ofDistinct(Budget budget, double addressPairs) {
-
-    // Without the limit of a half, a 25-switch fleet admitted 220 of the mix and not 243.
-    double counters = 0.5 + 0.05 * Math.min(1, addressPairs / FULL_LINK_PAIRS);
-    return of(budget)
-        * (budget == Budget.UPLINK
-            ? DISTINCT_UPLINK_PART
-            : budget == Budget.COUNTERS ? counters : 1);
-  }
-
-  /**
-   * How much of a switch's free uplink one distinct count may take. Their costs differ a
-   * hundredfold, so on a nearly full uplink one large count would keep out dozens of queries.
-   *
-   * @param heldByDistinct the bytes that distinct counts already hold there
-   */
-  public double uplinkOfOneDistinct(double free, double heldByDistinct) {
-    double uplink = of(Budget.UPLINK);
-    return heldByDistinct <= uplink / 2 ? free : Math.min(free / 2, LATE_DISTINCT_PART * uplink);
+  public double countersOfDistinct(double addressPairs) {
+    return counters() * (0.5 + 0.05 * Math.min(1, addressPairs / FULL_LINK_PAIRS));
   }
 
   /**

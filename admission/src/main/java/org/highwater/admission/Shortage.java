@@ -3,8 +3,17 @@ package org.highwater.admission;
 import java.util.Locale;
 import org.highwater.core.budget.Budget;
 
-/** A budget that does not cover what is needed, and the sentence that tells an operator so. */
-public record Shortage(Budget budget, double needed, double available, String sentence) {
+/**
+ * A budget that does not cover what is needed, and the sentence that tells an operator so.
+ *
+ * @param kept what is free beyond {@code available}, but kept for cheaper queries
+ */
+public record Shortage(
+    Budget budget, double needed, double available, double kept, String sentence) {
+  public Shortage(Budget budget, double needed, double available, String sentence) {
+    this(budget, needed, available, 0, sentence);
+  }
+
   /**
    * @param format of the sentence, which takes what is needed and then what is available
    */
@@ -16,14 +25,18 @@ public record Shortage(Budget budget, double needed, double available, String se
 
   /** Completes a sentence that so far names only the place. */
   public Shortage described(BudgetLimits limits) {
-    return of(
-        budget,
-        needed,
-        available,
-        "It needs %,.0f "
-            + budget.unit()
-            + sentence
-            + String.format(
-                Locale.ROOT, ", and %%,.0f of %,d are free for it.", limits.of(budget)));
+    String text =
+        String.format(
+            Locale.ROOT,
+            "It needs %,.0f %s%s, and %,.0f of %,d are free for it.",
+            needed,
+            budget.unit(),
+            sentence,
+            available,
+            limits.of(budget));
+    if (kept >= 1) {
+      text += String.format(Locale.ROOT, " Another %,.0f are kept for cheaper queries.", kept);
+    }
+    return new Shortage(budget, needed, available, kept, text);
   }
 }

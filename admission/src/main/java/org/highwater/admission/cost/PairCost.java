@@ -37,6 +37,13 @@ final class PairCost {
    */
   private static final double REPORTS_A_NAME = 2;
 
+  /**
+   * A report is charged at least this for each word that it is decoded into, so that the limit of
+   * the uplink also keeps distinct counts within {@link Budgets#PLANNED_WORDS}.
+   */
+  private static final double BYTES_A_WORD =
+      (double) Budgets.REPORT_BYTES_PER_EPOCH / Budgets.PLANNED_WORDS;
+
   private PairCost() {}
 
   /**
@@ -89,8 +96,6 @@ final class PairCost {
             + KeyCompressionEstimate.EXPONENT_BITS
             + Math.log(keysAPackedPair) / Math.log(2);
     double otherBits = nameBits / REPORTS_A_NAME + couponBits;
-    // A report is charged at least a byte for each word that it is decoded into. So the limit on
-    // what distinct counts hold of an uplink also keeps them within Budgets.PLANNED_WORDS.
     double wordsEach =
         new KeyFields(query.key()).words(matching.v6Share, sampling == PairSampling.EXACT);
     for (int at : places) {
@@ -111,7 +116,9 @@ final class PairCost {
       load.counters[at] = pairs * eviction.filterPart() * sampling.countersAPair(withholding);
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] =
-          Math.max((withKeys * keyBits + reports * otherBits) / Byte.SIZE, reports * wordsEach)
+          Math.max(
+                  (withKeys * keyBits + reports * otherBits) / Byte.SIZE,
+                  reports * wordsEach * BYTES_A_WORD)
               + load.closingBytes[at];
       load.mergeReports += (reports + present) * matching.multiplicity[at];
     }

@@ -21,6 +21,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Reservation;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 import org.jspecify.annotations.Nullable;
@@ -221,6 +222,14 @@ public final class Reservations {
 
   public int queries() {
     return byMeasurement.values().stream().mapToInt(List::size).sum();
+  }
+
+  /** The most of each budget that any standing query has reserved. */
+  public Reservation largest() {
+    return byMeasurement.values().stream()
+        .flatMap(List::stream)
+        .map(each -> each.envelope().reserved())
+        .reduce(Reservation.UNKNOWN, Reservation::max);
   }
 
   public int measurements() {

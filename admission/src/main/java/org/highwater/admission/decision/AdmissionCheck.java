@@ -12,7 +12,6 @@ import org.highwater.admission.Shortage;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.CpuCost;
 import org.highwater.admission.cost.Reservations;
-import org.highwater.admission.cost.ReservedCapacity;
 import org.highwater.admission.cost.SwitchLoads;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.SampledInputs;
@@ -35,29 +34,11 @@ import org.highwater.core.query.Threshold;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tries one query against the standing ones, at every place and for every budget.
- *
- * <p>Any query may take what the standing ones do not hold, up to the reserve. A cheap query has
- * two more chances: what they hold beyond their envelopes, which was never promised to them, and
- * the reserve itself. docs/admission.md, "The reserve for cheap queries", explains why.
+ * Prices one query, and tries it against the {@link FreeCapacity} of every budget at every place.
  */
 final class AdmissionCheck {
   /** A filter's prefixes and ranges. */
   private static final int MAX_ENTRIES_A_QUERY = 4096;
-
-  /**
-   * A switch that is short of counters reports sums early instead, so spare uplink stands in for
-   * them. The quantum of such reports goes with the root of the switch's part of the network's
-   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch. With
-   * four switches full of broad sums, a price of 12 degraded 28 answers and 60 none.
-   */
-  private static final double BYTES_A_COUNTER_ALONE = 150;
-
-  /**
-   * What is held is mostly heavy keys, which are back at once. A missing counter cost 0 to 35 bytes
-   * on {@code kestrel}, and 16 at its busiest switch.
-   */
-  private static final double MIN_BYTES_A_COUNTER = 20;
 
   /** With no traffic to go by, a share that needs more counters than this is refused. */
   private static final double MAX_COUNTERS_UNSEEN = 50.0 * Budgets.COUNTERS;
@@ -97,6 +78,7 @@ final class AdmissionCheck {
   private final CostModel model;
   private final PairSampling sampling;
   private final @Nullable Released released;
+  private final FreeCapacity free;
 
   AdmissionCheck(
       Query query,
@@ -172,6 +154,7 @@ final class AdmissionCheck {
     added = ownMeasurement ? alone : joined;
     forEveryRecord = like != null ? like.forEveryRecord : standing.addedForEveryRecord(query);
     added.add(forEveryRecord, 1);
+    free = new FreeCapacity(standing, limits, query.measure().isDistinct(), added);
   }
 
   /**
@@ -287,17 +270,17 @@ final class AdmissionCheck {
     for (Budget budget : Budget.COSTED) {
       int place = tightestPlace(budget);
       double ratio = demandRatio(budget, place) / usable;
-      // Uplink that is short only because it stands in for counters is a shortage of counters.
       boolean standsIn =
-          budget == Budget.UPLINK
-              && worst != null
-              && unreserved(false, Budget.COUNTERS, place) < 0
-              && added.at(budget, place) <= unreserved(false, budget, place);
+          budget == Budget.UPLINK && worst != null && free.isUplinkShortOnlyForCounters(place);
       if (ratio > worstRatio && !standsIn) {
         worstRatio = ratio;
         worst =
             new Shortage(
-                budget, added.at(budget, place), available(budget, place), where(budget, place));
+                budget,
+                added.at(budget, place),
+                available(budget, place),
+                free.keptForCheaper(budget, place),
+                where(budget, place));
       }
     }
     return worst == null ? null : worst.described(limits);
@@ -342,41 +325,7 @@ final class AdmissionCheck {
 
   private double available(Budget budget, int place) {
     return Math.max(
-        availableToNewcomer(budget, place),
-        released == null ? 0 : released.load().at(budget, place));
-  }
-
-  /** What one new query may take of the free room. */
-  private double availableToNewcomer(Budget budget, int place) {
-    double ordinary = allowedPart(false, budget, place);
-    double most = BudgetLimits.CHEAP_PART * limits.of(budget);
-    if (ordinary >= most) {
-      return ordinary;
-    }
-    double besidePromises =
-        Math.min(
-            BudgetLimits.PART_OF_RESERVE * room(true, budget, place),
-            allowedPart(true, budget, place));
-    double ofReserve = BudgetLimits.PART_OF_RESERVE * reserveLeft(budget, place);
-    return Math.max(ordinary, Math.min(most, Math.max(besidePromises, ofReserve)));
-  }
-
-  /**
-   * Only the queries that were admitted on the reserve count against it. All others fitted beside
-   * it when they came, so a later and higher estimate of them cannot shut out a cheap query.
-   */
-  private double reserveLeft(Budget budget, int place) {
-    double open = limits.reserve(budget) - keptForOverload(budget, place);
-    return Math.max(0, open - standing.promised.ofReserve().at(budget, place));
-  }
-
-  /**
-   * Half of the reserve opens only once the standing queries hold all the rest. Cheap queries alone
-   * cannot bring that about, so that half is still there when a storm comes.
-   */
-  private double keptForOverload(Budget budget, int place) {
-    double half = limits.reserve(budget) / 2;
-    return standing.held.all().at(budget, place) > limits.of(budget) - half ? 0 : half;
+        free.available(budget, place), released == null ? 0 : released.load().at(budget, place));
   }
 
   /** Whether it fits only because some of a budget is kept for cheap queries. */
@@ -389,24 +338,12 @@ final class AdmissionCheck {
             && (released == null
                 || released.fromReserve()
                 || needed > released.load().at(budget, place))
-            && needed > allowedPart(false, budget, place)
-            && (needed > allowedPart(true, budget, place)
-                || needed
-                    > free(true, budget, place)
-                        + keptForOverload(budget, place)
-                        - limits.reserve(budget))) {
+            && free.needsReserve(budget, place)) {
           return true;
         }
       }
     }
     return false;
-  }
-
-  private double allowedPart(boolean cheap, Budget budget, int place) {
-    double room = room(cheap, budget, place);
-    return budget == Budget.UPLINK && query.measure().isDistinct()
-        ? limits.uplinkOfOneDistinct(room, account(cheap).pairs().at(budget, place))
-        : room;
   }
 
   /** What the state machine must still find true when it saves the query. */
@@ -454,69 +391,11 @@ final class AdmissionCheck {
     for (Budget budget : Budget.COSTED) {
       double least = Double.POSITIVE_INFINITY;
       for (int place : added.places(budget)) {
-        double free =
-            Math.max(
-                room(false, budget, place),
-                Math.max(
-                    reserveLeft(budget, place),
-                    Math.min(limits.reserve(budget), room(true, budget, place))));
-        least = Math.min(least, free - added.at(budget, place));
+        least = Math.min(least, free.leftForOthers(budget, place));
       }
       room[budget.ordinal()] = (long) Math.max(0, least);
     }
     return Cost.of(room);
-  }
-
-  /**
-   * What is left for a query of this one's kind.
-   *
-   * @param cheap whether to count the reserve as free, and with it what standing queries use beyond
-   *     their envelopes: a switch that runs short degrades those first
-   */
-  private double room(boolean cheap, Budget budget, int place) {
-    double free = free(cheap, budget, place);
-    if (query.measure().isDistinct()) {
-      TrafficSnapshot snapshot = standing.snapshot;
-      boolean estimated = budget.isPerSwitch() && !snapshot.isIdle();
-      double addressPairs = estimated ? snapshot.addressPairs[place] : Double.POSITIVE_INFINITY;
-      double pairs = account(cheap).pairs().at(budget, place);
-      free = Math.min(free, limits.ofDistinct(budget, addressPairs) - pairs);
-    }
-    return Math.max(0, free);
-  }
-
-  private ReservedCapacity account(boolean cheap) {
-    return cheap ? standing.promised : standing.held;
-  }
-
-  /**
-   * With the counters that spare uplink can stand in for, and less the uplink that already does.
-   */
-  private double free(boolean cheap, Budget budget, int place) {
-    double free = unreserved(cheap, budget, place);
-    return switch (budget) {
-      case COUNTERS -> {
-        double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
-        yield free + Math.max(0, spare) / bytesACounter(place);
-      }
-      case UPLINK -> {
-        double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
-        // Early reports that are being sent already are in the measured use.
-        yield free - Math.max(0, standingIn - standing.unmodelledBytes(place));
-      }
-      default -> free;
-    };
-  }
-
-  private double unreserved(boolean cheap, Budget budget, int place) {
-    double reserve = cheap ? keptForOverload(budget, place) : limits.reserve(budget);
-    return limits.of(budget) - reserve - account(cheap).all().at(budget, place);
-  }
-
-  private double bytesACounter(int place) {
-    TrafficSnapshot snapshot = standing.snapshot;
-    double part = snapshot.isIdle() ? 1 : snapshot.records[place] / snapshot.allRecords;
-    return Math.max(MIN_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
   }
 
   /** What would rule the query out even if it were the only one. */

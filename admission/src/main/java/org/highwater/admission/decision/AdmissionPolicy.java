@@ -100,6 +100,7 @@ public final class AdmissionPolicy {
         shortage.budget(),
         shortage.needed(),
         shortage.available(),
+        shortage.kept(),
         shortage.sentence() + " " + offers.sentence(),
         offers);
   }

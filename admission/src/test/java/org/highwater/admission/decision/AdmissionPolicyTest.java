@@ -29,6 +29,8 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AdmissionPolicyTest {
   private static final String SPREADERS =
@@ -61,6 +63,13 @@ class AdmissionPolicyTest {
       admitted++;
     }
     return admitted;
+  }
+
+  /** With ever cheaper distinct counts, since expensive ones may take only part of a budget. */
+  private void fillUp() {
+    for (int times : new int[] {1, 4, 16}) {
+      fill(n -> greedy(100 * times + n).withThreshold(2_000.0 * times));
+    }
   }
 
   @Test
@@ -237,7 +246,7 @@ class AdmissionPolicyTest {
         new TestNetwork(new AdmissionSettings(2, ExpectedLoad.NONE, 100_000)).carry(100_000);
     Verdict.Refused refused = (Verdict.Refused) slow.assess(spreaders(0.5));
     assertThat(refused.budget()).isEqualTo(Budget.MERGE);
-    assertThat((long) refused.available())
+    assertThat(Math.round(refused.available() + refused.kept()))
         .as("all but the reserve")
         .isEqualTo((5 * 100_000 - 30_000 * TestNetwork.SWITCHES) * 96 / 100);
   }
@@ -312,6 +321,29 @@ class AdmissionPolicyTest {
     assertThat(fill(AdmissionPolicyTest::greedy)).isEqualTo(admitted);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {300, 600, 2_000, 8_000})
+  void expensiveCountsThatComeFirstLeaveRoomForHundredsOfCheapQueries(double threshold) {
+    network.carry(200_000);
+
+    assertThat(fill(n -> greedy(n).withThreshold(threshold))).isBetween(1, 60);
+    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(400);
+  }
+
+  @Test
+  void oneCountMayTakeMostOfAnUplinkButNoSecondMayTakeTheRest() {
+    network.carry(200_000);
+    assertThat(network.submit(greedy(0).withThreshold(300))).isTrue();
+    assertThat(network.use(Budget.UPLINK).reserved()).isGreaterThan(500_000);
+
+    Verdict.Refused second = (Verdict.Refused) network.assess(greedy(1).withThreshold(600));
+
+    assertThat(second.needed()).isBetween(second.available(), second.available() + second.kept());
+    assertThat(second.detail()).contains("kept for cheaper queries");
+    assertThat(network.submit(greedy(1).withThreshold(second.offers().threshold().orElseThrow())))
+        .isTrue();
+  }
+
   @Test
   void aQuietEpochFreesNoReservation() {
     network.carry(50_000);
@@ -354,7 +386,7 @@ class AdmissionPolicyTest {
   @Test
   void aStormLeavesRoomForCheapQueriesButNotForAllOfThem() {
     network.carry(50_000);
-    fill(AdmissionPolicyTest::greedy);
+    fillUp();
     network.carry(500_000);
     assertThat(network.use(Budget.UPLINK).reserved())
         .isGreaterThan(network.use(Budget.UPLINK).limit());
@@ -396,7 +428,7 @@ class AdmissionPolicyTest {
   @Test
   void cheapQueriesFitWhenTheEstimateOfTheOthersHasPassedTheLimit() {
     network.carry(50_000);
-    fill(AdmissionPolicyTest::greedy);
+    fillUp();
     network.carry(device -> network.stats(device, 50_000, device == 5 ? 1_000_000 : 0, 1));
     assertThat(network.submit(spreaders(0.5).withThreshold(1e5))).isTrue();
     assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isBetween(3, 999);
@@ -409,6 +441,7 @@ class AdmissionPolicyTest {
     int admitted = fill(AdmissionPolicyTest::greedy);
     int more = fill(n -> small.apply(admitted + n));
     assertThat(network.submit(small.apply(admitted + more))).isFalse();
+    fillUp();
     network.carry(150_000);
     assertThat(network.submit(greedy(999).withThreshold(60_000))).isTrue();
   }
@@ -641,7 +674,7 @@ class AdmissionPolicyTest {
     network.carry(100_000);
     network.submit(spreaders(0.25));
     long number = network.catalog().plan().queries().get(0).number();
-    fill(AdmissionPolicyTest::greedy);
+    fillUp();
     Query narrower = spreaders(0.25).withFilter(heavy("'src_port':[[0,50000]]", 0.1).filter());
 
     Verdict edit =

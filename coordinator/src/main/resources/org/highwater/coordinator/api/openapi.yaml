@@ -982,6 +982,7 @@ components:
         unit: {type: string}
         needed: {type: number}
         available: {type: number}
+        kept_for_cheaper: {type: number, description: "Free beyond what is available, but only for cheaper queries."}
         offer: {$ref: "#/components/schemas/Offer"}
     Answer:
       type: object
@@ -1222,6 +1223,7 @@ components:
         unit: {type: string}
         needed: {type: number}
         available: {type: number}
+        kept_for_cheaper: {type: number, description: "Free beyond what is available, but only for cheaper queries."}
         offer: {$ref: "#/components/schemas/Offer"}
         query: {$ref: "#/components/schemas/Query"}
         text: {type: string}

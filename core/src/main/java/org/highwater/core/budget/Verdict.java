@@ -29,6 +29,7 @@ public sealed interface Verdict {
    * @param budget the one that is shortest
    * @param needed in the budget's unit
    * @param available in the budget's unit
+   * @param kept what is free beyond that, but kept for cheaper queries
    * @param detail one or two sentences for the operator, with the figures and the offers
    */
   record Refused(
@@ -37,6 +38,7 @@ public sealed interface Verdict {
       Budget budget,
       double needed,
       double available,
+      double kept,
       String detail,
       Offers offers)
       implements Verdict {}

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.QueryJson;
@@ -97,22 +98,34 @@ class EnvelopeIT {
         .isEqualTo(blind.json());
   }
 
-  /** Returns the last of the distinct counts that fit, each of which matches nearly everything. */
+  /**
+   * With ever cheaper distinct counts, each of which matches nearly everything. Returns the last of
+   * the most expensive ones.
+   */
   private static SavedQuery fillTheUplink(HighwaterClient client) {
+    SavedQuery last = fillWith(client, 2_000, 1);
+    fillWith(client, 8_000, 300);
+    fillWith(client, 32_000, 600);
+    return last;
+  }
+
+  private static SavedQuery fillWith(HighwaterClient client, int threshold, int firstPort) {
     SavedQuery last = null;
-    for (int n = 1; ; n++) {
+    for (int port = firstPort; ; port++) {
       Query greedy =
           query(
               """
               {"key": ["dst_ip"], "measure": {"distinct": ["src_ip"]},
                "filter": {"src_port": [[%d, 65535]]},
-               "threshold": {"absolute": 2000}, "epsilon": 0.5}"""
-                  .formatted(n));
-      if (!client.explain(greedy).required("verdict").asText().equals("fits")) {
+               "threshold": {"absolute": %d}, "epsilon": 0.5}"""
+                  .formatted(port, threshold));
+      try {
+        last = client.submit(greedy);
+      } catch (ProblemException refused) {
+        assertThat(refused.status()).isEqualTo(422);
         assertThat(last).isNotNull();
         return last;
       }
-      last = client.submit(greedy);
     }
   }
 

@@ -130,7 +130,8 @@ public final class QueryViews {
           .put("budget", refused.budget().label())
           .put("unit", refused.budget().unit())
           .put("needed", refused.needed())
-          .put("available", refused.available());
+          .put("available", refused.available())
+          .put("kept_for_cheaper", refused.kept());
       json.set("offer", offers(query, refused.offers()));
     }
     return json;

@@ -67,7 +67,8 @@ class ChurnThenGreedTest {
     if (verdict instanceof Verdict.Refused refused) {
       json.put("budget", refused.budget().label())
           .put("needed", refused.needed())
-          .put("available", refused.available());
+          .put("available", refused.available())
+          .put("kept_for_cheaper", refused.kept());
       return new Submission(Purpose.PROBE, 0, query, 0, null, 422, json);
     }
     ObjectNode cost = json.putObject("cost");

@@ -1,0 +1,179 @@
+package org.highwater.admission.decision;
+
+import org.highwater.admission.BudgetLimits;
+import org.highwater.admission.cost.Reservations;
+import org.highwater.admission.cost.ReservedCapacity;
+import org.highwater.admission.cost.SwitchLoads;
+import org.highwater.admission.traffic.TrafficSnapshot;
+import org.highwater.core.budget.Budget;
+
+/**
+ * How much of each budget one new query may take, at each place.
+ *
+ * <p>Any query may take its {@link QueryAllowance} of what the standing ones do not hold, short of
+ * the reserve. A cheap query has two more chances: what they hold beyond their envelopes, which was
+ * never promised to them, and the reserve itself. So it can be admitted in a storm, when operators
+ * need it most and the standing queries would use every budget.
+ */
+final class FreeCapacity {
+  /**
+   * A switch that is short of counters reports sums early instead, so spare uplink stands in for
+   * them. The quantum of such reports goes with the root of the switch's part of the network's
+   * traffic, and so does the price of a counter: this many bytes an epoch for a lone switch. With
+   * four switches full of broad sums, a price of 12 degraded 28 answers and 60 none.
+   */
+  private static final double BYTES_A_COUNTER_ALONE = 150;
+
+  /**
+   * What is held is mostly heavy keys, which are back at once. A missing counter cost 0 to 35 bytes
+   * on {@code kestrel}, and 16 at its busiest switch.
+   */
+  private static final double MIN_BYTES_A_COUNTER = 20;
+
+  private final Reservations standing;
+  private final BudgetLimits limits;
+  private final QueryAllowance allowance;
+  private final boolean distinct;
+  private final SwitchLoads added;
+
+  /**
+   * @param distinct whether the query is a distinct count
+   * @param added what the query would take
+   */
+  FreeCapacity(Reservations standing, BudgetLimits limits, boolean distinct, SwitchLoads added) {
+    this.standing = standing;
+    this.limits = limits;
+    this.distinct = distinct;
+    this.added = added;
+    allowance = new QueryAllowance(limits, standing.queries(), standing.largest());
+  }
+
+  /** What the query may take. */
+  double available(Budget budget, int place) {
+    double ordinary = allowed(false, budget, place);
+    double most = BudgetLimits.CHEAP_PART * limits.of(budget);
+    if (ordinary >= most) {
+      return ordinary;
+    }
+    double besidePromises =
+        Math.min(
+            BudgetLimits.PART_OF_RESERVE * room(true, budget, place), allowed(true, budget, place));
+    double ofReserve = BudgetLimits.PART_OF_RESERVE * reserveLeft(budget, place);
+    return Math.max(ordinary, Math.min(most, Math.max(besidePromises, ofReserve)));
+  }
+
+  /**
+   * What is free beyond {@link #available} and short of the reserve: only cheaper queries get it.
+   */
+  double keptForCheaper(Budget budget, int place) {
+    return Math.max(0, room(false, budget, place) - available(budget, place));
+  }
+
+  /** Whether the query fits here only because of the reserve. */
+  boolean needsReserve(Budget budget, int place) {
+    double needed = added.at(budget, place);
+    double shortOfReserve =
+        free(true, budget, place) + keptForOverload(budget, place) - limits.reserve(budget);
+    return needed > allowed(false, budget, place)
+        && needed > Math.min(allowed(true, budget, place), shortOfReserve);
+  }
+
+  /** What other queries may take ahead of this one, before it has to be assessed again. */
+  double leftForOthers(Budget budget, int place) {
+    double needed = added.at(budget, place);
+    double ordinary =
+        Math.min(
+            room(false, budget, place) - needed,
+            allowance.spare(budget, free(false, budget, place), needed));
+    if (needed > BudgetLimits.CHEAP_PART * limits.of(budget)) {
+      return ordinary;
+    }
+    double onReserve =
+        Math.max(
+            reserveLeft(budget, place),
+            Math.min(limits.reserve(budget), room(true, budget, place)));
+    return Math.max(ordinary, onReserve - needed);
+  }
+
+  /** Whether the uplink would have room for the query if it did not stand in for counters. */
+  boolean isUplinkShortOnlyForCounters(int place) {
+    return unreserved(false, Budget.COUNTERS, place) < 0
+        && added.at(Budget.UPLINK, place) <= unreserved(false, Budget.UPLINK, place);
+  }
+
+  /**
+   * Only the queries that were admitted on the reserve count against it. All others fitted beside
+   * it when they came, so a later and higher estimate of them cannot shut out a cheap query.
+   */
+  private double reserveLeft(Budget budget, int place) {
+    double open = limits.reserve(budget) - keptForOverload(budget, place);
+    return Math.max(0, open - standing.promised.ofReserve().at(budget, place));
+  }
+
+  /**
+   * Half of the reserve opens only once the standing queries hold all the rest. Cheap queries alone
+   * cannot bring that about, so that half is still there when a storm comes.
+   */
+  private double keptForOverload(Budget budget, int place) {
+    double half = limits.reserve(budget) / 2;
+    return standing.held.all().at(budget, place) > limits.of(budget) - half ? 0 : half;
+  }
+
+  private double allowed(boolean cheap, Budget budget, int place) {
+    return Math.min(
+        room(cheap, budget, place),
+        allowance.of(budget, free(cheap, budget, place), added.at(budget, place)));
+  }
+
+  /**
+   * What is left for a query of this one's kind.
+   *
+   * @param cheap whether to count the reserve as free, and with it what standing queries use beyond
+   *     their envelopes: a switch that runs short degrades those first
+   */
+  private double room(boolean cheap, Budget budget, int place) {
+    double free = free(cheap, budget, place);
+    if (distinct && budget == Budget.COUNTERS) {
+      TrafficSnapshot snapshot = standing.snapshot;
+      double addressPairs =
+          snapshot.isIdle() ? Double.POSITIVE_INFINITY : snapshot.addressPairs[place];
+      double pairs = account(cheap).pairs().at(budget, place);
+      free = Math.min(free, limits.countersOfDistinct(addressPairs) - pairs);
+    }
+    return Math.max(0, free);
+  }
+
+  private ReservedCapacity account(boolean cheap) {
+    return cheap ? standing.promised : standing.held;
+  }
+
+  /**
+   * With the counters that spare uplink can stand in for, and less the uplink that already does.
+   */
+  private double free(boolean cheap, Budget budget, int place) {
+    double free = unreserved(cheap, budget, place);
+    return switch (budget) {
+      case COUNTERS -> {
+        double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
+        yield free + Math.max(0, spare) / bytesACounter(place);
+      }
+      case UPLINK -> {
+        double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
+        // Early reports that are being sent already are in the measured use.
+        yield free - Math.max(0, standingIn - standing.unmodelledBytes(place));
+      }
+      default -> free;
+    };
+  }
+
+  private double unreserved(boolean cheap, Budget budget, int place) {
+    double reserve = cheap ? keptForOverload(budget, place) : limits.reserve(budget);
+    return limits.of(budget) - reserve - account(cheap).all().at(budget, place);
+  }
+
+  private double bytesACounter(int place) {
+    TrafficSnapshot snapshot = standing.snapshot;
+    double part = snapshot.isIdle() ? 1 : snapshot.records[place] / snapshot.allRecords;
+    return Math.max(MIN_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));
+  }
+}
