@@ -10,7 +10,7 @@ function Member({ member, asked }) {
     <tr class=${member.reachable ? '' : 'troubled'}>
       <td><b>${member.name}</b> ${member.name === asked && html`<small>serves this page's data</small>`}</td>
       <td><${Badge} tone=${member.reachable ? 'good' : 'bad'}>${member.reachable ? 'reachable' : 'unreachable'}<//></td>
-      <td>${member.leader ? html`<${Badge} tone="info">leader<//>` : member.voter ? 'voter' : 'non-voter'}</td>
+      <td>${member.leader ? html`<${Badge} tone="info">leader<//>` : member.voter ? 'voter' : 'non-voter'}${member.aggregator ? '' : ', takes no reports'}</td>
       <td class="number">${whole(member.home_to_switches)}</td>
       <td class="number ${Math.abs(offset) > 250 ? 'bad-text' : ''}">${member.reachable && offset != null ? `${whole(offset)} ms` : '–'}</td>
       <td class="mono muted">${member.api}</td>

@@ -75,7 +75,7 @@ public final class PlanDelivery {
     Plan plan = next.plan();
     if (plan.version() != catalog.plan().version()) {
       long bytes = plan.bytesOfListsAfter(delivered.listsVersion());
-      long sendingMs = ListLimits.sendingMs(bytes, plan.switches(), next.members().size());
+      long sendingMs = ListLimits.sendingMs(bytes, plan.switches(), next.aggregators().size());
       plans.later.add(new Due(plan.version(), servedMs + PATIENCE_MS));
       lists.later.add(new Due(plan.version(), servedMs + PATIENCE_MS + sendingMs));
     }

@@ -97,7 +97,7 @@ public final class BackupCommand {
 
   @Command(
       name = "unlock",
-      description = "Decrypt the bearer tokens in a backup, so that it can be restored.")
+      description = "Decrypt the destinations' secrets in a backup, so that it can be restored.")
   static final class Unlock implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "FILE", description = "As 'backup save' wrote it.")
     Path file;

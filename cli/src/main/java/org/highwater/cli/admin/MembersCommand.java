@@ -33,6 +33,7 @@ public final class MembersCommand {
         List.of(
             Column.text("NAME", "name"),
             Column.yesOrNo("VOTER", "voter"),
+            Column.yesOrNo("AGGREGATOR", "aggregator"),
             Column.text("API", "api"),
             Column.text("LOG", "log"),
             Column.text("PEER", "peer"),
@@ -63,7 +64,8 @@ public final class MembersCommand {
 
   @Command(
       name = "add",
-      description = "Add a coordinator without a vote, or change any one's addresses.")
+      description =
+          "Add a coordinator without a vote, or change any one's addresses or aggregating.")
   static final class Add extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "As in its certificate and configuration.")
     String name;
@@ -95,6 +97,12 @@ public final class MembersCommand {
     @Option(names = "--no-vote", description = "It only ingests, merges and serves.")
     boolean noVote;
 
+    @Option(
+        names = "--aggregator",
+        negatable = true,
+        description = "Whether it takes reports. A new one does, and another stays as it is.")
+    Boolean aggregator;
+
     @Override
     protected int run(HighwaterClient client, Output output) {
       ObjectNode member =
@@ -103,7 +111,8 @@ public final class MembersCommand {
               .put("peer", peer)
               .put("switches", switches)
               .put("api", api)
-              .put("voter", !noVote);
+              .put("voter", !noVote)
+              .put("aggregator", aggregator);
       return print(client.call(Request.put(path(name), member)), output);
     }
   }

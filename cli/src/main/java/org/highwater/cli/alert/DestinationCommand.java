@@ -91,6 +91,12 @@ final class DestinationCommand {
         description = "Certificates in PEM form to check its HTTPS against, instead of the JDK's.")
     Path caFile;
 
+    @Option(
+        names = "--allow-plain-http",
+        description =
+            "Send its secret over http:// beyond loopback, if a mesh or tunnel encrypts it.")
+    boolean allowPlainHttp;
+
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       ObjectNode body =
@@ -99,6 +105,9 @@ final class DestinationCommand {
               .put("url", target.kindAndUrl().getValue());
       if (bearerTokenFile != null) {
         body.put("bearer_token", Files.readString(bearerTokenFile).strip());
+      }
+      if (allowPlainHttp) {
+        body.put("allow_plain_http", true);
       }
       if (caFile != null) {
         body.put("ca_certificates", Files.readString(caFile));
@@ -128,7 +137,8 @@ final class DestinationCommand {
               NAME,
               Column.text("KIND", "kind"),
               Column.text("URL", "url"),
-              Column.yesOrNo("TOKEN", "has_bearer_token")));
+              Column.yesOrNo("TOKEN", "has_bearer_token"),
+              Column.yesOrNo("IN THE CLEAR", "secret_in_the_clear")));
       return 0;
     }
   }

@@ -52,6 +52,7 @@ public final class StatusCommand extends RemoteCommand {
             Column.text("COORDINATOR", "name"),
             Column.text("API", "api"),
             Column.yesOrNo("VOTER", "voter"),
+            Column.yesOrNo("AGGREGATOR", "aggregator"),
             Column.yesOrNo("LEADER", "leader"),
             Column.yesOrNo("REACHABLE", "reachable"),
             Column.number("SWITCHES", "home_to_switches"),

@@ -41,7 +41,8 @@ public final class ApiServer implements AutoCloseable {
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   private final Connections connections;
   private final Vertx vertx;
-  private final Workers workers = new Workers();
+  private final Workers workers = Workers.general();
+  private final Workers planners = Workers.forPlanning();
 
   /** For streams that are behind. Each has at most one read waiting here. */
   private final ExecutorService diskReaders =
@@ -116,6 +117,7 @@ public final class ApiServer implements AutoCloseable {
   public void close() {
     join(vertx.close());
     workers.close();
+    planners.close();
     diskReaders.shutdownNow();
   }
 
@@ -125,7 +127,8 @@ public final class ApiServer implements AutoCloseable {
     // An answer is published only when a client can read it.
     Thread.currentThread().setPriority(Thread.MAX_PRIORITY);
     Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
-    Dispatcher dispatcher = new Dispatcher(backend, new Authorizer(backend, limits), workers);
+    Dispatcher dispatcher =
+        new Dispatcher(backend, new Authorizer(backend, limits), workers, planners);
     Router router = dispatcher.router(vertx, Endpoints.of(backend, streams));
     // To Vert.x, -1 means one free port for all loops, and 0 one for each.
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();

@@ -51,11 +51,13 @@ final class Dispatcher {
   private final Backend backend;
   private final Authorizer authorizer;
   private final Workers workers;
+  private final Workers planners;
 
-  Dispatcher(Backend backend, Authorizer authorizer, Workers workers) {
+  Dispatcher(Backend backend, Authorizer authorizer, Workers workers, Workers planners) {
     this.backend = backend;
     this.authorizer = authorizer;
     this.workers = workers;
+    this.planners = planners;
   }
 
   Router router(Vertx vertx, List<Endpoint> endpoints) {
@@ -196,7 +198,9 @@ final class Dispatcher {
       finish(exchange, endpoint, handle(endpoint, first), sample);
       return;
     }
-    Workers.Waiting waiting = submit(exchange, endpoint, call.token(), first, sample);
+    // Without a majority each would hold its thread until it is refused.
+    Workers pool = endpoint.plans() && backend.isReady() ? planners : workers;
+    Workers.Waiting waiting = submit(pool, exchange, endpoint, call.token(), first, sample);
     exchange.atEnd(waiting::withdraw);
     if (call.token() == null) {
       // Their work is small and has one thread, whereas refusing a flood would cost the event loop.
@@ -213,18 +217,20 @@ final class Dispatcher {
   }
 
   private Workers.Waiting submit(
+      Workers pool,
       Exchange exchange,
       Endpoint endpoint,
       Token token,
       Supplier<Reply> step,
       Timer.Sample sample) {
-    return workers.submit(
+    return pool.submit(
         token,
         () -> {
           Reply reply = handle(endpoint, step);
           if (reply instanceof Postponed later) {
             exchange.resumeAfter(
-                later.afterMs(), () -> submit(exchange, endpoint, token, later.again(), sample));
+                later.afterMs(),
+                () -> submit(workers, exchange, endpoint, token, later.again(), sample));
             return;
           }
           exchange.resume(

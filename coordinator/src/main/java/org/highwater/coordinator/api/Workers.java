@@ -18,13 +18,6 @@ import org.highwater.state.message.Token;
  * at most, and withdraws it when it closes, so the limit on connections bounds the queues.
  */
 final class Workers implements AutoCloseable {
-  /**
-   * Chosen, not measured: endpoints mostly wait for the log, so there are more threads than cores.
-   */
-  private static final int THREADS = 64;
-
-  /** The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread. */
-  private static final int THREADS_PER_TOKEN = 4;
 
   /** Only scrapes and the console's files need none. */
   private static final int THREADS_WITHOUT_TOKEN = 1;
@@ -41,18 +34,40 @@ final class Workers implements AutoCloseable {
   }
 
   private final Map<String, Caller> callers = new HashMap<>();
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          1,
-          TimeUnit.MINUTES,
-          new LinkedBlockingQueue<>(),
-          new DefaultThreadFactory("api-worker", true, Thread.NORM_PRIORITY + 2),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private final ThreadPoolExecutor threads;
+  private final int perToken;
+  private final int perUnlimitedToken;
 
-  Workers() {
+  private Workers(String name, int priority, int count, int perToken, int perUnlimitedToken) {
+    this.perToken = perToken;
+    this.perUnlimitedToken = perUnlimitedToken;
+    threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory(name, true, priority),
+            new ThreadPoolExecutor.DiscardPolicy());
     threads.allowCoreThreadTimeOut(true);
+  }
+
+  /**
+   * Chosen, not measured: endpoints mostly wait for the log, so there are more threads than cores.
+   * The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread.
+   */
+  static Workers general() {
+    return new Workers("api-worker", Thread.NORM_PRIORITY + 2, 64, 4, 64);
+  }
+
+  /**
+   * For requests that price or change queries. They take processor time, and their commands share
+   * the log with answers, so a rush of them waits here and not there. Eight at once were measured
+   * to delay no answer: see journal/isolation-between-users.md.
+   */
+  static Workers forPlanning() {
+    return new Workers("api-planner", Thread.NORM_PRIORITY - 1, 8, 2, 6);
   }
 
   /**
@@ -62,7 +77,7 @@ final class Workers implements AutoCloseable {
     String id = token == null ? "" : token.getId();
     Caller caller = callers.computeIfAbsent(id, first -> new Caller());
     int most =
-        token == null ? THREADS_WITHOUT_TOKEN : token.getUnlimited() ? THREADS : THREADS_PER_TOKEN;
+        token == null ? THREADS_WITHOUT_TOKEN : token.getUnlimited() ? perUnlimitedToken : perToken;
     if (caller.running < most) {
       caller.running++;
       start(id, task);

@@ -188,7 +188,7 @@ public record CoordinatorConfig(
   private static List<Member> members(Setting list) {
     List<Member> members = new ArrayList<>();
     for (Setting item : list.items()) {
-      item.allowing("name", "log", "peer", "switches", "api", "voter");
+      item.allowing("name", "log", "peer", "switches", "api", "voter", "aggregator");
       String name = name(item.get("name"));
       if (members.stream().anyMatch(member -> member.name().equals(name))) {
         throw item.get("name").wrong("\"" + name + "\" is listed twice");
@@ -200,10 +200,14 @@ public record CoordinatorConfig(
               address(item.get("peer")),
               address(item.get("switches")),
               item.get("api").parsed("a URL such as https://host:8400", Addresses::baseUrl),
-              item.get("voter").or(true, Setting::flag)));
+              item.get("voter").or(true, Setting::flag),
+              item.get("aggregator").or(true, Setting::flag)));
     }
     if (members.stream().noneMatch(Member::voter)) {
       throw list.wrong("at least one must be a voter");
+    }
+    if (members.stream().noneMatch(Member::aggregator)) {
+      throw list.wrong("at least one must be an aggregator");
     }
     return List.copyOf(members);
   }

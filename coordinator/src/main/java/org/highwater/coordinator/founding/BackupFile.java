@@ -15,6 +15,7 @@ import java.util.Base64;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.identity.Authority;
 import org.highwater.identity.AuthorityCipher;
 import org.highwater.state.machine.ClusterState;
@@ -24,8 +25,8 @@ import org.highwater.state.message.SavedAlerts;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The document that {@code GET /v1/backup} gives. The bearer tokens of the alerts' destinations are
- * encrypted in it, so that a stored backup lets nobody send an alert.
+ * The document that {@code GET /v1/backup} gives. The bearer tokens and secret URLs of the alerts'
+ * destinations are encrypted in it, so that a stored backup lets nobody send an alert.
  */
 public final class BackupFile {
   private static final JsonMapper JSON =
@@ -46,7 +47,7 @@ public final class BackupFile {
         .put("data", data);
   }
 
-  /** Encrypts the bearer tokens for the authority that has this certificate. */
+  /** Encrypts the secrets for the authority that has this certificate. */
   public static Backup locked(Backup backup, Path authority) throws IOException {
     Backup.Builder locked = backup.toBuilder();
     SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
@@ -56,7 +57,12 @@ public final class BackupFile {
             one.getName(),
             ByteString.copyFrom(AuthorityCipher.encrypt(one.getBearerToken(), authority)));
       }
-      alerts.addDestinations(one.toBuilder().clearBearerToken());
+      if (DestinationUrls.hasSecret(one.getUrl())) {
+        locked.putLockedUrls(
+            one.getName(), ByteString.copyFrom(AuthorityCipher.encrypt(one.getUrl(), authority)));
+      }
+      alerts.addDestinations(
+          one.toBuilder().clearBearerToken().setUrl(DestinationUrls.masked(one.getUrl())));
     }
     return locked.setAlerts(alerts).build();
   }
@@ -64,7 +70,7 @@ public final class BackupFile {
   /**
    * The document of that file's backup, fit to be restored.
    *
-   * @param authority decrypts the bearer tokens; without one, they are discarded
+   * @param authority decrypts the secrets; without one, they are discarded
    */
   public static ObjectNode unlock(Path file, Optional<Authority> authority) throws IOException {
     Backup backup = read(file, BackupFile::decode);
@@ -75,9 +81,14 @@ public final class BackupFile {
       if (token != null && authority.isPresent()) {
         open.setBearerToken(authority.get().decrypt(token.toByteArray()));
       }
+      ByteString url = backup.getLockedUrlsMap().get(one.getName());
+      if (url != null && authority.isPresent()) {
+        open.setUrl(authority.get().decrypt(url.toByteArray()));
+      }
       alerts.addDestinations(open);
     }
-    return document(backup.toBuilder().clearLockedTokens().setAlerts(alerts).build());
+    return document(
+        backup.toBuilder().clearLockedTokens().clearLockedUrls().setAlerts(alerts).build());
   }
 
   static Backup restorable(Path file) throws IOException {
@@ -91,7 +102,7 @@ public final class BackupFile {
    */
   public static Backup restorable(String data, @Nullable String sha256) {
     Backup backup = decode(data, sha256);
-    if (backup.getLockedTokensCount() > 0) {
+    if (backup.getLockedTokensCount() > 0 || backup.getLockedUrlsCount() > 0) {
       throw new IllegalArgumentException(
           "has encrypted secrets: run \"highwater backup unlock\" on it first");
     }

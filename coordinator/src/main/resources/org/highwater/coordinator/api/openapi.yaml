@@ -15,6 +15,12 @@ paths:
     post:
       operationId: submitQuery
       summary: Save a query, if it fits
+      description: >-
+        first_epoch is normally 2.5 to 7.5 s away. The query is not listed before its 201. One that is cancelled
+        before it began has last_epoch = first_epoch - 1, and no answer. Its key is kept as long as it is. Any owner
+        may use any name, but a name is public only for the owner who had it first: another's public_name is its id,
+        until its first edit after the name has become free. Either the epsilon or the threshold of an offer is enough
+        alone. Offers fit the caller's quota, but can still be refused on a plan that is nearly full.
       x-role: operator
       parameters:
         - name: Idempotency-Key
@@ -113,7 +119,7 @@ paths:
     patch:
       operationId: editQuery
       summary: Save the next version of one's own query; an administrator may edit any
-      description: It keeps its id, history, alert rules and firing alerts, and misses no epoch. A refusal changes nothing.
+      description: It keeps its id, history, alert rules and firing alerts, and misses no epoch. A refusal changes nothing. Edits of different fields that are sent at once all take effect. Of several within a few seconds, only the last may be answered. A cancelled query is a 409.
       x-role: operator
       requestBody: {$ref: "#/components/requestBodies/Edit"}
       responses:
@@ -352,6 +358,7 @@ paths:
                 kind: {enum: [webhook, alertmanager, blackhole, flowspec], description: "The last two are `highwater mitigate`. A rule that could get no routes from one is a 409."}
                 url: {type: string, description: "A webhook's URL, or the base URL of another kind."}
                 bearer_token: {type: string, description: Sent with each request; never shown.}
+                allow_plain_http: {type: boolean, default: false, description: "Lets a bearer token, or a secret in the URL, go over http:// beyond loopback. Not for blackhole or flowspec."}
                 keep_bearer_token: {type: boolean, default: false, description: "Without `bearer_token`, keeps the one that it has."}
                 ca_certificates: {type: string, description: "In PEM form. Its HTTPS is checked against these, instead of the JDK's trust store."}
       responses:
@@ -482,7 +489,7 @@ paths:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     put:
       operationId: putCoordinator
-      summary: Add a coordinator without a vote, or change any one's addresses; a change of the voters is a 409
+      summary: Add a coordinator without a vote, or change any one's addresses or whether it aggregates; a change of the voters, or the last aggregator's leaving, is a 409
       x-role: administrator
       requestBody:
         required: true
@@ -497,6 +504,7 @@ paths:
                 switches: {type: string, description: "host:port"}
                 api: {type: string, description: The base URL.}
                 voter: {type: boolean, default: true}
+                aggregator: {type: boolean, description: "Whether it takes and merges reports. If absent, a new member does, and another stays as it is."}
       responses:
         "200": {$ref: "#/components/responses/Coordinators"}
         default: {$ref: "#/components/responses/Problem"}
@@ -633,6 +641,14 @@ paths:
     post:
       operationId: restoreBackup
       summary: Load a backup into a cluster that has had no query; its tokens are suspended
+      description: >-
+        Queries are not assessed again. One that uses a list begins when the lists can have reached the switches. Ids
+        of queries and alert rules jump ahead, so that none is reused. What this cluster has acknowledged stays, and
+        wins over the backup. Its tokens stay valid unless the backup lists them as revoked; if that would leave no
+        administrator, the reply is 409. A webhook's alerts that were firing are resolved with the first answers, and
+        fire again if they still hold. A backup with encrypted secrets is a 400 until "highwater backup unlock" has
+        decrypted them. The cluster refuses a change that would make its backup too large to restore. An earlier
+        release's larger backup loads if the heap is 20 times the file's size, and is a 413 otherwise.
       x-role: administrator
       requestBody:
         required: true
@@ -825,8 +841,9 @@ components:
         name: {type: string}
         kind: {enum: [webhook, alertmanager, blackhole, flowspec]}
         has_bearer_token: {type: boolean}
+        secret_in_the_clear: {type: boolean, description: "Whether a secret goes to it over http:// beyond loopback. Shown only to an administrator."}
         ca_certificates: {type: string, description: Shown only to an administrator.}
-        url: {type: string, description: Shown only to an administrator.}
+        url: {type: string, description: "Shown only to an administrator, with REDACTED for each secret in it. A PUT of this same text keeps the URL."}
     AlertRule:
       type: object
       required:
@@ -1080,7 +1097,7 @@ components:
           additionalProperties: {type: integer}
     Coordinator:
       type: object
-      required: [name, log, peer, switches, api, voter]
+      required: [name, log, peer, switches, api, voter, aggregator]
       properties:
         name: {type: string}
         log: {type: string}
@@ -1088,6 +1105,7 @@ components:
         switches: {type: string}
         api: {type: string}
         voter: {type: boolean}
+        aggregator: {type: boolean}
         leader: {type: boolean, description: This and what follows are only in the status.}
         reachable: {type: boolean}
         clock_offset_ms: {type: [integer, "null"]}

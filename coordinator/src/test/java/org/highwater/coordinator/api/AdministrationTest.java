@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.identity.Authority;
 import org.highwater.state.machine.TokenState;
@@ -72,6 +74,32 @@ class AdministrationTest extends TwoNodes {
   }
 
   @Test
+  void aVoterMayLeaveTheReportsToAnotherButOneAggregatorStays() {
+    String voter =
+        "{\"log\": \"h:1\", \"peer\": \"h:2\", \"switches\": \"h:3\", \"api\": \"https://h:0\"%s}";
+    String other = voter.replace("h:", "g:").formatted(", \"voter\": false");
+    String voterAlone = voter.formatted(", \"aggregator\": false");
+    assertThat(a.send(ADMIN, "PUT", "/v1/coordinators/a", voterAlone).status()).isEqualTo(409);
+    a.send(ADMIN, "PUT", "/v1/coordinators/c", other);
+    a.send(ADMIN, "PUT", "/v1/coordinators/a", voterAlone);
+
+    Response moved = b.send(ADMIN, "PUT", "/v1/coordinators/a", voter.formatted(""));
+
+    assertThat(moved.json().findValuesAsText("aggregator")).containsExactly("false", "true");
+    assertThat(b.send(ADMIN, "DELETE", "/v1/coordinators/c", null).text("detail"))
+        .contains("last aggregator");
+  }
+
+  @Test
+  void aRevocationIsAcknowledgedOnlyAfterItsNewSecretHasHadTimeToArrive() {
+    fleet.delivered = Fleet.Delivery.NONE;
+    long startNanos = System.nanoTime();
+    assertThat(a.send(ADMIN, "PUT", "/v1/revocations/ab", null).status()).isEqualTo(200);
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void listsDevices() {
     // All that are enrolled, though the report path has heard of only two.
     assertThat(a.get("/v1/devices").json().get("devices")).hasSize(16);
@@ -114,7 +142,7 @@ class AdministrationTest extends TwoNodes {
         ADMIN,
         "PUT",
         "/v1/alerts/destinations/noc",
-        "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:1\", \"bearer_token\": \"s3cret\"}");
+        "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:1/?key=s3cret\", \"bearer_token\": \"s3cret\"}");
     Response backup = a.get("/v1/backup");
     Path file = Files.writeString(directory.resolve("backup"), backup.raw().body());
     assertThat(new String(Base64.getDecoder().decode(backup.text("data")), ISO_8859_1))
@@ -131,6 +159,8 @@ class AdministrationTest extends TwoNodes {
         fresh.send(ADMIN, "POST", "/v1/restore", BackupFile.unlock(file, key).toString());
         assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getBearerToken())
             .isEqualTo(key.isPresent() ? "s3cret" : "");
+        assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getUrl())
+            .endsWith(key.isPresent() ? "=s3cret" : "=REDACTED");
       }
     }
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.state.machine.Samples.answer;
 
+import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -106,6 +107,26 @@ class StreamsTest extends TwoNodes {
     }
     assertThat(a.backend.metrics().counter("highwater.streams.stalls").count()).isPositive();
     assertThat(a.backend.metrics().counter("highwater.streams.disk.reads").count()).isPositive();
+  }
+
+  @Test
+  void anAnswerThatStallsHalfwayArrivesWholeWithNoCommentInsideIt() throws Exception {
+    List<String> published = publish(first, 40_000);
+    Counter sent = a.backend.metrics().counter("highwater.streams.events");
+    try (Follower stalled = new Follower(a, ADMIN, "from_epoch=" + first, null);
+        Follower idle = new Follower(a, ADMIN, "", null)) {
+      while (a.backend.metrics().counter("highwater.streams.stalls").count() == 0) {
+        idle.line();
+      }
+      for (int line = 0; line < 6; line++) {
+        idle.line();
+      }
+      assertThat(sent.count()).isLessThan(3);
+      // Such large answers are proposed apart, and so in any order.
+      assertThat(stalled.take(3))
+          .extracting(event -> event.data().hashCode())
+          .containsExactlyInAnyOrderElementsOf(published.stream().map(String::hashCode).toList());
+    }
   }
 
   @Test

@@ -22,6 +22,7 @@ import org.highwater.lab.bench.scenario.Scenario;
 import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.switches.Input;
@@ -135,6 +136,12 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--non-voters", paramLabel = "N", description = "How many more do not.")
   int nonVoters;
 
+  @Option(
+      names = "--aggregators",
+      paramLabel = "N",
+      description = "As --non-voters, but the voters then take no reports.")
+  int aggregators;
+
   @Option(names = "--switches-per-process", paramLabel = "N", description = "Default: by profile.")
   Integer switchesPerProcess;
 
@@ -228,8 +235,7 @@ final class BenchCommand implements Callable<Integer> {
             settings(scenario, calm),
             calm,
             headroom(scenario, calm),
-            coordinators,
-            nonVoters,
+            Roles.of(coordinators, nonVoters, aggregators),
             store);
     run(bench.labSpec(labDirectory()), scenario, calm, bench::drive);
     return bench.score();
@@ -257,8 +263,7 @@ final class BenchCommand implements Callable<Integer> {
     if (switchesPerProcess != null) {
       spec.switchesPerProcess(switchesPerProcess);
     }
-    spec.coordinators(coordinators)
-        .nonVoters(nonVoters)
+    spec.roles(Roles.of(coordinators, nonVoters, aggregators))
         .dead(dead(workload))
         .headroom(headroom(scenario, workload))
         .retentionSeconds(or(retentionSeconds, scenario.defaults().retentionSeconds()))

@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.FleetMachine;
 import org.highwater.lab.launch.FleetMachine.Usage;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -57,6 +59,13 @@ final class FleetCommand {
         description = "Numbered after the voters.")
     List<String> nonVoters = new ArrayList<>();
 
+    @Option(
+        names = "--aggregators",
+        split = ",",
+        paramLabel = "HOST:PORT",
+        description = "As --non-voters, but the voters then take no reports.")
+    List<String> aggregators = new ArrayList<>();
+
     @Mixin GeneratedTrafficOptions traffic;
     @Mixin CoordinatorOptions options;
 
@@ -64,7 +73,12 @@ final class FleetCommand {
     public Integer call() throws IOException {
       Workload workload = traffic.workload();
       FleetDirectory.prepare(
-          directory.path, voters, nonVoters, workload, options.headroom, options.retentionSeconds);
+          directory.path,
+          Stream.of(voters, nonVoters, aggregators).flatMap(List::stream).toList(),
+          Roles.of(voters.size(), nonVoters.size(), aggregators.size()),
+          workload,
+          options.headroom,
+          options.retentionSeconds);
       System.out.println("Prepared " + directory.path + " for " + workload + ".");
       return 0;
     }

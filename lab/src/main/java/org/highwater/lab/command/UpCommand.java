@@ -13,6 +13,7 @@ import org.highwater.cli.exit.CommandException;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
@@ -39,6 +40,12 @@ final class UpCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "More coordinators, which do not vote.")
   int nonVoters;
+
+  @Option(
+      names = "--aggregators",
+      paramLabel = "N",
+      description = "As --non-voters, but the voters then take no reports.")
+  int aggregators;
 
   @Option(
       names = "--traces",
@@ -93,8 +100,7 @@ final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     LabSpec spec =
         withTraffic()
-            .coordinators(coordinators)
-            .nonVoters(nonVoters)
+            .roles(Roles.of(coordinators, nonVoters, aggregators))
             .isolate(isolate)
             .headroom(options.headroom)
             .retentionSeconds(options.retentionSeconds)

@@ -29,14 +29,15 @@ record ClusterLayout(
   }
 
   /** Takes four ports in a row: API, log, peer and switches. */
-  static Member member(int index, String host, int firstPort, boolean voter) {
+  static Member member(int index, String host, int firstPort, Roles roles) {
     return new Member(
         coordinatorName(index),
         host + ":" + (firstPort + 1),
         host + ":" + (firstPort + 2),
         host + ":" + (firstPort + 3),
         "http://" + host + ":" + firstPort,
-        voter);
+        roles.votes(index),
+        roles.aggregates(index));
   }
 
   static String host(Member member) {
@@ -101,12 +102,20 @@ record ClusterLayout(
 
   private static Map<String, Object> describe(Member member) {
     return ordered(
-        "name", member.name(),
-        "log", member.logAddress(),
-        "peer", member.peerAddress(),
-        "switches", member.switchAddress(),
-        "api", member.api(),
-        "voter", member.voter());
+        "name",
+        member.name(),
+        "log",
+        member.logAddress(),
+        "peer",
+        member.peerAddress(),
+        "switches",
+        member.switchAddress(),
+        "api",
+        member.api(),
+        "voter",
+        member.voter(),
+        "aggregator",
+        member.aggregator());
   }
 
   private static Map<String, Object> ordered(Object... keysAndValues) {

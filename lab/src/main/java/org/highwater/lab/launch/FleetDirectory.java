@@ -31,19 +31,18 @@ public final class FleetDirectory {
   }
 
   /**
-   * @param voters {@code host:port} each; a coordinator takes that port and the next three
+   * @param addresses {@code host:port} each; a coordinator takes that port and the next three
    */
   public static FleetDirectory prepare(
       Path path,
-      List<String> voters,
-      List<String> nonVoters,
+      List<String> addresses,
+      Roles roles,
       Workload workload,
       double headroom,
       int retentionSeconds)
       throws IOException {
     List<Member> members = new ArrayList<>();
-    voters.forEach(address -> members.add(member(members.size(), address, true)));
-    nonVoters.forEach(address -> members.add(member(members.size(), address, false)));
+    addresses.forEach(address -> members.add(member(members.size(), address, roles)));
     List<Integer> ids = new SwitchTraffic.Generated(workload).switchIds();
     ClusterLayout blueprint =
         new ClusterLayout(
@@ -85,9 +84,9 @@ public final class FleetDirectory {
     return directory.tls();
   }
 
-  private static Member member(int index, String address, boolean voter) {
+  private static Member member(int index, String address, Roles roles) {
     InetSocketAddress parsed = Addresses.hostAndPort(address);
     String host = address.substring(0, address.lastIndexOf(':'));
-    return ClusterLayout.member(index, host, parsed.getPort(), voter);
+    return ClusterLayout.member(index, host, parsed.getPort(), roles);
   }
 }

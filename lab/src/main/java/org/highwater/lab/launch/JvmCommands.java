@@ -96,7 +96,11 @@ final class JvmCommands {
     command.addAll(List.of("-cp", switchClassPath(ids.size() > 1), LabSwitch.class.getName()));
     command.addAll(List.of("--switches", deviceSet(ids).toString(), "--tls", tls.toString()));
     command.addAll(List.of("--threads", Integer.toString(threads), "--coordinators"));
-    command.add(members.stream().map(Member::switchAddress).collect(Collectors.joining(",")));
+    command.add(
+        members.stream()
+            .filter(Member::aggregator)
+            .map(Member::switchAddress)
+            .collect(Collectors.joining(",")));
     command.addAll(traffic.arguments());
     return command;
   }

@@ -13,8 +13,7 @@ public final class LabSpec {
   final SwitchTraffic traffic;
   final Map<String, Long> clockOffsetsMs = new HashMap<>();
   final Map<String, String> coresByProcess = new HashMap<>();
-  int voters = 3;
-  int nonVoters;
+  Roles roles = new Roles(3, 0, true);
   int switchesPerProcess = 1;
   boolean isolate;
   boolean lightLoad;
@@ -31,15 +30,13 @@ public final class LabSpec {
     this.traffic = traffic;
   }
 
-  /** How many vote. */
+  /** So many, which all vote and aggregate. */
   public LabSpec coordinators(int count) {
-    voters = atLeast(1, count, "coordinators");
-    return this;
+    return roles(new Roles(count, 0, true));
   }
 
-  /** How many more only ingest, merge and serve. They are numbered after the voters. */
-  public LabSpec nonVoters(int count) {
-    nonVoters = atLeast(0, count, "non-voters");
+  public LabSpec roles(Roles roles) {
+    this.roles = roles;
     return this;
   }
 

@@ -28,7 +28,7 @@ final class Launch {
     this.commands = new JvmCommands(new ProcessTable(directory.root()));
     this.slot = slot;
     this.network = new IsolatedNetwork(slot);
-    this.coordinators = spec.voters + spec.nonVoters;
+    this.coordinators = spec.roles.count();
     if (coordinators > MAX_COORDINATORS) {
       throw new IllegalArgumentException("a lab has at most " + MAX_COORDINATORS + " coordinators");
     }
@@ -75,7 +75,7 @@ final class Launch {
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < coordinators; i++) {
       int firstPort = slot.firstPort() + i * ClusterLayout.PORTS_PER_COORDINATOR;
-      members.add(ClusterLayout.member(i, address(i), firstPort, i < spec.voters));
+      members.add(ClusterLayout.member(i, address(i), firstPort, spec.roles));
     }
     return new ClusterLayout(
         members,

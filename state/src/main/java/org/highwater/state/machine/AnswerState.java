@@ -26,6 +26,7 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.RecentEvents;
+import org.highwater.state.model.RereadEvents;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.StreamEvent;
@@ -65,6 +66,7 @@ public final class AnswerState {
   public record Page(List<StreamEvent> events, long throughPosition) {}
 
   private final Tables store;
+  private final RereadEvents reread = new RereadEvents();
   private volatile RecentEvents tail;
   private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
   private final List<LostEpochs> lost = new CopyOnWriteArrayList<>();
@@ -227,10 +229,12 @@ public final class AnswerState {
       long epoch = Keys.part(row.getValue(), 0);
       long query = Keys.part(row.getValue(), 1);
       if (selection.includes(query, epoch)) {
-        byte[] json = read(query, epoch, Keys.part(row.getValue(), 2));
+        byte[] json = epoch < oldestEpoch ? null : reread.at(row.getKey());
+        json = json == null ? read(query, epoch, Keys.part(row.getValue(), 2)) : json;
         if (json == null) {
           return Optional.empty();
         }
+        reread.add(row.getKey(), json);
         events.add(new StreamEvent(row.getKey(), query, epoch, json));
         if ((bytes += json.length) >= maxBytes) {
           return Optional.of(new Page(events, row.getKey()));

@@ -115,8 +115,8 @@ public final class MembershipState {
     }
   }
 
-  int coordinators() {
-    return members.size();
+  int aggregators() {
+    return (int) members.values().stream().filter(one -> !one.getTakesNoReports()).count();
   }
 
   Map<Integer, String> deviceNames() {
@@ -161,6 +161,9 @@ public final class MembershipState {
   void put(SavedMember member) {
     if (!member.getVoter()) {
       requireVoterBesides(member.getName());
+    }
+    if (member.getTakesNoReports()) {
+      requireAggregatorBesides(member.getName());
     }
     for (SavedMember other : members.values()) {
       if (!other.getName().equals(member.getName()) && other.getLog().equals(member.getLog())) {
@@ -226,6 +229,7 @@ public final class MembershipState {
 
   void remove(String name) {
     requireVoterBesides(name);
+    requireAggregatorBesides(name);
     revokeCertificatesOf(name);
     SavedMember leaving = members.remove(name);
     if (leaving != null) {
@@ -288,6 +292,7 @@ public final class MembershipState {
         .setSwitches(member.switchAddress())
         .setApi(member.api())
         .setVoter(member.voter())
+        .setTakesNoReports(!member.aggregator())
         .build();
   }
 
@@ -298,12 +303,20 @@ public final class MembershipState {
         saved.getPeer(),
         saved.getSwitches(),
         saved.getApi(),
-        saved.getVoter());
+        saved.getVoter(),
+        !saved.getTakesNoReports());
   }
 
   private void requireVoterBesides(String name) {
     if (members.values().stream().noneMatch(one -> one.getVoter() && !one.getName().equals(name))) {
       throw new CommandRejectedException(Code.CONFLICT, name + " is the last voter");
+    }
+  }
+
+  private void requireAggregatorBesides(String name) {
+    if (members.values().stream()
+        .allMatch(one -> one.getTakesNoReports() || one.getName().equals(name))) {
+      throw new CommandRejectedException(Code.CONFLICT, name + " is the last aggregator");
     }
   }
 }

@@ -385,7 +385,7 @@ final class RequestApplier {
             firstEpoch(command),
             presentMs + NOTICE_MS,
             parts.cluster.enrolled().size(),
-            parts.cluster.coordinators(),
+            parts.cluster.aggregators(),
             command.getAwaitsSwitches()));
     return Outcome.newBuilder()
         .setList(parts.queries.lists().find(name).orElseThrow().head())
@@ -435,7 +435,7 @@ final class RequestApplier {
               DeviceSet.parse(backup.getCluster().getEnrolled())
                   .plus(parts.cluster.enrolled())
                   .size(),
-              parts.cluster.coordinators());
+              parts.cluster.aggregators());
       listsFirstEpoch = firstEpoch(command, NOTICE_MS + sendingMs);
     }
     List<StoredQuery> queries =

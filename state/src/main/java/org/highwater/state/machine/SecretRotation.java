@@ -16,7 +16,7 @@ import org.highwater.state.message.SavedSecret;
  * takes effect at the first epoch that every switch can hear of, as a new query does.
  *
  * <p>That secret comes in a command of its own, after the revocation: a revoked coordinator still
- * receives the entry that revokes it. Any thread may call {@link #isDue} and {@link #exposures}.
+ * receives the entry that revokes it. Any thread may call the public methods.
  */
 public final class SecretRotation {
 
@@ -52,8 +52,18 @@ public final class SecretRotation {
     exposures++;
   }
 
+  /** Whether an exposure has yet to be followed by a new secret. */
+  public boolean isExposed() {
+    return exposures > exposuresAnswered;
+  }
+
+  /** The version of the plan that first had the newest secret. */
+  public long newestVersion() {
+    return secrets.newest().version();
+  }
+
   public boolean isDue(long presentEpoch) {
-    return exposures > exposuresAnswered || !secrets.changesAfter(presentEpoch);
+    return isExposed() || !secrets.changesAfter(presentEpoch);
   }
 
   /** Whether the command is wanted: a second copy is not, nor one from before an exposure. */

@@ -42,10 +42,9 @@ public final class SizeLimits {
   static final long MAX_MEMORY_BYTES = 64 << 20;
 
   /**
-   * Of the queries that count against a quota. Their owners cannot take the room that unlimited
-   * tokens need, and what those tokens save takes none of theirs.
+   * An owner with no more than this on record, about 100 queries, may use an eighth kept for such.
    */
-  private static final long MAX_MEMORY_WITH_QUOTA_BYTES = MAX_MEMORY_BYTES * 3 / 4;
+  static final long LIGHT_USE_BYTES = 64 << 10;
 
   /** At most a tag, a length, and the numbers that the state adds to an item or changes later. */
   private static final int ITEM_BYTES = 48;
@@ -95,9 +94,20 @@ public final class SizeLimits {
         "The plan would take %,d bytes, and may take %,d. A cancelled query leaves it after about a minute.");
     requireAtMost(
         memory,
-        token.getUnlimited() ? maxMemoryBytes : MAX_MEMORY_WITH_QUOTA_BYTES,
+        token.getUnlimited() ? maxMemoryBytes : maxMemoryWithQuota(ownersMemory),
         "The queries on record would take %,d bytes, and may take %,d. Cancelled ones count until their answers expire.");
     requireRoomInBackup(added.savedBytes());
+  }
+
+  /**
+   * Of all the queries that count against a quota. Their owners cannot take the room that unlimited
+   * tokens need, nor heavy users that of light ones.
+   */
+  private long maxMemoryWithQuota(long ownersMemory) {
+    if (rules < 5) {
+      return MAX_MEMORY_BYTES / 4 * 3;
+    }
+    return maxMemoryBytes / 8 * (ownersMemory <= LIGHT_USE_BYTES ? 7 : 6);
   }
 
   /** Of every command but a submission. */

@@ -47,11 +47,7 @@ class QueriesOnRecordTest {
   @Test
   void anUnlimitedTokensCancelledQueriesTakeNoRoomFromOperators(@TempDir Path directory)
       throws IOException {
-    String ports =
-        IntStream.range(0, 4_000).mapToObj(n -> "" + 2 * n).collect(Collectors.joining(","));
-    String text =
-        "SELECT dst_ip WHERE dst_port IN (" + ports + ") HAVING SUM(bytes) > 1% WITHIN 10%";
-    ByteString json = ByteString.copyFromUtf8(QueryJson.write(QueryText.parse(text)).toString());
+    ByteString json = longQuery();
     try (Replica replica = new Replica(directory).formed(1)) {
       Outcome outcome;
       do {
@@ -63,12 +59,53 @@ class QueriesOnRecordTest {
       } while (outcome.getCode() == Outcome.Code.DONE);
 
       assertThat(outcome.getDetail()).startsWith("The queries on record would take");
-      Command.Builder cheap = replica.submission("", 1_000).setCaller(replica.operator("ana"));
-      cheap.setSubmit(
-          cheap.getSubmit().toBuilder()
-              .setReceipt(cheap.getSubmit().getReceipt().toBuilder().setShare(0.01)));
+      Command.Builder cheap =
+          withShare(replica.submission("", 1_000)).setCaller(replica.operator("ana"));
       assertThat(replica.apply(cheap).getCode()).isEqualTo(Outcome.Code.DONE);
     }
+  }
+
+  @Test
+  void heavyUsersCancelledQueriesTakeNoRoomFromALightOne(@TempDir Path directory)
+      throws IOException {
+    ByteString json = longQuery();
+    try (Replica replica = new Replica(directory).formed(1)) {
+      Outcome outcome = Outcome.getDefaultInstance();
+      for (int owner = 0; owner < 20; owner++) {
+        Caller.Builder heavy = replica.operator("heavy" + owner);
+        do {
+          Command.Builder submission = withShare(replica.submission("", 1_000));
+          outcome =
+              replica.apply(
+                  submission
+                      .setSubmit(submission.getSubmit().toBuilder().setQueryJson(json))
+                      .setCaller(heavy.setRequest("h" + replica.commands.size())));
+          replica.request(Command.newBuilder().setCancel(outcome.getNumber()));
+        } while (outcome.getCode() == Outcome.Code.DONE);
+      }
+      assertThat(outcome.getDetail()).startsWith("The queries on record would take");
+
+      assertThat(
+              replica
+                  .apply(
+                      withShare(replica.submission("", 1_000)).setCaller(replica.operator("ana")))
+                  .getCode())
+          .isEqualTo(Outcome.Code.DONE);
+    }
+  }
+
+  private static Command.Builder withShare(Command.Builder command) {
+    return command.setSubmit(
+        command.getSubmit().toBuilder()
+            .setReceipt(command.getSubmit().getReceipt().toBuilder().setShare(0.01)));
+  }
+
+  private static ByteString longQuery() {
+    String ports =
+        IntStream.range(0, 4_000).mapToObj(n -> "" + 2 * n).collect(Collectors.joining(","));
+    String text =
+        "SELECT dst_ip WHERE dst_port IN (" + ports + ") HAVING SUM(bytes) > 1% WITHIN 10%";
+    return ByteString.copyFromUtf8(QueryJson.write(QueryText.parse(text)).toString());
   }
 
   private static Outcome submitAsEve(Replica replica) {

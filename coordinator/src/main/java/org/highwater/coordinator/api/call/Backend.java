@@ -167,7 +167,7 @@ public record Backend(
     return ListLimits.sendingMs(
         catalog.plan().bytesOfListsAfter(fleet.delivered().listsVersion()),
         catalog.plan().switches(),
-        catalog.members().size());
+        catalog.aggregators().size());
   }
 
   /**

@@ -3,7 +3,7 @@ package org.highwater.coordinator.api.endpoint;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
-import java.util.regex.Pattern;
+import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -21,9 +21,6 @@ final class AlertDestinations {
   /** Chosen, not measured: room for any usual URL or credential. */
   private static final int MAX_SETTING_CHARS = 4096;
 
-  private static final Pattern PRIVATE_URL =
-      Pattern.compile("https://.*|http://(localhost|127(\\.\\d+){3}|\\[::1])([:/].*)?");
-
   private final Backend backend;
 
   AlertDestinations(Backend backend) {
@@ -40,7 +37,14 @@ final class AlertDestinations {
 
   Reply put(Call call) {
     RequestBody body =
-        RequestBody.of(call, "kind", "url", "bearer_token", "keep_bearer_token", "ca_certificates");
+        RequestBody.of(
+            call,
+            "kind",
+            "url",
+            "bearer_token",
+            "keep_bearer_token",
+            "ca_certificates",
+            "allow_plain_http");
     AlertDestination.Builder destination =
         AlertDestination.newBuilder()
             .setName(name(call))
@@ -64,12 +68,15 @@ final class AlertDestinations {
               AlertDestinations::certificates));
     }
     if (RouteRules.announcesRoutes(destination.getKind())
-        && !PRIVATE_URL.matcher(destination.getUrl()).matches()) {
+        && !DestinationUrls.isPrivate(destination.getUrl())) {
       throw Problem.malformed(
           "url",
           "must be https:// beyond loopback, or the secret would cross the network in the clear");
     }
     backend.catchUp();
+    if (destination.getUrl().contains(DestinationUrls.MASK)) {
+      destination.setUrl(unmasked(destination));
+    }
     if (body.flag("keep_bearer_token", false) && destination.getBearerToken().isEmpty()) {
       backend
           .state()
@@ -77,9 +84,30 @@ final class AlertDestinations {
           .destination(destination.getName())
           .ifPresent(before -> keepToken(before, destination));
     }
+    if (DestinationUrls.exposesSecret(destination.build())
+        && !body.flag("allow_plain_http", false)) {
+      throw Problem.malformed(
+          "url",
+          "must be https:// beyond loopback, or its secret would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
+    }
     RouteRules.checkDestination(backend.state(), destination.build());
     backend.change(call, Command.newBuilder().setPutDestination(destination));
     return Reply.json(view(destination.build(), call));
+  }
+
+  /** The saved URL, for a request that repeats it as it is listed. */
+  private String unmasked(AlertDestination.Builder destination) {
+    return backend
+        .state()
+        .alerts()
+        .destination(destination.getName())
+        .map(AlertDestination::getUrl)
+        .filter(saved -> DestinationUrls.masked(saved).equals(destination.getUrl()))
+        .orElseThrow(
+            () ->
+                Problem.malformed(
+                    "url",
+                    "has changed, so give its secret again in place of " + DestinationUrls.MASK));
   }
 
   /** Nobody may see a bearer token, so none follows its destination to another server. */
@@ -100,7 +128,7 @@ final class AlertDestinations {
     return Reply.json(Json.object().put("name", name(call)));
   }
 
-  /** A chat service's URL is a secret in itself. The bearer token is never shown. */
+  /** No secret is ever shown, and the rest of a URL only to an administrator. */
   private static ObjectNode view(AlertDestination destination, Call call) {
     ObjectNode json =
         Json.object()
@@ -110,7 +138,8 @@ final class AlertDestinations {
     if (call.token().getRole() != Role.ADMINISTRATOR) {
       return json;
     }
-    json.put("url", destination.getUrl());
+    json.put("url", DestinationUrls.masked(destination.getUrl()))
+        .put("secret_in_the_clear", DestinationUrls.exposesSecret(destination));
     return destination.getCaCertificates().isEmpty()
         ? json
         : json.put("ca_certificates", destination.getCaCertificates());

@@ -15,4 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param handler runs on a worker thread, and may block
  */
 public record Endpoint(
-    HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {}
+    HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
+  /** Whether it prices or changes queries. */
+  public boolean plans() {
+    return path.startsWith("/v1/queries") && !method.equals(HttpMethod.GET);
+  }
+}

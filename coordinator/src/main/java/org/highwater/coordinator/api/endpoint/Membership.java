@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Postponed;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
@@ -16,6 +17,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.state.machine.SecretRotation;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.NameDevices;
@@ -24,6 +26,13 @@ import org.highwater.wire.config.Addresses;
 
 /** Changing which switches, coordinators and certificates belong. Each can be repeated safely. */
 final class Membership {
+  /**
+   * Several times what a healthy cluster needs to change the secret, and half a client's patience.
+   */
+  private static final long NEW_SECRET_NANOS = 1_000_000_000;
+
+  private static final long POLL_MS = 10;
+
   private final Backend backend;
 
   Membership(Backend backend) {
@@ -35,7 +44,8 @@ final class Membership {
   }
 
   Reply retire(Call call) {
-    return enrolled(after(call, Command.newBuilder().setRetire(Devices.ids(call).toString())));
+    return onceSecretIsReplaced(
+        enrolled(after(call, Command.newBuilder().setRetire(Devices.ids(call).toString()))));
   }
 
   Reply nameDevices(Call call) {
@@ -63,7 +73,8 @@ final class Membership {
   }
 
   Reply put(Call call) {
-    RequestBody body = RequestBody.of(call, "log", "peer", "switches", "api", "voter");
+    RequestBody body =
+        RequestBody.of(call, "log", "peer", "switches", "api", "voter", "aggregator");
     SavedMember.Builder member =
         SavedMember.newBuilder()
             .setName(name(call))
@@ -73,12 +84,22 @@ final class Membership {
             .setApi(body.text("api", "a URL such as https://host:8400", Addresses::baseUrl))
             .setVoter(body.flag("voter", true));
     requireSameVoters(member.getName(), member.getVoter());
+    member.setTakesNoReports(!body.flag("aggregator", aggregates(member.getName())));
     return coordinators(after(call, Command.newBuilder().setPutMember(member)));
+  }
+
+  /** True of a new member. A change of addresses alone changes no role. */
+  private boolean aggregates(String name) {
+    backend.catchUp();
+    return backend.state().catalog().members().stream()
+        .filter(member -> member.name().equals(name))
+        .allMatch(Member::aggregator);
   }
 
   Reply remove(Call call) {
     requireSameVoters(name(call), false);
-    return coordinators(after(call, Command.newBuilder().setRemoveMember(name(call))));
+    return onceSecretIsReplaced(
+        coordinators(after(call, Command.newBuilder().setRemoveMember(name(call)))));
   }
 
   Reply seal(Call call) {
@@ -106,7 +127,8 @@ final class Membership {
       throw Problem.malformed("serial", "must be a certificate's serial number, in hexadecimal");
     }
     String usual = new BigInteger(serial, 16).toString(16);
-    return serials(after(call, Command.newBuilder().setRevokeCertificate(usual)));
+    return onceSecretIsReplaced(
+        serials(after(call, Command.newBuilder().setRevokeCertificate(usual))));
   }
 
   Reply revocations(Call call) {
@@ -121,13 +143,32 @@ final class Membership {
         .put("peer", member.peerAddress())
         .put("switches", member.switchAddress())
         .put("api", member.api())
-        .put("voter", member.voter());
+        .put("voter", member.voter())
+        .put("aggregator", member.aggregator());
   }
 
   private Catalog after(Call call, Command.Builder command) {
     backend.change(call, command);
     backend.catchUp();
     return backend.state().catalog();
+  }
+
+  /**
+   * Holds a reply until the switches have the hash secret that follows a dismissal, so that an
+   * outage after it costs no distinct count. The dismissal holds anyway, so the wait is brief.
+   */
+  private Reply onceSecretIsReplaced(Reply reply) {
+    return onceSecretIsReplaced(reply, System.nanoTime());
+  }
+
+  private Reply onceSecretIsReplaced(Reply reply, long startNanos) {
+    SecretRotation rotation = backend.state().queries().rotation;
+    boolean replaced =
+        !rotation.isExposed()
+            && backend.fleet().delivered().planVersion() >= rotation.newestVersion();
+    return replaced || System.nanoTime() - startNanos > NEW_SECRET_NANOS
+        ? reply
+        : new Postponed(POLL_MS, () -> onceSecretIsReplaced(reply, startNanos));
   }
 
   private static Reply enrolled(Catalog catalog) {

@@ -18,12 +18,9 @@ import org.highwater.core.json.QueryJson;
  * fetch them all. An excerpt always has {@code key_count}, and so cannot pass for a whole answer.
  *
  * <p>It cuts the bytes that {@code AnswerJson} wrote instead of parsing them, since streams do it
- * on their event loop. There the keys come last, and a listed key has no brace inside it except in
- * a label.
+ * on their event loop.
  */
 public final class AnswerExcerpt {
-  /** Cannot occur inside a string, where a quote follows a backslash. */
-  private static final byte[] KEYS = ",\"keys\":[".getBytes(US_ASCII);
 
   private static final long ALL = Long.MAX_VALUE;
 
@@ -48,28 +45,15 @@ public final class AnswerExcerpt {
     if (top == ALL && opening.length == 0) {
       return answer;
     }
-    int head = 0;
-    while (!holds(answer, head, KEYS)) {
-      head++;
-    }
-    ByteArrayOutputStream excerpt = new ByteArrayOutputStream(head + 256);
-    excerpt.write(answer, 0, head + KEYS.length);
-    int count = 0;
+    int[] starts = KeyOffsets.of(answer);
+    int count = starts.length - 1;
+    ByteArrayOutputStream excerpt = new ByteArrayOutputStream(starts[0] + 256);
+    excerpt.write(answer, 0, starts[0]);
     int kept = 0;
-    int start = head + KEYS.length;
-    boolean inString = false;
-    for (int end = start; end < answer.length - 1; end++) {
-      if (answer[end] == '\\') {
-        end++;
-      } else if (answer[end] == '"') {
-        inString = !inString;
-      } else if (answer[end] == '}' && !inString) {
-        count++;
-        if (kept < top && holds(answer, start, opening)) {
-          int from = kept++ == 0 ? start : start - 1;
-          excerpt.write(answer, from, end + 1 - from);
-        }
-        start = end + 2;
+    for (int key = 0; key < count && kept < top; key++) {
+      if (KeyOffsets.holds(answer, starts[key], opening)) {
+        int from = kept++ == 0 ? starts[key] : starts[key] - 1;
+        excerpt.write(answer, from, starts[key + 1] - 1 - from);
       }
     }
     excerpt.writeBytes(("],\"key_count\":" + count + "}").getBytes(US_ASCII));
@@ -98,9 +82,5 @@ public final class AnswerExcerpt {
     }
     byte[] closed = Json.bytes(listed);
     return Arrays.copyOf(closed, closed.length - 1);
-  }
-
-  private static boolean holds(byte[] bytes, int at, byte[] part) {
-    return Arrays.equals(bytes, at, Math.min(bytes.length, at + part.length), part, 0, part.length);
   }
 }

@@ -2,10 +2,9 @@ package org.highwater.coordinator.api.stream;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.netty.buffer.Unpooled;
 import io.vertx.core.Context;
+import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
-import io.vertx.core.internal.buffer.BufferInternal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,14 +19,21 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's server-sent events. It has no queue, only a position in the replicated state, which
- * it reads on from whenever the socket has room. So a slow client costs one page of memory and
- * misses nothing, and catching up and following live are the same thing.
+ * it reads on from whenever the socket has room. So a slow client costs two slices of memory,
+ * however large the answers, and misses nothing, and catching up and following live are the same
+ * thing.
  */
 final class EventStream {
   private static final Logger LOG = LoggerFactory.getLogger(EventStream.class);
 
-  /** Chosen, not measured: it is all that a stalled reader holds in memory. */
+  /** What a stream sends before it lets the others of its loop go. Chosen, not measured. */
   private static final int PAGE_BYTES = 256 * 1024;
+
+  /**
+   * What is written at once. The socket copies that to direct memory, and holds it until it is
+   * sent.
+   */
+  static final int SLICE_BYTES = 32 * 1024;
 
   private static final byte[] END_OF_EVENT = "\n\n".getBytes(US_ASCII);
 
@@ -44,6 +50,9 @@ final class EventStream {
   private Runnable onEnd;
 
   private long position;
+
+  /** How much has been written of the first selected event after that position. */
+  private int partBytes;
 
   /** Whether a disk read, a full socket or a queued task will call {@link #resume}. */
   private boolean suspended;
@@ -75,6 +84,7 @@ final class EventStream {
     onEnd = whenEnded;
     response
         .setChunked(true)
+        .setWriteQueueMaxSize(SLICE_BYTES)
         .putHeader("Content-Type", "text/event-stream")
         // Asks a reverse proxy not to hold events back.
         .putHeader("X-Accel-Buffering", "no")
@@ -108,7 +118,7 @@ final class EventStream {
   }
 
   void beat() {
-    if (!ended && !response.writeQueueFull()) {
+    if (!ended && partBytes == 0 && !response.writeQueueFull()) {
       response.write(": in touch\n\n");
     }
   }
@@ -118,7 +128,11 @@ final class EventStream {
     if (!ended) {
       meters.dropped().increment();
       end();
-      response.end();
+      if (partBytes == 0) {
+        response.end();
+      } else {
+        response.reset();
+      }
     }
   }
 
@@ -151,24 +165,42 @@ final class EventStream {
       drop();
       return;
     }
-    position = page.throughPosition();
-    List<StreamEvent> events = page.events();
-    if (!events.isEmpty()) {
-      byte[][] parts = new byte[3 * events.size()][];
-      int part = 0;
-      for (StreamEvent event : events) {
-        parts[part++] = ("id: " + event.position() + "\ndata: ").getBytes(US_ASCII);
-        parts[part++] = excerpt.of(event.json());
-        parts[part++] = END_OF_EVENT;
-      }
-      // Wrapped, not copied: every stream shares the one copy of an answer until the socket.
-      response.write(BufferInternal.buffer(Unpooled.wrappedBuffer(parts)));
-      meters.events().increment(events.size());
-    }
+    write(page);
     if (position < state.answers().lastPosition()) {
       // Behind the other streams of this loop, so that a long backlog does not hold them up.
       suspended = true;
       loop.runOnContext(nothing -> resume());
+    }
+  }
+
+  /** Stops when the socket is full. What is left is read again later, and not held meanwhile. */
+  private void write(Page page) {
+    Buffer slice = Buffer.buffer();
+    for (StreamEvent event : page.events()) {
+      byte[] head = ("id: " + event.position() + "\ndata: ").getBytes(US_ASCII);
+      int start = 0;
+      for (byte[] part : List.of(head, excerpt.of(event.json()), END_OF_EVENT)) {
+        while (partBytes < start + part.length) {
+          if (slice.length() == SLICE_BYTES) {
+            response.write(slice);
+            if (response.writeQueueFull()) {
+              return;
+            }
+            slice = Buffer.buffer(SLICE_BYTES);
+          }
+          int length = Math.min(start + part.length - partBytes, SLICE_BYTES - slice.length());
+          slice.appendBytes(part, partBytes - start, length);
+          partBytes += length;
+        }
+        start += part.length;
+      }
+      position = event.position();
+      partBytes = 0;
+      meters.events().increment();
+    }
+    position = page.throughPosition();
+    if (slice.length() > 0) {
+      response.write(slice);
     }
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.lab.bench.drive;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
@@ -11,7 +12,10 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 
-/** A benchmark's fault: coordinators are killed just before a close, and return 6 s later. */
+/**
+ * A benchmark's fault: coordinators are killed just before a close, and return 6 s later. Each kill
+ * strikes an aggregator, so a leader that takes no reports is lost together with one.
+ */
 public enum CoordinatorLoss {
   /** The log's leader. */
   KILL_LEADER(true, 0),
@@ -54,7 +58,15 @@ public enum CoordinatorLoss {
     long epoch = Math.max(fromEpoch + EPOCHS_BEFORE, WallClock.epoch() + 1);
     long killMs = Epochs.closeMs(epoch) - BEFORE_CLOSE_MS;
     WallClock.until(killMs - 1_000);
-    String leader = client.call(Request.get("/v1/status")).path("leader").asText();
+    JsonNode status = client.call(Request.get("/v1/status"));
+    List<String> aggregators =
+        status
+            .path("coordinators")
+            .valueStream()
+            .filter(member -> member.path("aggregator").asBoolean())
+            .map(member -> member.path("name").asText())
+            .toList();
+    String leader = status.path("leader").asText();
     List<String> names = cluster.coordinators().stream().map(LabProcess::name).toList();
     if (!names.contains(leader)) {
       throw new IOException("the log had no leader when " + this + " was due");
@@ -62,7 +74,9 @@ public enum CoordinatorLoss {
     String[] victims =
         Stream.concat(
                 Stream.of(leader).filter(_ -> killsLeader),
-                names.stream().filter(name -> !name.equals(leader)).limit(followers))
+                aggregators.stream()
+                    .filter(name -> !name.equals(leader))
+                    .limit(followers + (killsLeader && !aggregators.contains(leader) ? 1L : 0L)))
             .toArray(String[]::new);
     WallClock.until(killMs);
     cluster.kill(victims);

@@ -6,15 +6,17 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.launch.Roles;
 
 /**
  * Divides this process's cores: three quarters among the coordinators, and the rest for the players
- * and the clients. Where that leaves a coordinator without one of its own, all share all.
+ * and the clients. Voters that take no reports share one core for each of them. Where that leaves a
+ * coordinator without one of its own, all share all.
  */
-record CoreAssignment(List<Integer> cores, int coordinators) {
+record CoreAssignment(List<Integer> cores, Roles roles) {
   private static final String ALLOWED = "Cpus_allowed_list:";
 
-  static CoreAssignment forThisProcess(int coordinators) throws IOException {
+  static CoreAssignment forThisProcess(Roles roles) throws IOException {
     String allowed =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith(ALLOWED))
@@ -23,12 +25,18 @@ record CoreAssignment(List<Integer> cores, int coordinators) {
     // Linux writes a set of cores as Highwater writes a set of switches.
     return new CoreAssignment(
         DeviceSet.parse(allowed.substring(ALLOWED.length()).strip()).stream().boxed().toList(),
-        coordinators);
+        roles);
   }
 
   String ofCoordinator(int index) {
-    return list(
-        index * forCoordinators() / coordinators, (index + 1) * forCoordinators() / coordinators);
+    int apart = roles.votersAggregate() ? 0 : roles.voters();
+    if (index < apart) {
+      return list(0, apart);
+    }
+    int shared = forCoordinators() - apart;
+    int aggregators = roles.count() - apart;
+    int place = index - apart;
+    return list(apart + place * shared / aggregators, apart + (place + 1) * shared / aggregators);
   }
 
   String ofPlayers() {
@@ -53,7 +61,7 @@ record CoreAssignment(List<Integer> cores, int coordinators) {
   }
 
   private String list(int from, int to) {
-    List<Integer> chosen = forCoordinators() < coordinators ? cores : cores.subList(from, to);
+    List<Integer> chosen = forCoordinators() < roles.count() ? cores : cores.subList(from, to);
     return chosen.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 }

@@ -9,6 +9,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Query;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
@@ -19,7 +20,7 @@ import org.highwater.lab.traffic.Workload;
  * @param workload in the recording's epochs
  * @param offered the queries, in the order of their submission
  */
-record Load(Workload workload, List<Query> offered, double headroom, int voters, int nonVoters) {
+record Load(Workload workload, List<Query> offered, double headroom, Roles roles) {
   /** The storm or attack, if there is one. */
   Optional<Event> event() {
     return workload.events().stream()
@@ -37,8 +38,17 @@ record Load(Workload workload, List<Query> offered, double headroom, int voters,
 
   Catalog catalog(Plan plan) {
     List<Member> members =
-        IntStream.range(0, voters + nonVoters)
-            .mapToObj(index -> new Member("coordinator-" + index, "", "", "", "", index < voters))
+        IntStream.range(0, roles.count())
+            .mapToObj(
+                index ->
+                    new Member(
+                        "coordinator-" + index,
+                        "",
+                        "",
+                        "",
+                        "",
+                        roles.votes(index),
+                        roles.aggregates(index)))
             .toList();
     return new Catalog(plan, enrolled(), members, Set.of());
   }

@@ -34,6 +34,7 @@ import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.recording.FleetRecording;
@@ -77,12 +78,7 @@ public final class RecordedBench {
 
   /** Makes the recording, unless the store has it. */
   public RecordedBench(
-      Bench.Settings settings,
-      Workload calm,
-      double headroom,
-      int voters,
-      int nonVoters,
-      Recordings store)
+      Bench.Settings settings, Workload calm, double headroom, Roles roles, Recordings store)
       throws IOException {
     if (!(Scenario.named(settings.scenario()) instanceof RecordableScenario recordable)) {
       throw new IllegalArgumentException(
@@ -94,14 +90,8 @@ public final class RecordedBench {
     List<Query> offered = new ArrayList<>(scenario.watchedQueries(calm));
     watches = offered.size();
     offered.addAll(StandardMix.queries(calm, settings.queries()));
-    load =
-        new Load(
-            scenario.plant(calm, FleetRecording.EVENT_EPOCH - 1),
-            offered,
-            headroom,
-            voters,
-            nonVoters);
-    cores = CoreAssignment.forThisProcess(voters + nonVoters);
+    load = new Load(scenario.plant(calm, FleetRecording.EVENT_EPOCH - 1), offered, headroom, roles);
+    cores = CoreAssignment.forThisProcess(roles);
     recording = store.of(load, settings.progress());
     // The coordinators need the memory that recording took.
     System.gc();
@@ -113,7 +103,7 @@ public final class RecordedBench {
         new LabSpec(
             directory,
             new SwitchTraffic.Recorded(recording.directory(), playlistFile(directory), switches));
-    for (int index = 0; index < cores.coordinators(); index++) {
+    for (int index = 0; index < cores.roles().count(); index++) {
       spec.pin("coordinator-" + index, cores.ofCoordinator(index));
     }
     String ofPlayers = cores.ofPlayers();
@@ -167,7 +157,7 @@ public final class RecordedBench {
         settings.title(),
         true,
         cores.cores().size() + " cores, Java " + Runtime.version().feature(),
-        cores.coordinators(),
+        cores.roles().count(),
         Stream.concat(Check.promises(outcome, figures).stream(), Stream.of(check.extent()))
             .toList(),
         scenario.recordedCriteria(outcome, figures),

@@ -54,9 +54,7 @@ public final class Recordings {
 
   /** Records the load unless this code has done so before. It replaces any older code's. */
   FleetRecording of(Load load, Consumer<String> progress) throws IOException {
-    String inputs =
-        "%s %s %d %d"
-            .formatted(text(load.offered()), load.headroom(), load.voters(), load.nonVoters());
+    String inputs = "%s %s %s".formatted(text(load.offered()), load.headroom(), load.roles());
     Path directory = root.resolve(load.workload() + "," + hash(inputs, List.of()));
     Path stamp = directory.resolve("made-by");
     String code = hash("", RECORDING_PACKAGES);

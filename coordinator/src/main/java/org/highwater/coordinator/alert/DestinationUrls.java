@@ -1,0 +1,46 @@
+package org.highwater.coordinator.alert;
+
+import java.net.URI;
+import java.util.regex.Pattern;
+import org.highwater.state.message.AlertDestination;
+
+/**
+ * The secrets in destinations' URLs. A chat or paging service gives each customer a URL that is a
+ * credential in itself.
+ */
+public final class DestinationUrls {
+  /** What stands in a secret's place. */
+  public static final String MASK = "REDACTED";
+
+  /**
+   * A run of 16 characters or more that is not just lower-case words, or the value of a parameter
+   * that is named as credentials are.
+   */
+  private static final Pattern SECRET =
+      Pattern.compile(
+          "(?<=(?i:token|key|secret|sig|signature|password|auth|code)=)[^&#]+|(?<![\\w%+~-])(?=[\\w%+~-]*[A-Z0-9])[\\w%+~-]{16,}");
+
+  private static final Pattern PRIVATE =
+      Pattern.compile("https://.*|http://(localhost|127(\\.\\d+){3}|\\[::1])([:/?].*)?");
+
+  private DestinationUrls() {}
+
+  public static String masked(String url) {
+    int end = url.indexOf("//") + 2 + URI.create(url).getRawAuthority().length();
+    return url.substring(0, end) + SECRET.matcher(url.substring(end)).replaceAll(MASK);
+  }
+
+  public static boolean hasSecret(String url) {
+    return !masked(url).equals(url);
+  }
+
+  /** Whether requests to it are encrypted, or stay on the machine. */
+  public static boolean isPrivate(String url) {
+    return PRIVATE.matcher(url).matches();
+  }
+
+  public static boolean exposesSecret(AlertDestination destination) {
+    return !isPrivate(destination.getUrl())
+        && (!destination.getBearerToken().isEmpty() || hasSecret(destination.getUrl()));
+  }
+}

@@ -1,0 +1,56 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No rule names these destinations, so nothing is sent to them. */
+class DestinationSecretsTest extends TwoNodes {
+  @ParameterizedTest
+  @CsvSource({
+    "/services/T01/B02/aB3dE5fG7hJ9kL1mN3pQ5rS7, /services/T01/B02/REDACTED",
+    "/hook?team=noc&api_key=abc, /hook?team=noc&api_key=REDACTED",
+    "/alertmanager-webhook-receiver, /alertmanager-webhook-receiver"
+  })
+  void aUrlIsShownWithoutItsSecretAndKeepsItWhenSentBack(String path, String shown) {
+    String server = "https://hooks-0123456789abcdef.invalid";
+    assertThat(put(server + path, "").text("url")).isEqualTo(server + shown);
+    assertThat(b.get("/v1/alerts/destinations").json().findValuesAsText("url"))
+        .containsExactly(server + shown);
+
+    assertThat(put(server + shown, "").status()).isEqualTo(200);
+    assertThat(put("https://other.invalid/REDACTED", "").text("field")).isEqualTo("url");
+    assertThat(a.backend.state().alerts().destinations().getFirst().getUrl())
+        .isEqualTo(server + path);
+  }
+
+  @Test
+  void noSecretGoesOverPlainHttpBeyondLoopbackUnlessAllowed() {
+    String token = ", \"bearer_token\": \"s3\"";
+    assertThat(put("http://noc.invalid/hook", token).text("field")).isEqualTo("url");
+    assertThat(put("http://localhost.invalid/hook?token=s3", "").text("field")).isEqualTo("url");
+    assertThat(
+            List.of(
+                put("http://noc.invalid/hook", ""),
+                put("http://127.0.0.1:1/hook", token),
+                put("https://noc.invalid/hook", token)))
+        .allMatch(reply -> reply.text("secret_in_the_clear").equals("false"));
+    assertThat(
+            put("http://noc.invalid/hook", token + ", \"allow_plain_http\": true")
+                .text("secret_in_the_clear"))
+        .isEqualTo("true");
+    assertThat(put("http://noc.invalid/other", ", \"keep_bearer_token\": true").text("field"))
+        .isEqualTo("url");
+  }
+
+  private Node.Response put(String url, String more) {
+    return a.send(
+        Node.ADMIN,
+        "PUT",
+        "/v1/alerts/destinations/noc",
+        "{\"kind\": \"webhook\", \"url\": \"" + url + "\"" + more + "}");
+  }
+}
