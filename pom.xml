@@ -333,7 +333,8 @@
           <version>3.14.1</version>
           <configuration>
             <compilerArgs>
-              <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try,-restricted</arg>
+              <arg>-Xlint:all,-processing,-serial,-classfile,-path,-try,-restricted,-incubating</arg>
+              <arg>--add-modules=jdk.incubator.vector</arg>
               <arg>-J-XX:TieredStopAtLevel=1</arg>
               <arg>-J-XX:+UseSerialGC</arg>
             </compilerArgs>

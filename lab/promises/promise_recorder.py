@@ -650,7 +650,7 @@ class Recorder:
         try:
             self.highwater("up", "--coordinators", str(a.coordinators), "--traces", traces, "--shift-ms", str(origin * 5000 - T0),
                            "--switches-per-process", "1", "--retention", str(a.retention), "--coordinator-jvm=-Xmx1g",
-                           *["--%s-jvm=-XX:%s" % (w, o) for w in ("coordinator", "switch") for o in ("+TieredCompilation", "TieredStopAtLevel=1")],
+                           *["--%s-jvm=-XX:%s" % (w, o) for w in ("coordinator", "switch") for o in ("+TieredCompilation", "TieredStopAtLevel=1")], "--switch-jvm=-Dhighwater.vectors=false",
                            *(["--isolate"] if a.isolate else []))
             self.exercise(plan)
         finally:

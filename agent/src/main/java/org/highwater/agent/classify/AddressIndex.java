@@ -4,21 +4,22 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 
-/** The filters' prefixes cut each family of addresses into intervals. IPv4's come first. */
+/**
+ * The filters' prefixes cut each family of addresses into intervals. IPv4's come first.
+ *
+ * <p>An address has a 32-bit key, which never falls as addresses rise: its family, and then the top
+ * 31 bits of an IPv4 address, or its place in the stretch of IPv6 that the prefixes cover. An
+ * {@link AddressTrie} settles most records by that key, and the others are searched.
+ */
 final class AddressIndex implements FieldIndex {
-  private static final int HOST_BITS = 8;
-  private static final int NETWORKS = 1 << (32 - HOST_BITS);
-
-  /**
-   * With more intervals a block is a /20, not a /24. Each can take a page of the table, which is 1
-   * kB for blocks of /24, and so the table stays within 8 MB.
-   */
-  private static final int MANY_INTERVALS = 8_192;
+  private static final int KEY_BITS = Integer.SIZE - 1;
 
   /** Ordered as signed numbers, for which both halves have their top bit flipped. */
   private record Point(long high, long low) implements Comparable<Point> {
@@ -34,46 +35,52 @@ final class AddressIndex implements FieldIndex {
 
   private final int[][] edges;
   private final boolean source;
-  private final long[] v4Starts;
+  private final int v4Intervals;
 
-  /** For each /24: the interval that its block lies in, or else ~ the block's first interval. */
-  private final PagedTable v4Networks;
+  /** Where each interval begins, as the halves of a {@link Point}. */
+  private final long[] startHighs;
 
-  private final long[] v6Highs;
-  private final long[] v6Lows;
-  private final V6Search v6Search;
+  private final long[] startLows;
+
+  /** The stretch of IPv6 that keys tell apart, in the top 62 bits of an address. */
+  private final long v6Base;
+
+  private final int v6Shift;
+  private final AddressTrie trie;
 
   AddressIndex(List<List<Prefix>> constraints, boolean source) {
     this.source = source;
     Point[] v4 = starts(constraints, false);
-    v4Starts = Arrays.stream(v4).mapToLong(point -> point.low ^ Long.MIN_VALUE).toArray();
-    long block = 1L << (v4.length > MANY_INTERVALS ? HOST_BITS + 4 : HOST_BITS);
-    int[] networks =
-        Arrays.stream(v4Starts)
-            .flatMap(start -> LongStream.of(start, start + block - 1))
-            .mapToInt(address -> (int) ((address & -block) >>> HOST_BITS))
-            .filter(network -> network < NETWORKS)
-            .sorted()
-            .distinct()
-            .toArray();
-    v4Networks =
-        new PagedTable(
-            NETWORKS,
-            networks,
-            Arrays.stream(networks).map(network -> ofBlock(network, block)).toArray());
     Point[] v6 = starts(constraints, true);
-    v6Highs = Arrays.stream(v6).mapToLong(Point::high).toArray();
-    v6Lows = Arrays.stream(v6).mapToLong(Point::low).toArray();
-    v6Search = new V6Search(v6Highs);
     edges = constraints.stream().map(prefixes -> edgesOf(prefixes, v4, v6)).toArray(int[][]::new);
+    v4Intervals = v4.length;
+    startHighs = Stream.concat(Stream.of(v4), Stream.of(v6)).mapToLong(Point::high).toArray();
+    startLows = Stream.concat(Stream.of(v4), Stream.of(v6)).mapToLong(Point::low).toArray();
+    long lowest = (v6[Math.min(1, v6.length - 1)].high ^ Long.MIN_VALUE) >>> 2;
+    long highest = (v6[v6.length - 1].high ^ Long.MIN_VALUE) >>> 2;
+    v6Shift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(highest - lowest) + 1 - KEY_BITS);
+    // On a node's boundary, so that prefixes keep their alignment.
+    v6Base = lowest - 1 & -1L << (v6Shift + Short.SIZE);
+    trie = new AddressTrie(IntStream.range(0, intervals()).mapToLong(this::placeOf).toArray());
   }
 
-  private int ofBlock(int network, long addresses) {
-    long first = (long) network << HOST_BITS;
-    int found = Arrays.binarySearch(v4Starts, first);
-    int at = found < 0 ? ~found - 1 : found;
-    boolean split = at + 1 < v4Starts.length && v4Starts[at + 1] < first + addresses;
-    return split ? ~at : at;
+  /** Where an interval begins, as the trie takes it. */
+  private long placeOf(int interval) {
+    long high = startHighs[interval] ^ Long.MIN_VALUE;
+    long low = startLows[interval] ^ Long.MIN_VALUE;
+    if (interval < v4Intervals) {
+      return low;
+    }
+    int key = v6Key(high, v6Base, v6Shift);
+    boolean within = low != 0 || (high != 0 && v6Key(high - 1, v6Base, v6Shift) == key);
+    return 2 * Integer.toUnsignedLong(key) + (within ? 1 : 0);
+  }
+
+  private static int v6Key(long high, long base, int shift) {
+    long offset = (high >>> 2) - base;
+    long place = offset >>> shift;
+    long beyond = -(place >>> KEY_BITS) >>> Integer.SIZE;
+    return (int) ((place | beyond) & (offset >>> 63) - 1) | Integer.MIN_VALUE;
   }
 
   private static Point[] starts(List<List<Prefix>> constraints, boolean v6) {
@@ -115,7 +122,7 @@ final class AddressIndex implements FieldIndex {
 
   @Override
   public int intervals() {
-    return v4Starts.length + v6Highs.length;
+    return startHighs.length;
   }
 
   @Override
@@ -123,75 +130,57 @@ final class AddressIndex implements FieldIndex {
     return edges[filter];
   }
 
-  /** The table settles most records; the others are listed in {@code rest}, and searched. */
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
-    long[] headers = batch.header;
     long[] highs = source ? batch.srcHigh : batch.dstHigh;
     long[] lows = source ? batch.srcLow : batch.dstLow;
-    int count = 0;
-    for (int row = from; row < to; row++) {
-      int number = v4Networks.get((int) lows[row] >>> HOST_BITS);
-      numbers[row] = number;
-      rest[count] = row;
-      count += number >>> 31 | Header.family(headers[row]);
-    }
-    int v6 = 0;
-    for (int i = 0; i < count; i++) {
+    putV6Keys(highs, v6Base, v6Shift, from, to, numbers);
+    putV4Keys(batch.header, lows, from, to, numbers);
+    trie.lookUp(numbers, from, to);
+    for (int i = 0, count = listUnsettled(numbers, from, to, rest); i < count; i++) {
       int row = rest[i];
-      if (Header.isV6(headers[row])) {
-        rest[v6++] = row;
-      } else {
-        numbers[row] = intervalOfV4(lows[row], ~numbers[row]);
-      }
+      int end = Header.isV6(batch.header[row]) ? intervals() : v4Intervals;
+      numbers[row] =
+          search(highs[row] ^ Long.MIN_VALUE, lows[row] ^ Long.MIN_VALUE, ~numbers[row], end);
     }
-    searchV6(highs, lows, rest, v6, numbers);
   }
 
-  private int intervalOfV4(long address, int firstInterval) {
-    // Gallop first: a /24 usually holds only a few intervals.
-    int at = firstInterval;
+  private static void putV6Keys(long[] highs, long base, int shift, int from, int to, int[] keys) {
+    for (int row = from; row < to; row++) {
+      keys[row] = v6Key(highs[row], base, shift);
+    }
+  }
+
+  private static void putV4Keys(long[] headers, long[] lows, int from, int to, int[] keys) {
+    for (int row = from; row < to; row++) {
+      int key = (int) lows[row] >>> 1;
+      keys[row] = key ^ ((key ^ keys[row]) & -Header.family(headers[row]));
+    }
+  }
+
+  private static int listUnsettled(int[] leaves, int from, int to, int[] rows) {
+    for (int row = from; row < to; row++) {
+      rows[row] = ~leaves[row] >> 31 | row;
+    }
+    return Lanes.keepNonNegative(rows, from, to, rows);
+  }
+
+  /** It gallops first, since a leaf usually holds only a few intervals. */
+  private int search(long high, long low, int first, int end) {
+    int at = first;
     int step = 1;
-    while (at + step < v4Starts.length && v4Starts[at + step] <= address) {
+    while (at + step < end && beginsBy(at + step, high, low)) {
       at += step;
       step *= 2;
     }
     for (step /= 2; step > 0; step /= 2) {
-      at += at + step < v4Starts.length && v4Starts[at + step] <= address ? step : 0;
+      at += at + step < end && beginsBy(at + step, high, low) ? step : 0;
     }
     return at;
   }
 
-  private void searchV6(long[] highs, long[] lows, int[] listed, int count, int[] numbers) {
-    v6Search.find(highs, listed, count, numbers);
-    for (int i = 0; i < count; i++) {
-      int row = listed[i];
-      long high = highs[row] ^ Long.MIN_VALUE;
-      long low = lows[row] ^ Long.MIN_VALUE;
-      numbers[row] = v4Starts.length + lastNotAbove(high, low, numbers[row]);
-    }
-  }
-
-  /** Gallops back, since the place is usually right, but one network can hold thousands. */
-  private int lastNotAbove(long high, long low, int place) {
-    int at = place;
-    int above = place + 1;
-    for (int step = 1; isAbove(at, high, low); step *= 2) {
-      above = at;
-      at = Math.max(0, at - step);
-    }
-    while (above - at > 1) {
-      int middle = (at + above) >>> 1;
-      if (isAbove(middle, high, low)) {
-        above = middle;
-      } else {
-        at = middle;
-      }
-    }
-    return at;
-  }
-
-  private boolean isAbove(int at, long high, long low) {
-    return v6Highs[at] > high || (v6Highs[at] == high && v6Lows[at] > low);
+  private boolean beginsBy(int interval, long high, long low) {
+    return startHighs[interval] < high
+        || (startHighs[interval] == high && startLows[interval] <= low);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Filter;
@@ -44,7 +45,7 @@ public final class Classifier {
     private int[][] numbersOfField = {};
     private final int[] states = new int[RecordBatch.CAPACITY];
     private final long[] holding = new long[BitVectorGroup.MAX_FILTERS / Long.SIZE];
-    private final int[] hits = new int[RecordBatch.CAPACITY];
+    private final int[] hits = new int[RecordBatch.CAPACITY + Lanes.PADDING];
   }
 
   /** Null for a field that no filter constrains. */

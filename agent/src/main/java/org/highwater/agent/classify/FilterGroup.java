@@ -2,6 +2,7 @@ package org.highwater.agent.classify;
 
 import java.util.Arrays;
 import java.util.BitSet;
+import org.highwater.agent.lanes.Lanes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,36 +140,34 @@ final class FilterGroup {
     int last = steps.length - 1;
     int[] firstNumbers = numbersOfField[steps[0].field];
     if (last == 0) {
-      return listByOneField(firstNumbers, from, to, hits);
+      hitsByOneField(firstNumbers, from, to, hits);
+    } else {
+      begin(firstNumbers, from, to, states);
+      for (int step = 1; step < last; step++) {
+        advance(steps[step], numbersOfField[steps[step].field], from, to, states);
+      }
+      hitsByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
     }
-    for (int row = from; row < to; row++) {
-      states[row] = first[firstNumbers[row]];
-    }
-    for (int step = 1; step < last; step++) {
-      advance(steps[step], numbersOfField[steps[step].field], from, to, states);
-    }
-    return listByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
+    return Lanes.keepNonNegative(hits, from, to, hits);
   }
 
-  private int listByOneField(int[] numbers, int from, int to, int[] hits) {
-    int count = 0;
+  private void hitsByOneField(int[] numbers, int from, int to, int[] hits) {
     for (int row = from; row < to; row++) {
-      int hit = lastHits[numbers[row]];
-      hits[count] = hit | row;
-      count += ~hit >>> 31;
+      hits[row] = lastHits[numbers[row]] | row;
     }
-    return count;
   }
 
-  private int listByLastStep(int[] states, int[] numbers, int from, int to, int[] hits) {
+  private void begin(int[] numbers, int from, int to, int[] states) {
+    for (int row = from; row < to; row++) {
+      states[row] = first[numbers[row]];
+    }
+  }
+
+  private void hitsByLastStep(int[] states, int[] numbers, int from, int to, int[] hits) {
     char[] columns = steps[steps.length - 1].columns;
-    int count = 0;
     for (int row = from; row < to; row++) {
-      int hit = lastHits[states[row] + columns[numbers[row]]];
-      hits[count] = hit | row;
-      count += ~hit >>> 31;
+      hits[row] = lastHits[states[row] + columns[numbers[row]]] | row;
     }
-    return count;
   }
 
   private static void advance(Step step, int[] numbers, int from, int to, int[] states) {

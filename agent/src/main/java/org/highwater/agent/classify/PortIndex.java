@@ -3,7 +3,6 @@ package org.highwater.agent.classify;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Range;
 
@@ -13,7 +12,7 @@ final class PortIndex implements FieldIndex {
 
   private final int[][] edges;
   private final int[] starts;
-  private final PagedTable table;
+  private final char[] table = new char[PORTS];
   private final int shift;
 
   /**
@@ -31,7 +30,9 @@ final class PortIndex implements FieldIndex {
     }
     starts = cuts.stream().toArray();
     edges = constraints.stream().map(this::edgesOf).toArray(int[][]::new);
-    table = new PagedTable(PORTS, starts, IntStream.range(0, starts.length).toArray());
+    for (int at = 0; at < starts.length; at++) {
+      Arrays.fill(table, starts[at], at + 1 < starts.length ? starts[at + 1] : PORTS, (char) at);
+    }
   }
 
   private int[] edgesOf(List<Range> ranges) {
@@ -61,7 +62,7 @@ final class PortIndex implements FieldIndex {
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
     for (int row = from; row < to; row++) {
-      numbers[row] = table.get((int) (batch.header[row] >>> shift));
+      numbers[row] = table[(char) (batch.header[row] >>> shift)];
     }
   }
 }

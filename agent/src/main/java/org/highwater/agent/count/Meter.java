@@ -80,7 +80,6 @@ public final class Meter {
   private final FlowSample flows;
   private final PreAggregation preAggregation;
   private final BatchSampler sampler;
-  private final SampledBatch own = new SampledBatch();
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
@@ -134,7 +133,7 @@ public final class Meter {
     sample = new RecordSample(random);
     flows = new FlowSample(random);
     sampler = new BatchSampler(random);
-    preAggregation = new PreAggregation(budget, totals, sums, sampler, own, random);
+    preAggregation = new PreAggregation(budget, totals, sums, sampler, random);
   }
 
   /**
@@ -265,14 +264,11 @@ public final class Meter {
             && to - from == batch.size
             && preselected.rules != null
             && preselected.rules.holdUnder(rules);
-    SampledBatch selection = usable ? preselected : own;
+    SampledBatch selection = usable ? requireNonNull(preselected) : SampledBatch.ofThisThread();
     if (!usable) {
-      sampler.select(batch, from, to, rules, own);
+      sampler.select(batch, from, to, rules, selection);
     }
-    totals.add(batch, requireNonNull(selection));
-    if (!rules.cached.unfiltered) {
-      sums.countUnfiltered(batch, from, to, rules.thresholds, preselected != null);
-    }
+    totals.add(batch, selection);
     sums.count(batch, selection);
     pairs.take(batch, selection);
     pairs.filters.grow(sumsNeed, shrinkSums);

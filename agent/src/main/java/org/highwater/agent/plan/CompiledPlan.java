@@ -29,7 +29,6 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Threshold;
 import org.highwater.wire.frame.KeyLayout;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The plan compiled for one epoch: each filter once, each measurement once. Immutable, so switches
@@ -66,17 +65,8 @@ public final class CompiledPlan {
    */
   public final int[] unfilteredHeaderSums;
 
-  /**
-   * For class {@code c}: the slots that count its bytes at {@code 2c}, its packets at 2c + 1. The
-   * {@link #unfilteredHeaderSums} are left out.
-   */
-  public final int[][] sumsOfClass;
-
-  /** The same lists, flat. */
   public final SlotLists sumLists;
-
-  public final SlotLists pairLists;
-  public final PairFieldSets shapes;
+  public final PairShapes shapes;
 
   /**
    * By slot: the parts of a sum's key, and of a distinct count's key and item, beyond the header.
@@ -90,12 +80,6 @@ public final class CompiledPlan {
   public final byte[] sumIsWide;
 
   public final boolean hasWideSums;
-
-  /**
-   * By class, the distinct counts whose pair is wide; null if there is none. They are in neither
-   * {@link #pairLists} nor {@link #shapes}.
-   */
-  public final int @Nullable [][] widePairsOfClass;
 
   /** Whether any sum filters or groups by the input interface. */
   public final boolean sumsReadInterface;
@@ -147,18 +131,12 @@ public final class CompiledPlan {
     List<PairSlot> pairSlots = new ArrayList<>();
     int[][] sumsOfFilter = new int[2 * filters][0];
     int[][] pairsOfFilter = new int[filters][0];
-    int[][] widePairsOfFilter = new int[filters][0];
     for (List<PlannedQuery> sharing : served.values()) {
       Measurement measurement = sharing.get(0).measurement();
       int filter = requireNonNull(indexOf.get(measurement.filter().onAnyDevice()));
       if (measurement.measure().isDistinct()) {
         int level = sharing.stream().mapToInt(levelOf).min().orElseThrow();
-        append(
-            pairPartsOf(measurement).allMatch(KeyPart::isInHeader)
-                ? pairsOfFilter
-                : widePairsOfFilter,
-            filter,
-            pairSlots.size());
+        append(pairsOfFilter, filter, pairSlots.size());
         pairSlots.add(pairSlot(measurement, filter, level, switches, sharing));
       } else {
         SumSlot slot = sumSlot(measurement, filter, sharing);
@@ -195,31 +173,21 @@ public final class CompiledPlan {
             .sorted(Comparator.comparingDouble(slot -> sums[slot].typicalSamplingThreshold()))
             .mapToInt(slot -> slot)
             .toArray();
-    for (int list = 2 * unfiltered; list < 2 * filters; list++) {
-      sumsOfFilter[list] =
-          Arrays.stream(sumsOfFilter[list]).filter(slot -> sumIsWide[slot] != 0).toArray();
-    }
     classes = classifier.classes() + 1;
     classesOfFilter = new int[filters][0];
-    sumsOfClass = new int[2 * classes][];
+    int[][] sumsOfClass = new int[classes][];
     int[][] pairsOfClass = new int[classes][];
-    widePairsOfClass =
-        Arrays.stream(pairs).anyMatch(slot -> slot.pair().isWide()) ? new int[classes][] : null;
     for (int at = 0; at < classes; at++) {
       int[] own = at + 1 < classes ? classifier.filtersOf(at).toArray() : new int[] {unfiltered};
       for (int filter : own) {
         append(classesOfFilter, filter, at);
       }
-      sumsOfClass[2 * at] = join(own, filter -> sumsOfFilter[2 * filter]);
-      sumsOfClass[2 * at + 1] = join(own, filter -> sumsOfFilter[2 * filter + 1]);
+      sumsOfClass[at] =
+          join(own, filter -> join(new int[] {0, 1}, unit -> sumsOfFilter[2 * filter + unit]));
       pairsOfClass[at] = join(own, filter -> pairsOfFilter[filter]);
-      if (widePairsOfClass != null) {
-        widePairsOfClass[at] = join(own, filter -> widePairsOfFilter[filter]);
-      }
     }
     sumLists = SlotLists.of(sumsOfClass);
-    pairLists = SlotLists.of(pairsOfClass);
-    shapes = new PairFieldSets(pairs, pairsOfFilter[unfiltered], pairsOfClass);
+    shapes = new PairShapes(pairs, unfiltered, SlotLists.of(pairsOfClass));
     ids = new long[sums.length + pairs.length];
     Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
   }

@@ -3,22 +3,17 @@ package org.highwater.agent.plan;
 import java.util.Arrays;
 
 /**
- * Short lists of slots, back to back. An entry is {@code slot << 1}, plus 1 if its list goes on, so
- * that many lists can be walked in step without a branch.
+ * For each class, the slots of one kind of measurement, back to back. The last list is that of the
+ * class of all records.
  *
- * @param starts where each list begins; negative if it is empty
+ * @param starts where each list begins, and where the last one ends
  */
-public record SlotLists(int[] starts, int[] entries) {
+public record SlotLists(int[] starts, int[] slots) {
   static SlotLists of(int[][] lists) {
-    int[] starts = new int[lists.length];
-    int[] entries = new int[Arrays.stream(lists).mapToInt(list -> list.length).sum()];
-    int at = 0;
+    int[] starts = new int[lists.length + 1];
     for (int list = 0; list < lists.length; list++) {
-      starts[list] = lists[list].length == 0 ? -1 : at;
-      for (int i = 0; i < lists[list].length; i++) {
-        entries[at++] = lists[list][i] << 1 | (i + 1 < lists[list].length ? 1 : 0);
-      }
+      starts[list + 1] = starts[list] + lists[list].length;
     }
-    return new SlotLists(starts, entries);
+    return new SlotLists(starts, Arrays.stream(lists).flatMapToInt(Arrays::stream).toArray());
   }
 }

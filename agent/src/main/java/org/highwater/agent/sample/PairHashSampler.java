@@ -1,256 +1,180 @@
 package org.highwater.agent.sample;
 
 import static java.util.Objects.requireNonNull;
-import static org.highwater.agent.plan.PairFieldSets.CUT;
-import static org.highwater.agent.plan.PairFieldSets.HEADER;
-import static org.highwater.agent.plan.PairFieldSets.STRIDE;
-import static org.highwater.agent.plan.PairFieldSets.V4;
-import static org.highwater.agent.plan.PairFieldSets.V6;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.highwater.agent.plan.CompiledPlan;
-import org.highwater.agent.plan.PairFieldSets;
+import org.highwater.agent.lanes.ItemList;
+import org.highwater.agent.lanes.Lanes;
+import org.highwater.agent.plan.ExtendedKeyFields;
+import org.highwater.agent.plan.PairShapes;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.wire.frame.KeyLayout;
 
 /**
- * Hashes each record's (key, item) pair for each distinct count that it matches, and picks those
- * below the planned cut. Like {@link ThresholdSampler}, it works on lists so that no branch depends
- * on a record.
+ * Picks, for each distinct count, the matching records whose (key, item) pair hashes below the
+ * planned cut.
+ *
+ * <p>A pair's hash is a scrambled sum of {@link Hashing#term}s, one for each of its words. The
+ * short methods at the end define those terms, and both ways of hashing add the same ones up: a
+ * whole column for each of the {@link PairShapes}, in loops short enough for the compiler to
+ * vectorize, and a record at a time for other counts.
  */
 public final class PairHashSampler {
   private static final int ROWS = RecordBatch.CAPACITY;
 
-  /**
-   * Two words for the header and for each word of the addresses, one to add to their sum, and six
-   * more for {@link ExtendedPairHashSampler}.
-   */
+  // The places of the secrets. Each word has two, and the sum has one added.
+  private static final int HEADER = 0;
+  private static final int ADDRESSES = 2;
+  private static final int ADDEND = 10;
+  private static final int INGRESS = 11;
+  private static final int KEY_LABELS = 13;
+  private static final int ITEM_LABELS = 15;
   private static final int SECRETS = 17;
 
-  /**
-   * Items are {@code slot << 8 | row}; a candidate's slot is still a class, or a place in its list.
-   */
-  private final int[] candidates = new int[2 * ROWS + 1];
-
-  private final int[] v4Items = new int[2 * ROWS + 1];
-  private final int[] v6Items = new int[2 * ROWS + 1];
-
-  /** By row: the hash of the shape in hand, and {@link PairFieldSets#top}s of all shapes. */
-  private final long[] shapeHashes = new long[ROWS];
-
-  private final long[] tops = new long[ROWS];
-  private int candidateCount;
-
-  @SuppressWarnings("NullAway.Init")
-  private RecordBatch batch;
-
-  @SuppressWarnings("NullAway.Init")
-  private SampledBatch selection;
-
-  @SuppressWarnings("NullAway.Init")
-  private CompiledPlan compiled;
-
-  @SuppressWarnings("NullAway.Init")
-  private long[] secrets;
-
-  @SuppressWarnings("NullAway.Init")
-  private long[] slots;
+  private final long[][] hashesOfShape = new long[PairShapes.MOST][ROWS];
+  private final int[] levels = new int[ROWS];
+  private final int[] v6Rows = new int[ROWS + Lanes.PADDING];
+  private final ItemList spare = new ItemList();
+  private final ItemList candidates = new ItemList();
 
   public static long[] secretsOf(long epochSecret) {
     return new SplittableRandom(epochSecret).longs(SECRETS).toArray();
   }
 
-  /** Offers every record to the distinct counts that have no filter. */
-  void begin(RecordBatch next, int from, int to, SampledBatch into) {
-    batch = next;
-    selection = into;
-    compiled = requireNonNull(into.rules).compiled;
-    secrets = into.rules.secrets;
-    slots = compiled.shapes.words;
-    Arrays.fill(tops, from, to, 0);
-    int[][] shapes = compiled.shapes.slots;
-    if (shapes.length == 0) {
-      return;
+  /** After the records have been classified. */
+  void select(RecordBatch batch, int from, int to, SampledBatch into) {
+    SamplingRules rules = requireNonNull(into.rules);
+    PairShapes shapes = rules.compiled.shapes;
+    Arrays.fill(levels, 0);
+    int v6 = shapes.hashed.length == 0 ? 0 : listV6(batch.header, from, to, v6Rows);
+    for (int shape = 0; shape < shapes.hashed.length; shape++) {
+      KeyLayout pair = shapes.hashed[shape];
+      long[] hashes = hashesOfShape[shape];
+      putV4Terms(pair.v4Mask, batch, from, to, rules.secrets, hashes);
+      putV6Terms(pair, batch, v6Rows, v6, rules.secrets, hashes);
+      if (pair.headerMask != Header.V6) {
+        addHeaderTerms(pair.headerMask, batch.header, from, to, rules.secrets, hashes);
+      }
+      scrambleAll(rules.secrets[ADDEND], from, to, hashes);
+      addLevels(hashes, Byte.SIZE * shape, from, to, levels);
     }
-    int v6 = 0;
+    candidates.size = 0;
+    shapes.sieve.siftAll(levels, from, to, spare, candidates);
+    shapes.sieve.siftHits(levels, into.hits, into.hitCount, spare, candidates);
+    into.makeRoomForPairs(candidates.size);
+    into.pairCount = pick(batch, rules, into.pairs, into.hashes);
+  }
+
+  private static int listV6(long[] headers, int from, int to, int[] rows) {
     for (int row = from; row < to; row++) {
-      v6Items[v6] = row;
-      v6 += Header.family(batch.header[row]);
+      rows[row] = (Header.family(headers[row]) - 1) | row;
     }
-    for (int shape = 0; shape < shapes.length; shape++) {
-      int at = STRIDE * shapes[shape][0];
-      hashAllAsV4(at, from, to);
-      rehashV6(at, v6);
-      if (shape < Long.BYTES) {
-        noteTops(shape, from, to);
-      }
-      int count = listBelow(slots[at + CUT], from, to);
-      for (int slot : shapes[shape]) {
-        count = narrow(slot, count);
-      }
-    }
+    return Lanes.keepNonNegative(rows, from, to, rows);
   }
 
-  private void rehashV6(int at, int count) {
-    for (int i = 0; i < count; i++) {
-      shapeHashes[v6Items[i]] = hashOfV6(at, v6Items[i]);
-    }
-  }
-
-  /** The common loops use only what the compiler has vector instructions for. */
-  private void hashAllAsV4(int at, int from, int to) {
+  private static void putV4Terms(
+      long mask, RecordBatch batch, int from, int to, long[] secrets, long[] sums) {
     long[] src = batch.srcLow;
     long[] dst = batch.dstLow;
-    long[] sums = shapeHashes;
-    long mask = slots[at + V4];
-    long first = secrets[2];
-    long second = secrets[3];
-    long last = secrets[10];
+    long first = secrets[ADDRESSES];
+    long second = secrets[ADDRESSES + 1];
     for (int row = from; row < to; row++) {
-      sums[row] = Hashing.permute((src[row] << 32 | dst[row]) & mask, first, second) + last;
-    }
-    long headerMask = slots[at + HEADER];
-    if (headerMask != Header.V6) {
-      for (int row = from; row < to; row++) {
-        sums[row] += term(batch.header[row] & headerMask, 0);
-      }
-    }
-    for (int row = from; row < to; row++) {
-      sums[row] = Hashing.scramble(sums[row]);
+      sums[row] = v4Term(src[row], dst[row], mask, first, second);
     }
   }
 
-  private void noteTops(int shape, int from, int to) {
-    for (int row = from; row < to; row++) {
-      tops[row] |= PairFieldSets.top(shapeHashes[row], shape);
-    }
-  }
-
-  private int listBelow(long cut, int from, int to) {
-    int count = 0;
-    for (int row = from; row < to; row++) {
-      v4Items[count] = row;
-      count += below(shapeHashes[row], cut);
-    }
-    return count;
-  }
-
-  /** Picks from the listed rows, and keeps those that a slot further down could want. */
-  private int narrow(int slot, int count) {
-    long cut = slots[STRIDE * slot + CUT];
-    selection.makeRoomForPairs(count);
-    int start = selection.pairCount;
-    int left = 0;
+  /** Where the header's term is only the family's, it is added here, and is 0 for IPv4. */
+  private static void putV6Terms(
+      KeyLayout pair, RecordBatch batch, int[] rows, int count, long[] secrets, long[] sums) {
+    long ofFamily = pair.headerMask == Header.V6 ? term(Header.V6, HEADER, secrets) : 0;
     for (int i = 0; i < count; i++) {
-      int row = v4Items[i];
-      long hash = shapeHashes[row];
-      selection.pairs[start + left] = slot << 8 | row;
-      selection.hashes[start + left] = hash;
-      v4Items[left] = row;
-      left += below(hash, cut);
-    }
-    selection.pairCount = start + left;
-    return left;
-  }
-
-  /** Offers records to the distinct counts of their classes. */
-  void offer(int[] hits, int count) {
-    if (candidateCount + count >= candidates.length) {
-      finish();
-    }
-    PairFieldSets shapes = compiled.shapes;
-    int end = candidateCount;
-    for (int i = 0; i < count; i++) {
-      int hit = hits[i];
-      candidates[end] = hit;
-      end += shapes.mayPick(hit >>> 8, tops[hit & 0xff]);
-    }
-    candidateCount = end;
-  }
-
-  /** Walks the candidates' lists, all in step. */
-  void finish() {
-    int[] entries = compiled.pairLists.entries();
-    for (int i = 0; i < candidateCount; i++) {
-      candidates[i] =
-          compiled.pairLists.starts()[candidates[i] >>> 8] << 8 | (candidates[i] & 0xff);
-    }
-    while (candidateCount > 0) {
-      int left = 0;
-      int v4 = 0;
-      int v6 = 0;
-      for (int i = 0; i < candidateCount; i++) {
-        int candidate = candidates[i];
-        int entry = entries[candidate >>> 8];
-        int item = entry >>> 1 << 8 | (candidate & 0xff);
-        int isV6 = Header.family(batch.header[candidate & 0xff]);
-        v4Items[v4] = item;
-        v6Items[v6] = item;
-        v4 += 1 - isV6;
-        v6 += isV6;
-        candidates[left] = candidate + (1 << 8);
-        left += entry & 1;
-      }
-      candidateCount = left;
-      hashV4(v4);
-      hashV6(v6);
+      sums[rows[i]] = v6Terms(pair, batch, rows[i], secrets) + ofFamily;
     }
   }
 
-  private void hashV4(int count) {
-    selection.makeRoomForPairs(count);
-    int end = selection.pairCount;
-    for (int i = 0; i < count; i++) {
-      int item = v4Items[i];
-      int row = item & 0xff;
-      int at = STRIDE * (item >>> 8);
-      long addresses = (batch.srcLow[row] << 32 | batch.dstLow[row]) & slots[at + V4];
+  private static void addHeaderTerms(
+      long mask, long[] headers, int from, int to, long[] secrets, long[] sums) {
+    long high = secrets[HEADER];
+    long low = secrets[HEADER + 1];
+    for (int row = from; row < to; row++) {
+      sums[row] += Hashing.term(headers[row] & mask, high, low);
+    }
+  }
+
+  private static void scrambleAll(long addend, int from, int to, long[] sums) {
+    for (int row = from; row < to; row++) {
+      sums[row] = Hashing.scramble(sums[row] + addend);
+    }
+  }
+
+  private static void addLevels(long[] hashes, int shift, int from, int to, int[] levels) {
+    for (int row = from; row < to; row++) {
+      levels[row] |= PairShapes.level(hashes[row]) >>> shift;
+    }
+  }
+
+  private int pick(RecordBatch batch, SamplingRules rules, int[] pairs, long[] hashes) {
+    int[] shapeOf = rules.compiled.shapes.ofSlot;
+    long[] cuts = rules.compiled.shapes.cuts;
+    int[] items = candidates.items;
+    int end = 0;
+    for (int i = 0, count = candidates.size; i < count; i++) {
+      int item = items[i];
+      int slot = item >>> 8;
       long hash =
-          hash(
-              batch.header[row] & slots[at + HEADER],
-              Hashing.permute(addresses, secrets[2], secrets[3]));
-      selection.pairs[end] = item;
-      selection.hashes[end] = hash;
-      end += below(hash, slots[at + CUT]);
+          shapeOf[slot] == PairShapes.NONE
+              ? hash(slot, batch, item & 0xff, rules)
+              : hashesOfShape[shapeOf[slot]][item & 0xff];
+      pairs[end] = item;
+      hashes[end] = hash;
+      end += (int) (((hash >>> 2) - cuts[slot]) >>> 63);
     }
-    selection.pairCount = end;
+    return end;
   }
 
-  private void hashV6(int count) {
-    selection.makeRoomForPairs(count);
-    int end = selection.pairCount;
-    for (int i = 0; i < count; i++) {
-      int item = v6Items[i];
-      int at = STRIDE * (item >>> 8);
-      long hash = hashOfV6(at, item & 0xff);
-      selection.pairs[end] = item;
-      selection.hashes[end] = hash;
-      end += below(hash, slots[at + CUT]);
-    }
-    selection.pairCount = end;
+  /** The hash of one record's pair. */
+  static long hash(int slot, RecordBatch batch, int row, SamplingRules rules) {
+    KeyLayout pair = rules.compiled.pairs[slot].pair();
+    long[] secrets = rules.secrets;
+    long sum =
+        term(batch.header[row] & pair.headerMask, HEADER, secrets)
+            + (Header.isV6(batch.header[row])
+                ? v6Terms(pair, batch, row, secrets)
+                : v4Term(
+                    batch.srcLow[row],
+                    batch.dstLow[row],
+                    pair.v4Mask,
+                    secrets[ADDRESSES],
+                    secrets[ADDRESSES + 1]))
+            + (pair.isWide() ? wideTerms(slot, batch, row, rules) : 0);
+    return Hashing.scramble(sum + secrets[ADDEND]);
+  }
+
+  private static long v4Term(long src, long dst, long mask, long first, long second) {
+    return Hashing.permute((src << 32 | dst) & mask, first, second);
   }
 
   /** A pair without addresses hashes as it does in an IPv4 record, as these are then all 0. */
-  private long hashOfV6(int at, int row) {
-    long addresses =
-        term(batch.srcHigh[row] & slots[at + V6], 1)
-            + term(batch.srcLow[row] & slots[at + V6 + 1], 2)
-            + term(batch.dstHigh[row] & slots[at + V6 + 2], 3)
-            + term(batch.dstLow[row] & slots[at + V6 + 3], 4);
-    return hash(batch.header[row] & slots[at + HEADER], addresses);
+  private static long v6Terms(KeyLayout pair, RecordBatch batch, int row, long[] secrets) {
+    return term(batch.srcHigh[row] & pair.srcHighMask, ADDRESSES, secrets)
+        + term(batch.srcLow[row] & pair.srcLowMask, ADDRESSES + 2, secrets)
+        + term(batch.dstHigh[row] & pair.dstHighMask, ADDRESSES + 4, secrets)
+        + term(batch.dstLow[row] & pair.dstLowMask, ADDRESSES + 6, secrets);
   }
 
-  private static int below(long hash, long cut) {
-    return (int) (((hash >>> 2) - cut) >>> 63);
+  private static long wideTerms(int slot, RecordBatch batch, int row, SamplingRules rules) {
+    ExtendedKeyFields key = rules.compiled.pairKeyParts[slot];
+    ExtendedKeyFields item = rules.compiled.pairItemParts[slot];
+    long ingress = key.ingress(rules.device, batch, row) | item.ingress(rules.device, batch, row);
+    return term(ingress, INGRESS, rules.secrets)
+        + term(key.labels(batch, row), KEY_LABELS, rules.secrets)
+        + term(item.labels(batch, row), ITEM_LABELS, rules.secrets);
   }
 
-  private long hash(long header, long addressTerms) {
-    return Hashing.scramble(term(header, 0) + addressTerms + secrets[10]);
-  }
-
-  private long term(long word, int place) {
-    return Hashing.term(word, secrets[2 * place], secrets[2 * place + 1]);
+  private static long term(long word, int place, long[] secrets) {
+    return Hashing.term(word, secrets[place], secrets[place + 1]);
   }
 }

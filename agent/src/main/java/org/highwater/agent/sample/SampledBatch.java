@@ -1,6 +1,7 @@
 package org.highwater.agent.sample;
 
 import java.util.Arrays;
+import org.highwater.agent.classify.Classifier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public final class SampledBatch {
   /** A sum's item is {@code slot << SLOT_SHIFT | row << 1 | unit}; the unit of packets is 1. */
   public static final int SLOT_SHIFT = 9;
+
+  private static final ThreadLocal<SampledBatch> OF_THREAD =
+      ThreadLocal.withInitial(SampledBatch::new);
+
+  final Classifier.Sink hitSink = this::addHits;
 
   /** Null if nothing was selected. */
   public @Nullable SamplingRules rules;
@@ -22,6 +28,9 @@ public final class SampledBatch {
   /** The items that passed their sampling thresholds. */
   public int[] sums = {};
 
+  /** What each of those counts as: its weight, or its threshold if that is more. */
+  public long[] sumWeights = {};
+
   public int sumCount;
 
   /** {@code slot << 8 | row}, for the pairs whose hash is below the planned cut. */
@@ -30,9 +39,14 @@ public final class SampledBatch {
   public long[] hashes = {};
   public int pairCount;
 
+  /** For a selection that is counted at once, by the thread that makes it. */
+  public static SampledBatch ofThisThread() {
+    return OF_THREAD.get();
+  }
+
   /** What the lists hold, at 64 bits each. */
   public int counters() {
-    return (hitCount + sumCount + 3 * pairCount + 1) / 2;
+    return (hitCount + 3 * (sumCount + pairCount) + 1) / 2;
   }
 
   void clear(SamplingRules next) {
@@ -42,15 +56,16 @@ public final class SampledBatch {
     pairCount = 0;
   }
 
-  void addHits(int[] more, int count) {
+  private void addHits(int[] more, int count) {
     hits = withRoom(hits, hitCount + count);
     System.arraycopy(more, 0, hits, hitCount, count);
     hitCount += count;
   }
 
-  int[] sumsWithRoom(int more) {
+  void makeRoomForSums(int more) {
     sums = withRoom(sums, sumCount + more);
-    return sums;
+    sumWeights =
+        sumWeights.length < sums.length ? Arrays.copyOf(sumWeights, sums.length) : sumWeights;
   }
 
   void makeRoomForPairs(int more) {

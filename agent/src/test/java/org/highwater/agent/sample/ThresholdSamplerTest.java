@@ -25,7 +25,7 @@ import org.highwater.core.query.Threshold;
 
 /** However records are ruled out on the way, each must pass with the chance weight / threshold. */
 class ThresholdSamplerTest {
-  private static final int SUMS = 8;
+  private static final int SUMS = 10;
   private static final int PORTS = 4;
   private static final int BATCHES = 200;
 
@@ -54,6 +54,8 @@ class ThresholdSamplerTest {
       for (int at = 0; at < selection.sumCount; at++) {
         int slot = selection.sums[at] >>> SampledBatch.SLOT_SHIFT;
         assertThat(selection.sums[at] % 2).as("unit").isEqualTo(slot % 2);
+        assertThat(selection.sumWeights[at])
+            .isEqualTo(Math.max(thresholds.of(slot), slot % 2 == 0 ? bytes : packets));
         passed[slot][(selection.sums[at] >>> 1) % PORTS]++;
       }
     }
@@ -70,7 +72,10 @@ class ThresholdSamplerTest {
     }
   }
 
-  /** Sums 2n and 2n + 1 count the bytes and the packets that go to ports 0 to n. */
+  /**
+   * Sums 2n and 2n + 1 count the bytes and the packets that go to ports 0 to n. The last two have
+   * no filter.
+   */
   private static List<PlannedQuery> queries() {
     List<PlannedQuery> queries = new ArrayList<>();
     for (int slot = 0; slot < SUMS; slot++) {
@@ -80,7 +85,9 @@ class ThresholdSamplerTest {
               "",
               List.of(KeyPart.whole(Field.SRC_IP)),
               slot % 2 == 0 ? Measure.BYTES : Measure.PACKETS,
-              new Filter(List.of(), List.of(), List.of(), ports, List.of(), 0, 0),
+              slot / 2 == PORTS
+                  ? Filter.ALL
+                  : new Filter(List.of(), List.of(), List.of(), ports, List.of(), 0, 0),
               Threshold.absolute(1e6),
               0.1,
               1e-6);

@@ -39,7 +39,12 @@ public final class Hashing {
 
   /** A draw from the stream that SplittableRandom makes of a seed, by its place from 1. */
   public static long draw(long seed, long place) {
-    return scramble(seed + place * ODD_A);
+    return scramble(seed + drawStep(place));
+  }
+
+  /** What a draw's place adds to its seed. */
+  public static long drawStep(long place) {
+    return place * ODD_A;
   }
 
   /** Each argument should already be XORed with a secret of its own. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.highwater.agent.classify.Classifier;
 import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.SlotLists;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.flow.Header;
@@ -81,13 +82,6 @@ final class EvenSplitCounting implements Counting {
       packets += batch.packets[row];
       bytes += batch.bytes[row];
       take(batch, program.classes - 1, row);
-      for (int slot : program.unfilteredHeaderSums) {
-        count(
-            slot,
-            batch,
-            row,
-            program.sums[slot].countsBytes() ? batch.bytes[row] : batch.packets[row]);
-      }
     }
     program.classifier.classify(
         batch, from, to, scratch, (hits, count) -> take(batch, hits, count));
@@ -100,11 +94,14 @@ final class EvenSplitCounting implements Counting {
   }
 
   private void take(RecordBatch batch, int someClass, int row) {
-    for (int slot : program.sumsOfClass[2 * someClass]) {
-      count(slot, batch, row, batch.bytes[row]);
-    }
-    for (int slot : program.sumsOfClass[2 * someClass + 1]) {
-      count(slot, batch, row, batch.packets[row]);
+    SlotLists lists = program.sumLists;
+    for (int at = lists.starts()[someClass]; at < lists.starts()[someClass + 1]; at++) {
+      int slot = lists.slots()[at];
+      count(
+          slot,
+          batch,
+          row,
+          program.sums[slot].countsBytes() ? batch.bytes[row] : batch.packets[row]);
     }
   }
 

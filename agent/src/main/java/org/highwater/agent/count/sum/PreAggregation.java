@@ -37,7 +37,6 @@ public final class PreAggregation {
   private final TrafficTotals totals;
   private final SumCounter sums;
   private final BatchSampler sampler;
-  private final SampledBatch selection;
   private final FlowCache cache;
 
   private PreAggregatedSums cached = PreAggregatedSums.NONE;
@@ -47,21 +46,16 @@ public final class PreAggregation {
 
   private boolean thins;
 
-  /**
-   * @param selection working space, which holds nothing between calls
-   */
   public PreAggregation(
       CounterBudget budget,
       TrafficTotals totals,
       SumCounter sums,
       BatchSampler sampler,
-      SampledBatch selection,
       SplittableRandom random) {
     this.budget = budget;
     this.totals = totals;
     this.sums = sums;
     this.sampler = sampler;
-    this.selection = selection;
     cache = new FlowCache(random);
   }
 
@@ -149,10 +143,8 @@ public final class PreAggregation {
 
   private int count(int firstFlow, PreAggregatedSums which, SamplingRules rules) {
     RecordBatch flows = cache.flowsFrom(firstFlow);
+    SampledBatch selection = SampledBatch.ofThisThread();
     sampler.selectCached(flows, rules, which, selection);
-    if (which.unfiltered) {
-      sums.countUnfiltered(flows, 0, flows.size, rules.thresholds, false);
-    }
     sums.count(flows, selection);
     return flows.size;
   }

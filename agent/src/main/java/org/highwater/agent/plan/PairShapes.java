@@ -1,0 +1,88 @@
+package org.highwater.agent.plan;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.wire.frame.KeyLayout;
+
+/**
+ * The <em>shapes</em> of a plan's distinct counts: the sets of header bits that make up a pair.
+ * Counts of one shape have the same hash for a record. The most used shapes are hashed once for
+ * every record, and the top bits of those hashes are its levels for the {@link Sieve}. Any other
+ * count hashes just the records that it matches. A pair has the same hash either way.
+ */
+public final class PairShapes {
+  /** In place of the shape of a count that hashes for itself. */
+  public static final int NONE = -1;
+
+  /** A level takes a byte. The standard mix has four shapes. */
+  public static final int MOST = Integer.BYTES;
+
+  /** So many filtered counts repay hashing every record. Chosen by judgement. */
+  private static final int WORTH_HASHING = 3;
+
+  /** One count without a filter stands for so many with one. Chosen by judgement. */
+  private static final int UNFILTERED_USES = 20;
+
+  /** The shapes that are hashed for every record. */
+  public final KeyLayout[] hashed;
+
+  /** By slot: its place among those, or {@link #NONE}. */
+  public final int[] ofSlot;
+
+  /** By slot: its planned cut, on the top 62 bits of a hash. */
+  public final long[] cuts;
+
+  public final Sieve sieve;
+
+  PairShapes(PairSlot[] pairs, int unfiltered, SlotLists lists) {
+    Map<List<Long>, List<Integer>> slotsOfShape = new LinkedHashMap<>();
+    int[] uses = new int[pairs.length];
+    for (int slot = 0; slot < pairs.length; slot++) {
+      if (!pairs[slot].pair().isWide()) {
+        List<Integer> alike =
+            slotsOfShape.computeIfAbsent(bitsOf(pairs[slot].pair()), unused -> new ArrayList<>());
+        alike.add(slot);
+        uses[alike.getFirst()] += pairs[slot].filter() == unfiltered ? UNFILTERED_USES : 1;
+      }
+    }
+    List<List<Integer>> mostUsed =
+        slotsOfShape.values().stream()
+            .filter(slots -> uses[slots.getFirst()] >= WORTH_HASHING)
+            .sorted(Comparator.comparingInt(slots -> -uses[slots.getFirst()]))
+            .limit(MOST)
+            .toList();
+    hashed =
+        mostUsed.stream().map(slots -> pairs[slots.getFirst()].pair()).toArray(KeyLayout[]::new);
+    cuts = Arrays.stream(pairs).mapToLong(slot -> slot.cut(slot.level())).toArray();
+    ofSlot = new int[pairs.length];
+    Arrays.fill(ofSlot, NONE);
+    int[] tests = new int[pairs.length];
+    Arrays.setAll(tests, slot -> Sieve.test(slot, 0, 0));
+    for (int shape = 0; shape < hashed.length; shape++) {
+      for (int slot : mostUsed.get(shape)) {
+        ofSlot[slot] = shape;
+        tests[slot] = Sieve.test(slot, Byte.SIZE * shape, level(Math.max(0, cuts[slot] - 1) << 2));
+      }
+    }
+    sieve = new Sieve(lists, Byte.SIZE, tests);
+  }
+
+  private static List<Long> bitsOf(KeyLayout pair) {
+    return List.of(
+        pair.headerMask,
+        pair.v4Mask,
+        pair.srcHighMask,
+        pair.srcLowMask,
+        pair.dstHighMask,
+        pair.dstLowMask);
+  }
+
+  /** A hash's level, in the top field. The lower the hash, the higher its level. */
+  public static int level(long hash) {
+    return ~(int) (hash >>> 33) & 0x7f00_0000;
+  }
+}
