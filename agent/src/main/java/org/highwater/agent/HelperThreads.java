@@ -11,8 +11,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
-import java.util.function.IntPredicate;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.highwater.agent.sample.BatchSampler;
@@ -24,11 +22,10 @@ import org.highwater.traffic.RecordSource;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The helper threads of a switch on a fast link. Each counts what waits for its own sums, and
- * otherwise reads a batch ahead of the switch and {@linkplain BatchSampler selects} from it. The
- * switch's thread selects too when it would have to wait. So the threads share the work whatever it
- * is: mostly counting early in an epoch, and selecting once the sampling thresholds have risen.
- * Batches stay in order, and nothing is counted before the switch has measured it, which is never
+ * Divides a fast link's packets among threads. Each helper reads a batch ahead of the switch, and
+ * {@linkplain BatchSampler selects} from it, which is the work that every packet needs. The
+ * switch's thread counts what was selected, so there is one set of counters and it needs no lock.
+ * That thread selects too when it would have to wait. Batches stay in order, and none is counted
  * before its time.
  *
  * <p>The batches are a fixed input buffer. What is selected from them depends on the traffic, so
@@ -40,12 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class HelperThreads {
   /** A third of a millisecond of a full link. */
   private static final int SLOTS = 16;
-
-  /**
-   * Of those, so many are behind the switch, where helpers may still be counting them. That is
-   * half.
-   */
-  private static final int SLOTS_BEHIND = 8;
 
   /**
    * So few slots empty faster than a thread wakes, so a helper waits this long before it sleeps.
@@ -144,9 +135,6 @@ final class HelperThreads {
   private Supplier<SamplingRules> rules;
 
   @SuppressWarnings("NullAway.Init")
-  private Consumer<RecordBatch> finishCounting;
-
-  @SuppressWarnings("NullAway.Init")
   private Filler ownFiller;
 
   /** Some helper has gone to sleep, or is about to. */
@@ -186,36 +174,30 @@ final class HelperThreads {
 
   /**
    * @param counters how many are set aside for selections that wait
-   * @param count has the helper with this number count, and says whether it found anything to
-   * @param finish returns when helpers no longer count from a batch
    * @param random secret
    */
   void startHelpers(
       int threads,
       Supplier<SamplingRules> latestRules,
       IntSupplier counters,
-      IntPredicate count,
-      Consumer<RecordBatch> finish,
       SplittableRandom random) {
     rules = latestRules;
     allowedCounters = counters;
-    finishCounting = finish;
     ownFiller = new Filler(random.split());
     Arrays.setAll(ring, unused -> new Slot(new SampledBatch()));
     for (int i = 0; i < threads; i++) {
-      int number = i;
       Filler filler = new Filler(random.split());
-      Thread helper = new Thread(() -> help(number, count, filler), "helper-" + i);
+      Thread helper = new Thread(() -> help(filler), "helper-" + i);
       helper.setDaemon(true);
       helpers.add(helper);
       helper.start();
     }
   }
 
-  private void help(int number, IntPredicate count, Filler filler) {
+  private void help(Filler filler) {
     long workedNs = System.nanoTime();
     while (!closed) {
-      if (count.test(number) || filler.fill()) {
+      if (filler.fill()) {
         workedNs = System.nanoTime();
       } else if (System.nanoTime() - workedNs < PATIENCE_NS) {
         Thread.yield();
@@ -262,10 +244,7 @@ final class HelperThreads {
   /** The next batch, which is empty if there is none now. The one before is given up. */
   Slot next() {
     wakeHelpers();
-    while (freed + SLOTS_BEHIND < taken) {
-      finishCounting.accept(ring[(int) (freed % SLOTS)].batch);
-      freed = freed + 1;
-    }
+    freed = taken;
     Slot slot = ring[(int) (taken % SLOTS)];
     while (taken == filled || !slot.ready) {
       if (taken == filled && (dry || !isHelped()) && readAlone()) {

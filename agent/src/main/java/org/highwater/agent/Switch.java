@@ -10,7 +10,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.highwater.agent.count.Meter;
-import org.highwater.agent.count.sum.ParallelCounting;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
 import org.highwater.agent.uplink.EventCounters;
@@ -317,14 +316,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (helpers > 0
         && !source.isHelped()
         && meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS) {
-      ParallelCounting counting = meter.shareCounting(helpers);
-      source.startHelpers(
-          helpers,
-          meter::rules,
-          meter::helperCounters,
-          counting::help,
-          counting::finish,
-          random.split());
+      meter.makeRoomForHelpers();
+      source.startHelpers(helpers, meter::rules, meter::helperCounters, random.split());
     }
     meter.observe(
         elapsedMs(),

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.agent.count.Meter;
-import org.highwater.agent.count.sum.ParallelCounting;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -55,8 +54,7 @@ class HelperThreadsTest {
   @Test
   void deliversInOrderAndHoldsNothingBackWhenItSaysThereIsNoMore() {
     HelperThreads lookahead = new HelperThreads(new Stuttering());
-    lookahead.startHelpers(
-        2, () -> null, () -> 0, helper -> false, batch -> {}, new SplittableRandom(2));
+    lookahead.startHelpers(2, () -> null, () -> 0, new SplittableRandom(2));
     try {
       for (long expected = 0; expected < BATCHES; ) {
         RecordBatch batch = lookahead.next().batch;
@@ -78,16 +76,10 @@ class HelperThreadsTest {
     meter.seal(InputQuality.EXACT);
     int alone = meter.stats().getCountersNeeded();
     meter.open(2, plan, new PlanCompiler().compile(plan, 2, 0));
-    ParallelCounting counting = meter.shareCounting(2);
+    meter.makeRoomForHelpers();
     Endless source = new Endless();
     HelperThreads lookahead = new HelperThreads(source);
-    lookahead.startHelpers(
-        2,
-        meter::rules,
-        meter::helperCounters,
-        counting::help,
-        batch -> {},
-        new SplittableRandom(2));
+    lookahead.startHelpers(2, meter::rules, meter::helperCounters, new SplittableRandom(2));
     try {
       lookahead.next();
       for (int taken = 1; taken < 200; taken++) {

@@ -13,7 +13,6 @@ import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
 import org.highwater.agent.count.pair.PairSampler;
 import org.highwater.agent.count.sum.NetworkVolumeEstimate;
-import org.highwater.agent.count.sum.ParallelCounting;
 import org.highwater.agent.count.sum.PreAggregation;
 import org.highwater.agent.count.sum.SumCounter;
 import org.highwater.agent.plan.CompiledPlan;
@@ -212,14 +211,13 @@ public final class Meter {
     return rules;
   }
 
-  /** Lets so many other threads count from now on. Once only, in an open epoch. */
-  public ParallelCounting shareCounting(int helpers) {
+  /** Sets counters aside for what other threads select. Once only, in an open epoch. */
+  public void makeRoomForHelpers() {
     helped = true;
     int counters = countersForHelpers();
     shrinkSumsTo(budget.pool() - budget.filters() - counters);
     budget.setAside(counters);
     helperCounters = counters;
-    return sums.share(helpers);
   }
 
   /** A plan that leaves few counters keeps nearly all of them. */
@@ -233,8 +231,7 @@ public final class Meter {
   }
 
   /**
-   * @param preselected a selection from the whole batch, which is used if it still holds; or null.
-   *     Unless it is null, helpers may read the batch until {@link ParallelCounting#finish}
+   * @param preselected a selection from the whole batch, which is used if it still holds; or null
    */
   public void measure(RecordBatch batch, int from, int to, @Nullable SampledBatch preselected) {
     retune();

@@ -38,7 +38,7 @@ final class Pipeline {
   private static final int STEPS = 5;
   private static final int COORDINATORS = 2;
 
-  /** This one shares its counting with other threads, from its second step on. */
+  /** This one gives up counters to its helpers, in its second step. */
   private static final int THREADED_SWITCH = 1;
 
   /**
@@ -140,7 +140,6 @@ final class Pipeline {
       meters.get(id).open(EPOCH, own, compiler.compile(own, EPOCH, id));
     }
     BatchSampler helper = new BatchSampler(new SplittableRandom(~seed));
-    CountingThreads threads = null;
     Tuner tuner = new Tuner();
     tuner.tuning(Epochs.startMs(EPOCH));
     for (int step = 1; step <= STEPS; step++) {
@@ -149,12 +148,10 @@ final class Pipeline {
         List<Row> rows = traffic.get(id);
         meters.get(id).observe(elapsedMs, backlogBytes);
         List<Row> due = rows.subList((step - 1) * rows.size() / STEPS, step * rows.size() / STEPS);
-        if (id == THREADED_SWITCH && step > 1) {
-          threads = threads == null ? new CountingThreads(meters.get(id)) : threads;
-          threads.measure(due);
-        } else {
-          measure(meters.get(id), due, id % 2 == 1 ? helper : null);
+        if (id == THREADED_SWITCH && step == 2) {
+          meters.get(id).makeRoomForHelpers();
         }
+        measure(meters.get(id), due, id % 2 == 1 ? helper : null);
         int device = id;
         Optional.ofNullable(meters.get(id).progress(elapsedMs - 300))
             .ifPresent(told -> tuner.hearSwitch(device, told));
@@ -164,7 +161,6 @@ final class Pipeline {
     }
     long bytesBefore = held.bytes();
     meters.forEach(meter -> meter.seal(InputQuality.EXACT));
-    Optional.ofNullable(threads).ifPresent(CountingThreads::close);
     return new Result(
         held.merge(),
         meters.stream().mapToInt(meter -> meter.stats().getCountersPeak()).max().orElseThrow(),

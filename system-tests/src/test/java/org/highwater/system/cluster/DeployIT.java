@@ -88,6 +88,8 @@ class DeployIT {
     Path file = Files.writeString(etc.resolve("bad.yaml"), "# A typing mistake.\ntsl: {}\n");
     for (String role : List.of("switch", "coordinator")) {
       assertThat(Shell.highwater(role, "--config", file).endsWith(2).lines())
+          .filteredOn(
+              line -> !line.equals("WARNING: Using incubator modules: jdk.incubator.vector"))
           .singleElement()
           .asString()
           .startsWith("highwater: " + file + ":2:1: unknown key \"tsl\"");
