@@ -1,5 +1,6 @@
 package org.highwater.admission.traffic;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.KeyPart;
-import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.frame.EncodedPack;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.PairPacker;
 
@@ -166,7 +167,7 @@ public final class KeyCompressionEstimate {
     PairPacker packer = new PairPacker();
     RecordBatch batch = new RecordBatch();
     SplittableRandom hashes = new SplittableRandom(0);
-    ByteSink packs = new ByteSink();
+    List<EncodedPack> packs = new ArrayList<>();
     for (int i = 0; i < rows.length; i++) {
       batch.srcHigh[0] = flowSample.high(rows[i], TrafficSample.SOURCE);
       batch.srcLow[0] = flowSample.low(rows[i], TrafficSample.SOURCE);
@@ -175,10 +176,10 @@ public final class KeyCompressionEstimate {
       batch.header[0] = flowSample.header[rows[i]];
       packer.add(0, layout, batch, 0, SAMPLING, SAMPLING.coupon(hashes.nextLong()));
       while (packer.isFull() || (i == rows.length - 1 && !packer.isEmpty())) {
-        packer.writeTo(packs, new OneSlot(), new int[1]);
+        packer.takeAll(new OneSlot(), packs::add);
       }
     }
-    return packs.size();
+    return packs.stream().mapToInt(EncodedPack::bytes).sum();
   }
 
   private static final class OneSlot implements PairPacker.Slots {

@@ -158,11 +158,6 @@ public final class MergeWarmUp {
           public int level(int slot) {
             return 0;
           }
-
-          @Override
-          public boolean isUplinkShort() {
-            return random.nextInt(8) == 0;
-          }
         };
     PairPacker packer = new PairPacker();
     RecordBatch record = new RecordBatch();
@@ -178,9 +173,12 @@ public final class MergeWarmUp {
         packer.add(slot, layout, record, 0, sampling, sampling.coupon(random.nextLong()));
       }
     }
-    while (!packer.isEmpty()) {
-      builder.add(packer, slots, pairs);
-    }
+    packer.takeAll(
+        slots,
+        pack -> {
+          pack.addReportsTo(pairs);
+          builder.add(pack);
+        });
     return pairs;
   }
 

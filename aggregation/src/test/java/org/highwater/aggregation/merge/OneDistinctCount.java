@@ -9,9 +9,7 @@ public record OneDistinctCount(long measurement, PairSampling pairSampling, int 
     implements PairPacker.Slots {
   /** Puts all that the packer holds into frames. */
   public void flush(PairPacker packer, FrameBuilder frames) {
-    while (!packer.isEmpty()) {
-      frames.add(packer, this, new int[1]);
-    }
+    packer.takeAll(this, frames::add);
   }
 
   @Override

@@ -1,44 +1,63 @@
 package org.highwater.wire.frame;
 
-import java.util.Arrays;
+import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.ByteSink;
 
 /**
- * Frames of under 600 bytes, each a well-formed pack that repeats one pair of an IPv6 key 4,096
- * times. It is in the package of the pack's layout, so that it follows any change to that.
+ * Small frames, each a well-formed pack of 4,096 pairs. It is in the package of the pack's layout,
+ * so that it follows any change to that.
  */
-public final class PackBomb {
+public final class PackBomb implements PairPacker.Slots {
   public static final int REPORTS = PairPack.MAX_REPORTS;
-  private static final int KEY_BYTES = 16;
-  private static final int MOST_SYMBOLS = 11 * REPORTS;
+  private static final int V6_KEY_BYTES = 16;
 
   private final ByteSink pack = new ByteSink();
+  private final long measurement;
 
   /**
-   * @param padded whether it has as many symbols as a pack may, of which most are never used
+   * @param padded whether it has as many symbols as a pack may, in keys of the greatest length.
+   *     Otherwise it repeats one pair of an IPv6 key, in under 600 bytes
    */
   public PackBomb(long measurement, boolean padded) {
-    ByteSink[] streams = new ByteSink[SymbolStream.values().length];
-    Arrays.setAll(streams, unused -> new ByteSink());
-    for (int report = 1; report <= REPORTS; report++) {
-      streams[SymbolStream.MEASUREMENTS.ordinal()].oneByte(
-          report < REPORTS ? PairPack.MORE_MEASUREMENTS : 0);
+    this.measurement = measurement;
+    byte[] key = new byte[1 + PairPack.LENGTH];
+    key[0] = (byte) (PairPack.V6 | (padded ? PairPack.LENGTH : V6_KEY_BYTES));
+    int reportsAKey = padded ? 1 : REPORTS;
+    PairPackWriter writer = PairPackWriter.begin(this, new int[] {REPORTS}, null);
+    for (int written = 0; written < REPORTS; written += reportsAKey) {
+      key[1] ^= 1;
+      writer.beginKey(key, 0);
+      for (int report = 0; report < reportsAKey; report++) {
+        writer.addReport(0, PairSampling.COMPACT.cut(0) - 1);
+      }
+      writer.endKey();
     }
-    for (int key = 0; key < (padded ? MOST_SYMBOLS - REPORTS : 1); key++) {
-      streams[SymbolStream.KEYS.ordinal()].oneByte(PairPack.WHOLE_KEY);
-    }
-    pack.varint(0).varint(1).varint(measurement).varint(0).varint(REPORTS);
-    Arrays.stream(streams).forEach(stream -> pack.varint(stream.size()));
-    new ArithmeticCoder().encode(pack.varint(1), streams);
-    pack.oneByte(PairPack.V6 | KEY_BYTES);
-    // The key and its coupon are all zeros, and a pack must have a bit for each report.
-    while (pack.size() < REPORTS / Byte.SIZE) {
-      pack.oneByte(0);
-    }
+    byte[] encoded = writer.finish().encoded;
+    pack.append(encoded, 0, encoded.length);
     // A bomb that is refused as malformed would test nothing.
     if (Frame.fromSwitch(frame(0, 0, null)).pairs().first(1) != REPORTS) {
       throw new IllegalStateException("the pack does not expand");
     }
+  }
+
+  @Override
+  public int count() {
+    return 1;
+  }
+
+  @Override
+  public long id(int slot) {
+    return measurement;
+  }
+
+  @Override
+  public PairSampling sampling(int slot) {
+    return PairSampling.COMPACT;
+  }
+
+  @Override
+  public int level(int slot) {
+    return 0;
   }
 
   /**

@@ -31,6 +31,32 @@ public final class BitSink {
     }
   }
 
+  /** So many zeros, and a one. */
+  public void unary(int zeros) {
+    for (; zeros >= Integer.SIZE; zeros -= Integer.SIZE) {
+      bits(0, Integer.SIZE);
+    }
+    bits(1, zeros + 1);
+  }
+
+  /** A number that is not negative: its length in unary, and its bits after the first (Elias). */
+  public void gamma(long value) {
+    int length = Long.SIZE - Long.numberOfLeadingZeros(value);
+    unary(length);
+    bits(value, Math.max(0, length - 1));
+  }
+
+  /** Appends its bits, and is then empty. */
+  public void moveTo(BitSink sink) {
+    for (int at = 0; at < bytes.size(); at += Integer.BYTES) {
+      int word = (int) ByteSource.fixedAt(bytes.array(), at, Integer.BYTES);
+      sink.bits(Integer.reverseBytes(word), Integer.SIZE);
+    }
+    sink.bits(pending, pendingBits);
+    bytes.clear();
+    pendingBits = 0;
+  }
+
   /** How many bits it holds. */
   public int size() {
     return Byte.SIZE * bytes.size() + pendingBits;

@@ -69,17 +69,6 @@ public final class FrameBuilder {
     return added;
   }
 
-  /**
-   * Moves one pack into the frame, and returns the bytes that it took.
-   *
-   * @param reports by slot, to which each pair adds one
-   */
-  public int add(PairPacker pairs, PairPacker.Slots slots, int[] reports) {
-    EncodedPack taken = pairs.take(slots);
-    taken.addReportsTo(reports);
-    return add(taken);
-  }
-
   /** Puts the pack into a frame, and returns the bytes that it took. */
   public int add(EncodedPack pairs) {
     if (packCount == Frame.MAX_PACKS

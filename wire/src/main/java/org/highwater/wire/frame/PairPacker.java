@@ -7,32 +7,29 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Collects a switch's sampled pairs, and compresses them into {@link PairPack}s by sorting them and
- * writing each key as its difference from the last. Call {@link #add} until it {@link #isFull},
- * then {@link #writeRun} to make room, and {@link #take} to take a pack.
+ * writing each key as its difference from the last. Call {@link #add} until it {@link #isFull}, and
+ * then take packs. Each pair that waits holds a counter.
  *
- * <p>The more pairs are sorted together, the fewer bits their keys take. So when it is full it
- * writes only a run of neighbouring keys, and sweeps on through the keys with each run, as
- * replacement selection does (Knuth, volume 3, 5.4.1). A key then waits about twice as long for its
- * neighbours, with no more counters. IPv6 keys gain most, so they have a slower sweep of their own.
- * A run that is encoded is part of the send buffer, and is not read again.
+ * <p>Twice as many pairs sorted together take 1.3 bits less each. So a pack can be only a run of
+ * neighbouring keys, which sweeps on through the keys with each pack, as replacement selection does
+ * (Knuth, volume 3, 5.4.1). A key then waits longer for its neighbours, with no more counters. IPv6
+ * keys gain most, so they have a slower sweep of their own.
  */
 public final class PairPacker {
-  /** The most pairs that wait. Each holds a counter meanwhile. */
+  /** The most pairs that wait, unless it is given {@linkplain #setCapacity more}. */
   public static final int CAPACITY = PairPack.MAX_REPORTS;
 
-  /** Runs pack as well as about so many pairs would that were all sorted together. */
+  public static final int MAX_CAPACITY = 4 * CAPACITY;
+
+  /** At {@link #CAPACITY}, runs pack as well as about so many pairs that were sorted together. */
   public static final int SORTED_TOGETHER = 7_500;
 
-  /** Of the pairs that wait. Their starts must fit a char. */
-  private static final int MAX_WAITING_BYTES = 60_000;
-
-  /** In a pack. Eight would save another 0.5%, for twice the sorting. */
-  private static final int RUNS = 4;
-
-  private static final int RUN = CAPACITY / RUNS;
+  /** It is full sooner if its pairs' plain bytes are more than this on average. */
+  private static final int MAX_MEAN_BYTES = 15;
 
   /**
    * A run is of IPv6 keys once more than this part of the pairs that wait have one. "Packing in
@@ -48,8 +45,8 @@ public final class PairPacker {
 
   private static final int OCTAVES = PairSampling.MAX_LEVEL / PairSampling.LEVELS_PER_HALVING + 1;
 
-  /** Enough to number {@link #CAPACITY} pairs. */
-  private static final int INDEX_BITS = 12;
+  /** Enough to number {@link #MAX_CAPACITY} pairs. */
+  private static final int INDEX_BITS = 14;
 
   /** As many bytes of a string as fit in one word beside a pair's index. */
   private static final int DIGIT_BYTES = 6;
@@ -69,21 +66,15 @@ public final class PairPacker {
     default int plannedLevel(int slot) {
       return level(slot);
     }
-
-    /** Whether to use arithmetic coding, which saves 4% and takes twice as long to decode. */
-    default boolean isUplinkShort() {
-      return false;
-    }
   }
 
   /** For each pair, the bytes that it sorts by: its kind, its key, and its coupon inverted. */
   private final ByteSink strings = new ByteSink();
 
-  private final PairPackWriter pack = new PairPackWriter();
   private final RadixSort sorter = new RadixSort();
 
   /** By waiting pair: where it begins in {@link #strings}, and its measurement's slot. */
-  private char[] starts = {};
+  private int[] starts = {};
 
   private char[] slotOf = {};
 
@@ -91,6 +82,7 @@ public final class PairPacker {
   private long[] order = {};
 
   private int size;
+  private int capacity = CAPACITY;
 
   /** The pairs that are being encoded, in order. */
   private char[] run = {};
@@ -99,7 +91,7 @@ public final class PairPacker {
   private final byte[][] sweptTo = {{}, {}};
 
   public boolean isEmpty() {
-    return size + pack.reports() == 0;
+    return size == 0;
   }
 
   /** How many pairs wait, and could still be dropped. */
@@ -107,22 +99,40 @@ public final class PairPacker {
     return size;
   }
 
-  /** Adds, by slot, how much of its room the waiting pairs take, times the factor. */
+  /** What they take before they are packed. */
+  public int plainBytes() {
+    return strings.size();
+  }
+
+  public int capacity() {
+    return capacity;
+  }
+
+  /** From {@link #CAPACITY} to {@link #MAX_CAPACITY}, and more than wait now. */
+  public void setCapacity(int pairs) {
+    capacity = pairs;
+  }
+
+  /** Adds, by slot, the waiting pairs as they fill it, times the factor. */
   public void addFillTo(double[] bySlot, double factor) {
-    boolean byBytes = (double) strings.size() / MAX_WAITING_BYTES > (double) size / CAPACITY;
+    boolean byBytes = strings.size() > MAX_MEAN_BYTES * size;
     for (int pair = 0; pair < size; pair++) {
-      bySlot[slotOf[pair]] +=
-          byBytes ? factor * length(starts[pair]) / MAX_WAITING_BYTES : factor / CAPACITY;
+      bySlot[slotOf[pair]] += byBytes ? factor * length(starts[pair]) / MAX_MEAN_BYTES : factor;
     }
+  }
+
+  /** In pairs, of which a long one counts as more than one. */
+  private int fill() {
+    return Math.max(size, strings.size() / MAX_MEAN_BYTES);
   }
 
   /** Whether less than a quarter of its room is free. */
   public boolean isCrowded() {
-    return size > CAPACITY - RUN || strings.size() > MAX_WAITING_BYTES - MAX_WAITING_BYTES / RUNS;
+    return fill() > capacity - capacity / 4;
   }
 
   public boolean isFull() {
-    return size == CAPACITY || strings.size() >= MAX_WAITING_BYTES;
+    return fill() >= capacity;
   }
 
   public void add(
@@ -147,7 +157,7 @@ public final class PairPacker {
       order = new long[room];
       run = new char[room];
     }
-    starts[size] = (char) strings.size();
+    starts[size] = strings.size();
     slotOf[size++] = (char) slot;
     long header = batch.header[row];
     boolean v6 = Header.isV6(header & key.headerMask);
@@ -171,14 +181,9 @@ public final class PairPacker {
     strings.fixed(Long.reverseBytes(~coupon << (64 - 8 * couponBytes)), couponBytes);
   }
 
-  /**
-   * Makes room by encoding the next run of the pairs that wait.
-   *
-   * @return whether that has filled a pack, which must then be taken by {@link #take}
-   */
-  public boolean writeRun(Slots slots) {
+  /** Makes a pack of the next run of the pairs that wait, which is at most half of its capacity. */
+  public EncodedPack takeRun(Slots slots) {
     sortAll(slots);
-    beginPack(slots);
     int firstV6 = size;
     while (firstV6 > 0 && (strings.array()[starts[pairAt(firstV6 - 1)]] & PairPack.V6) != 0) {
       firstV6--;
@@ -190,34 +195,32 @@ public final class PairPacker {
     while (next < to && !isAhead(starts[pairAt(next)], sweptTo[family])) {
       next++;
     }
-    int before = pack.reports();
-    int last = encode(from, next, to, RUN, PairPack.MAX_PLAIN_BYTES / RUNS);
-    if (last >= 0) {
+    int count = Math.min(to - from, capacity / 2);
+    for (int step = 0; step < count; step++) {
+      run[step] = (char) pairAt(next + step < to ? next + step : next + step - to + from);
+    }
+    count = fitting(0, count);
+    if (count > 0) {
+      int last = starts[run[count - 1]];
       sweptTo[family] = Arrays.copyOfRange(strings.array(), last, last + length(last));
     }
+    EncodedPack pack = encode(slots, 0, count, null);
     dropWritten();
-    return pack.reports() == before || !pack.hasRoomFor(RUN, PairPack.MAX_PLAIN_BYTES / RUNS);
+    return pack;
   }
 
-  /** Makes one pack: of the runs so far, or if there are none of as many waiting pairs as fit. */
-  public EncodedPack take(Slots slots) {
-    if (pack.reports() == 0) {
-      sortAll(slots);
-      beginPack(slots);
-      encode(0, 0, size, CAPACITY, PairPack.MAX_PLAIN_BYTES);
-      dropWritten();
+  /** Makes packs of all the pairs that wait. */
+  public void takeAll(Slots slots, Consumer<EncodedPack> taker) {
+    sortAll(slots);
+    for (int place = 0; place < size; place++) {
+      run[place] = (char) pairAt(place);
     }
-    return pack.finish(slots.isUplinkShort());
+    encodeAll(slots, size, null, taker);
+    dropWritten();
   }
 
-  /**
-   * Makes a pack of each {@link Band} that has enough pairs, and first of the runs so far. Other
-   * pairs wait on.
-   */
+  /** Makes packs of each {@link Band} that has enough pairs. Other pairs wait on. */
   public void takeBands(Slots slots, Consumer<EncodedPack> taker) {
-    if (pack.reports() > 0) {
-      taker.accept(take(slots));
-    }
     sortAll(slots);
     long[] byBand = new long[size];
     for (int place = 0; place < size; place++) {
@@ -231,16 +234,12 @@ public final class PairPacker {
       for (count = 0;
           first + count < size && byBand[first + count] >>> INDEX_BITS == band;
           count++) {
-        run[count] = (char) pairAt((int) byBand[first + count] & CAPACITY - 1);
+        run[count] = (char) pairAt((int) byBand[first + count] & MAX_CAPACITY - 1);
       }
       int slot = band / OCTAVES;
       int floorLevel = floorLevel(slots, slot, band % OCTAVES);
       if (count >= MIN_BAND && floorLevel <= PairSampling.MAX_LEVEL) {
-        int[] expected = new int[slot + 1];
-        expected[slot] = count;
-        pack.begin(slots, expected, new Band(slot, band % OCTAVES, floorLevel));
-        encodeRun(fitting(count));
-        taker.accept(pack.finish(slots.isUplinkShort()));
+        encodeAll(slots, count, new Band(slot, band % OCTAVES, floorLevel), taker);
       }
     }
     dropWritten();
@@ -261,26 +260,16 @@ public final class PairPacker {
     return slots.plannedLevel(slot) + (octave + 1) * PairSampling.LEVELS_PER_HALVING;
   }
 
-  /** How many of the run's first pairs one pack holds. */
-  private int fitting(int count) {
-    for (int pairs = 0, bytes = 0; pairs < count; pairs++) {
-      bytes += length(starts[run[pairs]]);
+  /** Where the pack ends that begins at {@code from} in the run. */
+  private int fitting(int from, int to) {
+    int end = from;
+    for (int bytes = 0; end < Math.min(to, from + PairPack.MAX_REPORTS); end++) {
+      bytes += length(starts[run[end]]);
       if (bytes > PairPack.MAX_PLAIN_BYTES) {
-        return pairs;
+        break;
       }
     }
-    return count;
-  }
-
-  /**
-   * Appends what {@link #take} makes.
-   *
-   * @param reports by slot, to which each pair written adds one
-   */
-  public void writeTo(ByteSink sink, Slots slots, int[] reports) {
-    EncodedPack taken = take(slots);
-    taken.addReportsTo(reports);
-    sink.append(taken.encoded, 0, taken.bytes());
+    return end;
   }
 
   private void sortAll(Slots slots) {
@@ -289,17 +278,6 @@ public final class PairPacker {
       order[pair] = pair;
     }
     sort(0, size, 0);
-  }
-
-  /** Unless one is begun. It can hold the measurements that wait now. */
-  private void beginPack(Slots slots) {
-    if (pack.reports() == 0) {
-      int[] waitingBySlot = new int[slots.count()];
-      for (int pair = 0; pair < size; pair++) {
-        waitingBySlot[slotOf[pair]]++;
-      }
-      pack.begin(slots, waitingBySlot, null);
-    }
   }
 
   /** Drops the waiting pairs that are no longer below their cuts. */
@@ -316,36 +294,27 @@ public final class PairPacker {
     }
   }
 
-  /**
-   * Encodes sorted pairs from {@code next} up to {@code to}, and on from {@code from}, within the
-   * limits. It passes over those that the pack has no place for.
-   *
-   * @return the start of the last one's string; negative if there was none
-   */
-  private int encode(int from, int next, int to, int mostPairs, int mostBytes) {
-    int count = 0;
-    for (int step = 0, bytes = 0; step < to - from && count < mostPairs; step++) {
-      int pair = pairAt(next + step < to ? next + step : next + step - to + from);
-      int length = length(starts[pair]);
-      if (bytes + length > mostBytes) {
-        break;
-      }
-      if (pack.hasPlaceFor(slotOf[pair])) {
-        run[count++] = (char) pair;
-        bytes += length;
-      }
+  private void encodeAll(Slots slots, int count, @Nullable Band band, Consumer<EncodedPack> taker) {
+    for (int from = 0, to; from < count; from = to) {
+      to = fitting(from, count);
+      taker.accept(encode(slots, from, to, band));
     }
-    encodeRun(count);
-    return count == 0 ? -1 : starts[run[count - 1]];
   }
 
-  private void encodeRun(int count) {
-    for (int i = 0; i < count; ) {
-      i = writeKey(i, count);
+  /** Makes a pack of that part of the run. */
+  private EncodedPack encode(Slots slots, int from, int to, @Nullable Band band) {
+    int[] reports = new int[slots.count()];
+    for (int i = from; i < to; i++) {
+      reports[slotOf[run[i]]]++;
     }
-    for (int i = 0; i < count; i++) {
+    PairPackWriter pack = PairPackWriter.begin(slots, reports, band);
+    for (int i = from; i < to; ) {
+      i = writeKey(pack, i, to);
+    }
+    for (int i = from; i < to; i++) {
       slotOf[run[i]] = WRITTEN;
     }
+    return pack.finish();
   }
 
   private boolean isAhead(int start, byte[] of) {
@@ -362,7 +331,7 @@ public final class PairPacker {
       if (slotOf[pair] != WRITTEN) {
         int length = length(starts[pair]);
         System.arraycopy(bytes, starts[pair], bytes, end, length);
-        starts[left] = (char) end;
+        starts[left] = end;
         slotOf[left++] = slotOf[pair];
         end += length;
       }
@@ -396,9 +365,9 @@ public final class PairPacker {
   }
 
   /** Writes one key of the run with all its reports, and returns where the next begins. */
-  private int writeKey(int from, int end) {
+  private int writeKey(PairPackWriter pack, int from, int end) {
     int start = starts[run[from]];
-    pack.beginKey(strings.array(), start, from == 0 ? -1 : starts[run[from - 1]]);
+    pack.beginKey(strings.array(), start);
     int next = from;
     long coupon = coupon(start);
     for (long last = coupon; coupon <= last; ) {

@@ -1,55 +1,35 @@
 package org.highwater.wire.frame;
 
+import static org.highwater.wire.frame.PairPack.GROUP_FLAG_BITS;
+import static org.highwater.wire.frame.PairPack.MAX_REPORTS;
+
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.BitSource;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.HuffmanTable;
 
-/** Reads a frame's {@link PairPack}s. */
+/** Reads a frame's {@link PairPack}s. Once it is warm it allocates nothing. */
 final class PairUnpacker {
   private static final ThreadLocal<PairUnpacker> OF_THREAD =
       ThreadLocal.withInitial(PairUnpacker::new);
 
-  private static final SymbolStream[] STREAMS = SymbolStream.values();
+  private final BitSource bits = new BitSource();
+  private final KeyColumn.Reader keys = new KeyColumn.Reader();
+  private final HuffmanTable groupCodes =
+      new HuffmanTable(PairPack.SIZE_CODE, MAX_REPORTS << GROUP_FLAG_BITS);
+  private final HuffmanTable sizeCode = new HuffmanTable(1, PairPack.SIZE_SYMBOLS);
+  private final UnpackedPairs pairs = new UnpackedPairs(MAX_REPORTS);
 
-  /** A key has at most 8 masks and its own symbol, and a report at most 2 symbols. */
-  private static final int MAX_SYMBOLS = 11 * PairPack.MAX_REPORTS;
+  /** Of the pack in hand, each group's number of coupons above its symbol. */
+  private final int[] groups = new int[MAX_REPORTS];
 
-  private final Huffman huffman = new Huffman();
-  private final ArithmeticCoder arithmetic = new ArithmeticCoder();
-  private final byte[] symbols = new byte[MAX_SYMBOLS];
+  /** By place in that pack: the number of its pairs, and later where the next one goes. */
+  private final int[] next = new int[MAX_REPORTS];
 
-  /** By stream: where its next symbol is, and where it ends. */
-  private final int[] next = new int[STREAMS.length];
-
-  private final int[] ends = new int[STREAMS.length];
-  private final int[] placesByRank = new int[PairPack.UNRANKED];
-  private final UnpackedPairs pairs = new UnpackedPairs(PairPack.MAX_REPORTS);
-  private final long[] cuts = new long[PairPack.MAX_REPORTS];
-  private final long[] wantedBelow = new long[PairPack.MAX_REPORTS];
-
-  /** The places of the measurements of the group that is being read. */
-  private final int[] group = new int[PairPack.MAX_REPORTS];
-
-  /** The last key, from its highest bit on. */
-  private final long[] key = new long[PairPack.LENGTH / Long.BYTES + 1];
-
-  private final ByteSource onePack = new ByteSource(new byte[0]);
-
-  /** How many the frame's further packs may have. */
-  private int reportsAllowed;
-
-  /** Of the pack in hand: where its measurements begin among the frame's. */
-  private int firstPlace;
-
-  private int floorLevel;
-  private int measurements;
-  private int reportsLeft;
-
-  /** Of the last key; -1 before the first. */
-  private int kind;
+  private final CouponCode[] couponCodes = new CouponCode[MAX_REPORTS];
 
   private PairUnpacker() {}
 
@@ -60,180 +40,138 @@ final class PairUnpacker {
    * @param cutOfId for a measurement's id, the coupon from which on its pairs are left out
    */
   static UnpackedPairs unpack(ByteSource packs, LongUnaryOperator cutOfId) {
-    return OF_THREAD.get().readAll(packs, cutOfId);
-  }
-
-  private UnpackedPairs readAll(ByteSource packs, LongUnaryOperator cutOfId) {
-    pairs.clear();
-    reportsAllowed = PairPack.MAX_REPORTS;
+    PairUnpacker unpacker = OF_THREAD.get();
+    unpacker.pairs.clear();
     for (int count = 0; packs.remaining() > 0; count++) {
       if (count == Frame.MAX_PACKS) {
         throw new BadFrameException("more than " + count + " packs");
       }
-      int length = packs.varintUpTo(packs.remaining());
-      int start = packs.skip(length);
-      read(onePack.reset(packs.array(), start, start + length), cutOfId);
+      unpacker.read(packs, cutOfId);
     }
-    pairs.sortByPlace();
-    return pairs;
+    return unpacker.pairs;
   }
 
-  private void read(ByteSource pack, LongUnaryOperator cutOfId) {
-    int bytes = pack.remaining();
-    floorLevel = pack.varintUpTo(PairSampling.MAX_LEVEL);
-    readMeasurements(pack, cutOfId);
+  private void read(ByteSource packs, LongUnaryOperator cutOfId) {
+    int bytes = packs.varintUpTo(packs.remaining());
+    bits.reset(packs, bytes);
+    int firstPlace = pairs.measurements;
+    int firstKey = pairs.keys;
+    int measurements = readMeasurements();
+    keys.read(bits, pairs);
     // This bounds the work and the memory that a hostile switch gets for a byte.
-    reportsLeft = pack.varintUpTo(Math.min(reportsAllowed, Byte.SIZE * bytes));
-    reportsAllowed -= reportsLeft;
-    readSymbols(pack);
-    BitSource bits = new BitSource(pack);
-    Arrays.fill(placesByRank, measurements);
-    for (int rank = 0; rank < Math.min(measurements, PairPack.UNRANKED); rank++) {
-      placesByRank[rank] = (int) bits.below(measurements);
+    int mostReports = Math.min(MAX_REPORTS - pairs.reports, Byte.SIZE * bytes);
+    int groupCount =
+        readGroups(measurements, pairs.keys - firstKey, measurements == 0 ? 0 : mostReports);
+    for (int place = 0; place < measurements; place++) {
+      pairs.firsts[firstPlace + place + 1] = pairs.firsts[firstPlace + place] + next[place];
+      next[place] = pairs.firsts[firstPlace + place];
     }
-    kind = -1;
-    while (reportsLeft > 0) {
-      readKey(bits);
-      pairs.addKey(kind, key);
-      for (boolean more = true; more; ) {
-        more = readGroup(bits);
-      }
-    }
+    readCoupons(groupCount, firstKey);
+    bits.checkEnd();
+    dropAboveCuts(firstPlace, cutOfId);
   }
 
-  private void readMeasurements(ByteSource pack, LongUnaryOperator cutOfId) {
-    firstPlace = pairs.measurements;
-    measurements = pack.varintUpTo(PairPack.MAX_REPORTS - firstPlace);
-    pairs.measurements += measurements;
+  private int readMeasurements() {
+    int floorLevel = bits.gammaUpTo(PairSampling.MAX_LEVEL);
+    int measurements = bits.gammaUpTo(MAX_REPORTS - pairs.measurements);
     long id = 0;
     for (int place = 0; place < measurements; place++) {
-      id += pack.varint();
+      id += bits.gamma();
       if (id < 0) {
         throw new BadFrameException("a measurement's id is too large");
       }
-      int code = pack.varintUpTo(2 * PairSampling.MAX_LEVEL + 1);
-      PairSampling sampling = PairSampling.of(code % 2 == 1);
-      pairs.ids[firstPlace + place] = id;
-      pairs.levels[firstPlace + place] = code / 2;
-      cuts[place] = sampling.cut(Math.max(code / 2, floorLevel - PairSampling.LEVELS_PER_HALVING));
-      wantedBelow[place] = cutOfId.applyAsLong(id);
-    }
-  }
-
-  private void readSymbols(ByteSource pack) {
-    int[] sizes = new int[STREAMS.length];
-    int all = 0;
-    for (int stream = 0; stream < sizes.length; stream++) {
-      sizes[stream] = pack.varintUpTo(MAX_SYMBOLS / PairPack.MAX_REPORTS * reportsLeft - all);
-      next[stream] = all;
-      all += sizes[stream];
-      ends[stream] = all;
-    }
-    pairs.symbols += all;
-    if (pack.varintUpTo(1) == 1) {
-      arithmetic.decode(pack, sizes, symbols);
-    } else {
-      huffman.decode(pack, all, symbols);
-    }
-  }
-
-  private int symbol(SymbolStream stream) {
-    if (next[stream.ordinal()] == ends[stream.ordinal()]) {
-      throw new BadFrameException("fewer symbols than its reports need");
-    }
-    return symbols[next[stream.ordinal()]++] & 0xff;
-  }
-
-  private void readKey(BitSource bits) {
-    int symbol = symbol(SymbolStream.KEYS);
-    int length = kind & PairPack.LENGTH;
-    if (symbol == PairPack.WHOLE_KEY) {
-      kind = (int) bits.bits(Byte.SIZE);
-      Arrays.fill(key, 0);
-      readKeyBits(bits, 0, Byte.SIZE * (kind & PairPack.LENGTH));
-    } else if (kind < 0) {
-      throw new BadFrameException("the first key is not written whole");
-    } else if (length > PairPack.MAX_SHORT_KEY_BYTES) {
-      readLongKey(bits, symbol - PairPack.NONE_SHARED, length);
-    } else if (symbol <= Byte.SIZE * length) {
-      key[0] += (1L << (symbol - 1) | bits.bits(symbol - 1)) << (-Byte.SIZE * length);
-    } else {
-      throw new BadFrameException("a gap between keys is longer than they are");
-    }
-  }
-
-  private void readLongKey(BitSource bits, int shared, int length) {
-    if (shared < 0 || shared >= Byte.SIZE * length) {
-      throw new BadFrameException("a key shares bits that the one before does not have");
-    }
-    int bit = shared;
-    if (shared < PairPack.MAX_SHARED) {
-      key[bit >> 6] ^= Long.MIN_VALUE >>> bit++;
-    }
-    int at = shared / Byte.SIZE + 1;
-    readKeyBits(bits, bit, Byte.SIZE * at);
-    while (at < length) {
-      int end = at + PairPack.maskedBytes(at, length);
-      int mask = symbol(end == length ? SymbolStream.LAST_MASKS : SymbolStream.EARLY_MASKS);
-      mask &= (1 << (end - at)) - 1;
-      for (long fresh = bits.bits(Byte.SIZE * Integer.bitCount(mask)); mask != 0; fresh >>>= 8) {
-        int differing = end - 1 - Integer.numberOfTrailingZeros(mask);
-        int shift = Byte.SIZE * (7 - (differing & 7));
-        key[differing >> 3] ^= (key[differing >> 3] ^ fresh << shift) & 0xffL << shift;
-        mask &= mask - 1;
+      int level = (int) bits.bits(PairPack.LEVEL_BITS);
+      if (couponCodes[place] == null) {
+        couponCodes[place] = new CouponCode();
       }
-      at = end;
+      couponCodes[place].reset(PairSampling.of(bits.bits(1) == 1), level, floorLevel);
+      pairs.ids[pairs.measurements] = id;
+      pairs.levels[pairs.measurements++] = (char) level;
     }
+    return measurements;
   }
 
-  /** Replaces bits {@code [from, to)} of the key. */
-  private void readKeyBits(BitSource bits, int from, int to) {
-    for (int bit = from; bit < to; bit = (bit | 63) + 1) {
-      int stop = Math.min(to, (bit | 63) + 1);
-      long replaced = -1L >>> bit & -1L << -stop;
-      key[bit >> 6] = (key[bit >> 6] & ~replaced) | bits.bits(stop - bit) << -stop;
-    }
-  }
-
-  /** Reads one group of the last key, and returns whether the key has another. */
-  private boolean readGroup(BitSource bits) {
-    long limit = Long.MAX_VALUE;
-    int members = 0;
-    int symbol;
-    do {
-      symbol = symbol(SymbolStream.MEASUREMENTS);
-      int rank = symbol >>> PairPack.FLAG_BITS;
-      boolean byPlace = rank == PairPack.UNRANKED && measurements > 0;
-      int place = byPlace ? (int) bits.below(measurements) : placesByRank[rank % PairPack.UNRANKED];
-      if (place >= measurements || members == reportsLeft) {
-        throw new BadFrameException("a report of no measurement, or more reports than stated");
+  /** Returns how many there are. */
+  private int readGroups(int measurements, int keyCount, int mostReports) {
+    pairs.tableEntries +=
+        groupCodes.read(bits, PairPack.SIZE_CODE, measurements << GROUP_FLAG_BITS);
+    pairs.tableEntries += sizeCode.read(bits, 1, PairPack.SIZE_SYMBOLS);
+    Arrays.fill(next, 0, measurements, 0);
+    int count = 0;
+    int reports = 0;
+    for (int keysLeft = keyCount, sameKey = 0, coupons = 0; keysLeft > 0; keysLeft -= 1 - sameKey) {
+      int symbol = groupCodes.next(sameKey, bits);
+      int size = symbol >>> 1 & PairPack.MANY;
+      if (size == PairPack.MANY) {
+        int length = sizeCode.next(0, bits);
+        size = PairPack.MANY - 1 + (1 << length | (int) bits.bits(length));
       }
-      group[members++] = place;
-      limit = Math.min(limit, cuts[place]);
-    } while ((symbol & PairPack.MORE_MEASUREMENTS) != 0);
-    int coupons = (symbol & PairPack.MANY_COUPONS) == 0 ? 1 : readGroupSize(bits);
-    reportsLeft -= members * coupons;
-    if (reportsLeft < 0) {
-      throw new BadFrameException("more reports than stated");
-    }
-    PairSampling sampling = PairSampling.of((kind & PairPack.EXACT) != 0);
-    long floor = floorLevel == 0 ? 0 : sampling.cut(floorLevel);
-    for (; coupons > 0; coupons--) {
-      limit = PairPack.readCoupon(bits, sampling, floor, limit, coupons);
-      for (int member = 0; member < members; member++) {
-        if (limit < wantedBelow[group[member]]) {
-          pairs.add(firstPlace + group[member], limit);
-        }
+      coupons = size == PairPack.SAME ? coupons * sameKey : size;
+      reports += coupons;
+      if (coupons == 0 || reports > mostReports) {
+        throw new BadFrameException("an empty group, or more reports than a pack may have");
       }
+      groups[count++] = coupons << Character.SIZE | symbol;
+      next[symbol >>> GROUP_FLAG_BITS] += coupons;
+      sameKey = symbol & 1;
     }
-    return (symbol & PairPack.MORE_GROUPS) != 0;
+    pairs.symbols += count;
+    pairs.reports += reports;
+    return count;
   }
 
-  private int readGroupSize(BitSource bits) {
-    int length = symbol(SymbolStream.GROUP_SIZES);
-    if (length == 0 || length > Integer.numberOfTrailingZeros(PairPack.MAX_REPORTS)) {
-      throw new BadFrameException("no group has a size of " + length + " bits");
+  private void readCoupons(int groupCount, int firstKey) {
+    long[] coupons = pairs.coupons;
+    char[] keyOf = pairs.keyOf;
+    for (int group = 0, key = firstKey, last = 0; group < groupCount; group++) {
+      int symbol = (char) groups[group];
+      int count = groups[group] >>> Character.SIZE;
+      int place = symbol >>> GROUP_FLAG_BITS;
+      int at = next[place];
+      next[place] = at + count;
+      if ((symbol >>> 1 & PairPack.MANY) == PairPack.SAME) {
+        repeat(last, at, count, couponCodes[place].cut());
+      } else {
+        couponCodes[place].read(bits, coupons, at, count);
+      }
+      keyOf[at] = (char) key;
+      if (count > 1) {
+        Arrays.fill(keyOf, at, at + count, (char) key);
+      }
+      key += ~symbol & 1;
+      last = at;
     }
-    return 1 + (1 << (length - 1) | (int) bits.bits(length - 1));
+  }
+
+  private void repeat(int from, int to, int count, long cut) {
+    for (int i = 0; i < count; i++) {
+      if (pairs.coupons[from + i] >= cut) {
+        throw new BadFrameException("a coupon is above its measurement's cut");
+      }
+      pairs.coupons[to + i] = pairs.coupons[from + i];
+    }
+  }
+
+  private void dropAboveCuts(int firstPlace, LongUnaryOperator cutOfId) {
+    int kept = pairs.firsts[firstPlace];
+    for (int place = firstPlace, from = kept; place < pairs.measurements; place++) {
+      int to = pairs.firsts[place + 1];
+      long cut = cutOfId.applyAsLong(pairs.ids[place]);
+      boolean stays = kept == from && cut >= couponCodes[place - firstPlace].cut();
+      kept = stays ? to : keepBelow(cut, from, to, kept);
+      pairs.firsts[place + 1] = kept;
+      from = to;
+    }
+  }
+
+  /** Moves those pairs down to {@code kept}, and returns where they end. */
+  private int keepBelow(long cut, int from, int to, int kept) {
+    for (int pair = from; pair < to; pair++) {
+      long coupon = pairs.coupons[pair];
+      pairs.coupons[kept] = coupon;
+      pairs.keyOf[kept] = pairs.keyOf[pair];
+      kept += (int) ((coupon - cut) >>> 63);
+    }
+    return kept;
   }
 }

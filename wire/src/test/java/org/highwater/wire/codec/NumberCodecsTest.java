@@ -45,12 +45,14 @@ class NumberCodecsTest {
       written.append(digits(each, 8));
     }
     assertThat(written).hasToString(model + "0".repeat(padding));
-    BitSource source = new BitSource(new ByteSource(bytes));
+    BitSource source = new BitSource().reset(new ByteSource(bytes), bytes.length);
     for (int i = 0; i < widths.length; i++) {
       assertThat(digits(source.bits(widths[i]), 64))
           .isEqualTo("0".repeat(64 - widths[i]) + digits(values[i], widths[i]));
     }
-    assertThatThrownBy(() -> source.bits(padding + 1)).isInstanceOf(BadFrameException.class);
+    source.checkEnd();
+    source.bits(padding + 1);
+    assertThatThrownBy(source::checkEnd).isInstanceOf(BadFrameException.class);
   }
 
   @Property
@@ -68,7 +70,7 @@ class NumberCodecsTest {
     }
     byte[] bytes = bytesOf(sink);
 
-    BitSource source = new BitSource(new ByteSource(bytes));
+    BitSource source = new BitSource().reset(new ByteSource(bytes), bytes.length);
     for (int i = 0; i < limits.length; i++) {
       assertThat(source.below(limits[i])).isEqualTo(values.get(i));
     }

@@ -9,6 +9,8 @@ import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
@@ -22,8 +24,6 @@ import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.Messages;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PairPackTest {
   private static final List<KeyLayout> KEYS =
@@ -38,11 +38,7 @@ class PairPackTest {
           .map(KeyLayout::new)
           .toList();
 
-  private record Slots(int count, boolean isUplinkShort) implements PairPacker.Slots {
-    Slots(int count) {
-      this(count, false);
-    }
-
+  private record Slots(int count) implements PairPacker.Slots {
     @Override
     public long id(int slot) {
       return 7L * slot + 3;
@@ -59,15 +55,14 @@ class PairPackTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @Tag("slow")
-  void everyPairComesOutAsItWentIn(boolean arithmetic) {
+  void everyPairComesOutAsItWentIn() {
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
       List<String> sent = new ArrayList<>();
       List<String> read = new ArrayList<>();
-      Slots slots = new Slots(1 + random.nextInt(seed % 3 == 0 ? 10 : 400), arithmetic);
+      Slots slots = new Slots(1 + random.nextInt(seed % 3 == 0 ? 10 : 400));
       for (byte[] message : frames(random, slots, sent)) {
         assertThat(message.length).isLessThanOrEqualTo(Messages.MAX_UPSTREAM_BYTES);
         read.addAll(read(message));
@@ -88,8 +83,9 @@ class PairPackTest {
     SplittableRandom random = new SplittableRandom(1);
     Slots slots = new Slots(1);
     PairPacker packer = new PairPacker();
-    ByteSink packs = new ByteSink();
+    List<EncodedPack> packs = new ArrayList<>();
     RecordBatch batch = new RecordBatch();
+    packer.setCapacity(2 * PairPacker.CAPACITY);
     for (int pair = 0; pair < 200_000; pair++) {
       long host = Hashing.scramble((long) Math.pow(100_000, random.nextDouble()));
       boolean v6 = (host & 7) == 0;
@@ -106,15 +102,70 @@ class PairPackTest {
       packer.add(
           0, KEYS.get(0), batch, 0, slots.sampling(0), slots.sampling(0).coupon(random.nextLong()));
       while (packer.isFull()) {
-        if (!inRuns || packer.writeRun(slots)) {
-          packer.writeTo(packs, slots, new int[1]);
+        if (inRuns) {
+          packs.add(packer.takeRun(slots));
+        } else {
+          packer.takeAll(slots, packs::add);
         }
       }
     }
-    while (!packer.isEmpty()) {
-      packer.writeTo(packs, slots, new int[1]);
+    packer.takeAll(slots, packs::add);
+    return packs.stream().mapToInt(EncodedPack::bytes).sum();
+  }
+
+  @Test
+  void aBandHasOnlyPairsThatItsFloorLevelCutsOff() {
+    Slots slots = new Slots(2);
+    PairPacker packer = fullPacker(slots);
+    List<EncodedPack> packs = new ArrayList<>();
+
+    packer.takeBands(slots, packs::add);
+
+    assertThat(packer.waiting()).isLessThan(PairPacker.CAPACITY / 4);
+    assertThat(packs).hasSizeGreaterThan(4);
+    for (EncodedPack pack : packs) {
+      UnpackedPairs pairs = unpack(pack.encoded);
+      assertThat(pairs.measurements()).isOne();
+      assertThat(pairs.id(0)).isEqualTo(slots.id(pack.band().slot()));
+      assertThat(pairs.level(0)).isEqualTo(slots.level(pack.band().slot()));
+      long floor = PairSampling.COMPACT.cut(pack.band().floorLevel());
+      assertThat(IntStream.range(0, pairs.first(1))).allMatch(pair -> pairs.coupon(pair) >= floor);
     }
-    return packs.size();
+  }
+
+  @Test
+  void aReaderThatKnowsACutGetsExactlyThePairsBelowIt() {
+    Slots slots = new Slots(3);
+    List<byte[]> messages = new ArrayList<>();
+    FrameBuilder frames = new FrameBuilder((epoch, message, last) -> messages.add(message));
+    fullPacker(slots).takeAll(slots, frames::add);
+    frames.flush();
+    long cut = PairSampling.COMPACT.cut(slots.level(1) + 40);
+    List<String> below = read(messages.getFirst());
+    below.removeIf(
+        pair ->
+            pair.startsWith(slots.id(1) + " ") && Long.parseLong(pair.split(" ", -1)[3]) >= cut);
+
+    Frame frame = Frame.fromSwitch(messages.getFirst());
+
+    assertThat(read(frame.pairs(id -> id == slots.id(1) ? cut : Long.MAX_VALUE)))
+        .isEqualTo(below)
+        .hasSizeBetween(3_000, 3_600);
+  }
+
+  private static PairPacker fullPacker(Slots slots) {
+    SplittableRandom random = new SplittableRandom(1);
+    PairPacker packer = new PairPacker();
+    RecordBatch batch = new RecordBatch();
+    while (!packer.isFull()) {
+      int slot = random.nextInt(slots.count());
+      PairSampling sampling = slots.sampling(slot);
+      long hash = random.nextLong(sampling.hashCut(slots.level(slot))) << 2;
+      batch.size = 0;
+      batch.add(0, 0, random.nextInt(2_000), 0, 0, Header.of(false, 0, 0, 0, 0), 1, 1);
+      packer.add(slot, KEYS.get(0), batch, 0, sampling, sampling.coupon(hash));
+    }
+    return packer;
   }
 
   /** Of 1,000 coupons below a cut, each has about 8.5 bits less to tell than one alone. */
@@ -122,13 +173,13 @@ class PairPackTest {
   void theCouponsOfOneKeyAreCodedAsASet() {
     SplittableRandom random = new SplittableRandom(1);
     long[] hashes = random.longs(1_000).toArray();
-    assertThat(Byte.SIZE * packOfOneKey(hashes, false).length).isBetween(7_000, 8_200);
+    assertThat(Byte.SIZE * packOfOneKey(hashes, 1).length).isBetween(7_000, 8_200);
   }
 
   /** Otherwise a few bytes could make a coordinator write thousands of reports. */
   @Test
   void aPackHasABitForEachReport() {
-    byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY], true);
+    byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY / 4], 4);
     assertThat(pack).hasSize(PairPacker.CAPACITY / Byte.SIZE).endsWith(0, 0);
     assertThat(unpack(pack).first(1)).isEqualTo(PairPacker.CAPACITY);
     assertThatThrownBy(() -> unpack(Arrays.copyOf(pack, 511)))
@@ -140,25 +191,26 @@ class PairPackTest {
     return PairUnpacker.unpack(new ByteSource(packs), id -> Long.MAX_VALUE);
   }
 
-  private static byte[] packOfOneKey(long[] hashes, boolean arithmetic) {
-    Slots slots = new Slots(1, arithmetic);
+  private static byte[] packOfOneKey(long[] hashes, int counts) {
+    Slots slots = new Slots(counts);
     PairPacker packer = new PairPacker();
     RecordBatch batch = new RecordBatch();
     batch.add(0, 0, 1, 0, 0, Header.of(false, 0, 0, 0, 0), 1, 1);
     for (long hash : hashes) {
-      packer.add(0, KEYS.get(0), batch, 0, slots.sampling(0), slots.sampling(0).coupon(hash));
+      for (int slot = 0; slot < counts; slot++) {
+        packer.add(slot, KEYS.get(0), batch, 0, slots.sampling(0), slots.sampling(0).coupon(hash));
+      }
     }
-    ByteSink pack = new ByteSink();
-    packer.writeTo(pack, slots, new int[1]);
-    return pack.toArray();
+    List<EncodedPack> packs = new ArrayList<>();
+    packer.takeAll(slots, packs::add);
+    return packs.getFirst().encoded;
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
+  @Test
   @Tag("slow")
-  void aDamagedPackIsRefusedOrReadAndSpoilsNoOther(boolean arithmetic) {
+  void aDamagedPackIsRefusedOrReadAndSpoilsNoOther() {
     SplittableRandom random = new SplittableRandom(1);
-    byte[] honest = frames(random, new Slots(100, arithmetic), new ArrayList<>()).get(0);
+    byte[] honest = frames(random, new Slots(100), new ArrayList<>()).get(0);
     List<String> unpacked = read(honest);
     for (int trial = 0; trial < 2_000; trial++) {
       byte[] damaged = Arrays.copyOf(honest, honest.length - (trial % 9 == 0 ? trial / 9 : 0));
@@ -179,6 +231,12 @@ class PairPackTest {
     long[] words = random.longs(1 + random.nextInt(random.nextInt(4) == 0 ? 3 : 300)).toArray();
     RecordBatch batch = new RecordBatch();
     int[] reports = new int[slots.count()];
+    Consumer<EncodedPack> write =
+        pack -> {
+          pack.addReportsTo(reports);
+          frames.add(pack);
+        };
+    packer.setCapacity(random.nextBoolean() ? PairPacker.CAPACITY : PairPacker.MAX_CAPACITY);
     int v6OneIn = 1 + random.nextInt(8);
     int slotsAtOnce = 1 + random.nextInt(slots.count());
     for (int left = 1 + random.nextInt(20_000); left > 0; left--) {
@@ -204,19 +262,13 @@ class PairPackTest {
       packer.add(slot, key, batch, 0, sampling, coupon);
       while (packer.isFull()) {
         if (random.nextInt(3) == 0) {
-          packer.takeBands(
-              slots,
-              pack -> {
-                pack.addReportsTo(reports);
-                frames.add(pack);
-              });
-        } else if (packer.writeRun(slots)) {
-          frames.add(packer, slots, reports);
+          packer.takeBands(slots, write);
+        } else {
+          write.accept(packer.takeRun(slots));
         }
       }
-      boolean flushing = left == 1 || random.nextInt(8_000) == 0;
-      while (flushing && !packer.isEmpty()) {
-        frames.add(packer, slots, reports);
+      if (left == 1 || random.nextInt(8_000) == 0) {
+        packer.takeAll(slots, write);
       }
     }
     assertThat(Arrays.stream(reports).sum()).isEqualTo(sent.size());
@@ -225,8 +277,11 @@ class PairPackTest {
   }
 
   private static List<String> read(byte[] message) {
+    return read(Frame.fromSwitch(message).pairs());
+  }
+
+  private static List<String> read(UnpackedPairs pairs) {
     List<String> read = new ArrayList<>();
-    UnpackedPairs pairs = Frame.fromSwitch(message).pairs();
     for (int place = 0; place < pairs.measurements(); place++) {
       for (int pair = pairs.first(place); pair < pairs.first(place + 1); pair++) {
         byte[] key = new byte[pairs.keyBytes(pair)];

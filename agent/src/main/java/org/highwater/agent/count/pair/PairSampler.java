@@ -50,12 +50,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   /** Runs save 6% of the bytes for four times the sorting, so only a busy uplink gets them. */
   private static final double RUNS_FROM_PART = 0.5;
 
-  /**
-   * Arithmetic coding costs the coordinators' time, so it is left to an uplink that may fill. On
-   * {@code kestrel} only the busiest switches pass this part, and only in a surge.
-   */
-  private static final double ARITHMETIC_FROM_PART = 0.7;
-
   /** Above every coupon of a lossy filter. */
   private static final long NO_COUPON = 1L << 31;
 
@@ -247,10 +241,8 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
       }
     } else if (!usesUplinkBeyond(RUNS_FROM_PART) || writer.remainingMs() <= CLOSING_MS) {
       pack();
-    } else if (waiting.writeRun(this)) {
-      enqueue(waiting.take(this));
     } else {
-      return;
+      enqueue(waiting.takeRun(this));
     }
     shedAndRelease();
   }
@@ -264,11 +256,6 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
     return release.isSurge(throttle.keptBytes(this) + USUAL_PAIR_BYTES * waiting.waiting());
   }
 
-  @Override
-  public boolean isUplinkShort() {
-    return usesUplinkBeyond(ARITHMETIC_FROM_PART);
-  }
-
   /** Whether the epoch's reports so far take more than this part of what could have been sent. */
   private boolean usesUplinkBeyond(double part) {
     return writer.epochBytes() + queue.bytes()
@@ -276,9 +263,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   private void pack() {
-    while (!waiting.isEmpty()) {
-      enqueue(waiting.take(this));
-    }
+    waiting.takeAll(this, this::enqueue);
   }
 
   private void enqueue(EncodedPack pack) {
@@ -335,7 +320,7 @@ public final class PairSampler implements PairPacker.Slots, PairThrottle.Slots {
 
   @Override
   public void addUnpackedTo(double[] bytes) {
-    waiting.addFillTo(bytes, USUAL_PAIR_BYTES * PairPacker.CAPACITY);
+    waiting.addFillTo(bytes, USUAL_PAIR_BYTES);
   }
 
   @Override
