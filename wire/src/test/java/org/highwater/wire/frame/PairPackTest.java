@@ -55,6 +55,23 @@ class PairPackTest {
     }
   }
 
+  private record AlikeSlots(int count) implements PairPacker.Slots {
+    @Override
+    public long id(int slot) {
+      return slot;
+    }
+
+    @Override
+    public PairSampling sampling(int slot) {
+      return PairSampling.COMPACT;
+    }
+
+    @Override
+    public int level(int slot) {
+      return 0;
+    }
+  }
+
   @Test
   @Tag("slow")
   void everyPairComesOutAsItWentIn() {
@@ -179,9 +196,10 @@ class PairPackTest {
   /** Otherwise a few bytes could make a coordinator write thousands of reports. */
   @Test
   void aPackHasABitForEachReport() {
-    byte[] pack = packOfOneKey(new long[PairPacker.CAPACITY / 4], 4);
+    byte[] pack =
+        packOfOneKey(new SplittableRandom(1).longs(PairPacker.CAPACITY / 32).toArray(), 32);
     assertThat(pack).hasSize(PairPacker.CAPACITY / Byte.SIZE).endsWith(0, 0);
-    assertThat(unpack(pack).first(1)).isEqualTo(PairPacker.CAPACITY);
+    assertThat(unpack(pack).first(32)).isEqualTo(PairPacker.CAPACITY);
     assertThatThrownBy(() -> unpack(Arrays.copyOf(pack, 511)))
         .isInstanceOf(BadFrameException.class);
   }
@@ -192,7 +210,7 @@ class PairPackTest {
   }
 
   private static byte[] packOfOneKey(long[] hashes, int counts) {
-    Slots slots = new Slots(counts);
+    AlikeSlots slots = new AlikeSlots(counts);
     PairPacker packer = new PairPacker();
     RecordBatch batch = new RecordBatch();
     batch.add(0, 0, 1, 0, 0, Header.of(false, 0, 0, 0, 0), 1, 1);
