@@ -50,11 +50,7 @@ final class GenerateCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Workload workload = Workload.parse(workloadSpec);
     long records = TraceWriter.write(workload, epochs, out);
-    Files.write(
-        out.resolve("queries.jsonl"),
-        StandardMix.queries(workload, queries).stream()
-            .map(query -> QueryJson.write(query).toString())
-            .toList());
+    writeMix(workload, queries, out.resolve("queries.jsonl"));
     PrintWriter stdout = spec.commandLine().getOut();
     stdout.printf("Wrote %,d records of %d switches to %s.%n", records, workload.switches(), out);
     long firstEpoch = Epochs.at(System.currentTimeMillis()) + 6;
@@ -63,5 +59,13 @@ final class GenerateCommand implements Callable<Integer> {
             + " --shift-ms %d%n",
         out, Epochs.startMs(firstEpoch - workload.startEpoch()));
     return 0;
+  }
+
+  static void writeMix(Workload workload, int queries, Path file) throws IOException {
+    Files.write(
+        file,
+        StandardMix.queries(workload, queries).stream()
+            .map(query -> QueryJson.write(query).toString())
+            .toList());
   }
 }

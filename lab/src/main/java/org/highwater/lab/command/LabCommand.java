@@ -13,6 +13,7 @@ import picocli.CommandLine.Command;
       HealCommand.class,
       FleetCommand.class,
       GenerateCommand.class,
+      SflowCommand.class,
       ChaosCommand.class,
       CheckCommand.class,
       SimCommand.class,
