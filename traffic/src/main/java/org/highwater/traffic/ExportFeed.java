@@ -11,6 +11,9 @@ interface ExportFeed {
   /** It runs from the first collector's arrival until the last one's removal. */
   void add(Collector collector);
 
+  /** Says that every router of the process has its collector, so any other sender is a stranger. */
+  default void allAdded() {}
+
   void remove(Collector collector);
 
   /** Null unless the thread has ended by itself. */

@@ -23,6 +23,7 @@ final class ExportSource implements RecordSource {
   private final Clock clock;
   private volatile Collector collector;
   private long lastEpoch;
+  private boolean isPolled;
 
   ExportSource(
       ExportFeed feed,
@@ -71,6 +72,14 @@ final class ExportSource implements RecordSource {
     collector.poll(batch);
     if (batch.size == 0 && feed.failure() != null) {
       throw feed.failure();
+    }
+  }
+
+  @Override
+  public void check() {
+    if (!isPolled) {
+      isPolled = true;
+      feed.allAdded();
     }
   }
 

@@ -10,7 +10,7 @@ import java.nio.channels.DatagramChannel;
 import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
 import org.highwater.core.time.Clock;
 import org.highwater.traffic.collector.Collector;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +23,9 @@ final class UdpListener implements ExportFeed {
    */
   private static final int SOCKET_BUFFER_BYTES = 32 << 20;
 
-  /** The longest wait on a silent socket, and so the most that it delays an epoch's end. */
+  /**
+   * How often collectors are told the time, and so about the most that it delays an epoch's end.
+   */
   private static final int IDLE_MS = 20;
 
   /** Less than the kernel charges to the socket's buffer for any datagram. */
@@ -34,12 +36,18 @@ final class UdpListener implements ExportFeed {
 
   private final String name;
   private final Clock clock;
-  private final List<Collector> collectors = new CopyOnWriteArrayList<>();
+
   private final DatagramChannel channel;
   private final Selector selector;
   private final Thread thread = new Thread(this::run, "traffic-udp");
+  private volatile List<Collector> collectors = List.of();
+  private volatile boolean hasAllRouters;
   private volatile boolean closed;
   private volatile @Nullable TraceException failure;
+
+  // Only the listening thread uses these.
+  private CollectorsBySender present = new CollectorsBySender(List.of());
+  private long drainedMs = Long.MIN_VALUE;
 
   UdpListener(String name, InetSocketAddress address, Clock clock) throws IOException {
     this.name = name;
@@ -68,15 +76,21 @@ final class UdpListener implements ExportFeed {
 
   @Override
   public synchronized void add(Collector collector) {
-    collectors.add(collector);
+    collectors = Stream.concat(collectors.stream(), Stream.of(collector)).toList();
     if (thread.getState() == Thread.State.NEW) {
       thread.start();
     }
   }
 
   @Override
+  public void allAdded() {
+    hasAllRouters = true;
+  }
+
+  @Override
   public synchronized void remove(Collector collector) {
-    if (!collectors.remove(collector) || !collectors.isEmpty()) {
+    collectors = collectors.stream().filter(each -> !each.equals(collector)).toList();
+    if (closed || !collectors.isEmpty()) {
       return;
     }
     closed = true;
@@ -96,12 +110,14 @@ final class UdpListener implements ExportFeed {
     try {
       // Linux keeps twice what it reports.
       long socketBytes = 2L * channel.getOption(StandardSocketOptions.SO_RCVBUF);
-      List<Collector> present = List.copyOf(collectors);
+      List<Collector> told = collectors;
+      long toldAtMs = clock.monotonicMs();
+      boolean isIdle = true;
       long offsetMs = clock.unixMs() - clock.monotonicMs();
       while (!closed) {
         // One that is added after the clock was set back must not hear of a time from before.
-        List<Collector> earlier = present;
-        present = List.copyOf(collectors);
+        List<Collector> earlier = told;
+        told = collectors;
         long beforeMs = clock.monotonicMs();
         long beganMs = clock.unixMs();
         long afterMs = clock.monotonicMs();
@@ -109,15 +125,16 @@ final class UdpListener implements ExportFeed {
         long expectedMs = Math.max(beforeMs + offsetMs, Math.min(beganMs, afterMs + offsetMs));
         if (Math.abs(beganMs - expectedMs) > LARGEST_STEP_MS) {
           earlier.forEach(collector -> collector.clockStepped(expectedMs, beganMs));
+          drainedMs = Long.MIN_VALUE;
         }
         offsetMs += beganMs - expectedMs;
         boolean empty = receive(datagram, socketBytes);
-        for (Collector collector : present) {
-          collector.drained(beganMs);
+        drainedMs = beganMs;
+        if (isIdle || Math.abs(afterMs - toldAtMs) >= IDLE_MS) {
+          toldAtMs = afterMs;
+          told.forEach(collector -> collector.drained(beganMs));
         }
-        if (empty) {
-          selector.select(unused -> {}, IDLE_MS);
-        }
+        isIdle = empty && selector.select(unused -> {}, IDLE_MS) == 0;
       }
     } catch (IOException | RuntimeException e) {
       failure = closed ? null : new TraceException(name, 0, "the listener failed: " + e);
@@ -129,25 +146,25 @@ final class UdpListener implements ExportFeed {
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
     for (long read = 0; read < socketBytes && !closed; ) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());
-      Collector collector = from == null ? null : collectorOf(from.getAddress());
-      if (collector == null) {
+      if (from == null) {
         return true;
       }
-      collector.accept(from, datagram.array(), datagram.position(), clock.unixMs());
+      Collector collector = collectorOf(from.getAddress());
+      if (collector != null) {
+        collector.accept(from, datagram.array(), datagram.position(), drainedMs, clock.unixMs());
+      }
       read += datagram.position() + DATAGRAM_OVERHEAD;
     }
     return false;
   }
 
-  /** The last collector counts the datagrams of strangers. Null if there is none. */
+  /** The last collector counts the datagrams of strangers, once no router is still to be added. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new list.
   private @Nullable Collector collectorOf(InetAddress sender) {
-    Collector found = null;
-    for (Collector collector : collectors) {
-      found = collector;
-      if (collector.allows(sender)) {
-        break;
-      }
+    if (present.all != collectors) {
+      present = new CollectorsBySender(collectors);
     }
-    return found;
+    Collector found = present.find(sender);
+    return found == null && hasAllRouters && !present.all.isEmpty() ? present.all.getLast() : found;
   }
 }

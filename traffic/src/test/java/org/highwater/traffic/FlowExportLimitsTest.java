@@ -13,6 +13,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -102,6 +103,25 @@ class FlowExportLimitsTest extends ScriptedRouter {
               1,
               FLOWS,
               ms == 125_050 ? packets(VICTIM, samples).from(65_000, 125_000) : flow(OTHER, 1));
+        });
+  }
+
+  @Test
+  void aLastDatagramThatWasLostLooksLikeAQuietProbe() {
+    assertThat(receivedIn(() -> fallSilent(true))).isEqualTo(receivedIn(() -> fallSilent(false)));
+    assertMissing(4, "exporter_silences");
+  }
+
+  private void fallSilent(boolean losesADatagram) {
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    run(
+        120,
+        ms -> {
+          if (ms < 20_000) {
+            export(1, FLOWS, flow(VICTIM, 1));
+          } else if (ms == 22_050 && losesADatagram) {
+            assertThat(datagram(1, FLOWS, flow(VICTIM, 1_000))).isNotEmpty();
+          }
         });
   }
 

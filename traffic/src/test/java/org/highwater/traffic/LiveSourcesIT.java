@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -253,6 +254,39 @@ class LiveSourcesIT {
       long earliestMs = second * 1000 - (version.equals("9") ? 1_001 : version.equals("5") ? 2 : 1);
       assertThat(given)
           .allSatisfy(row -> assertThat(row.timeMs()).isBetween(earliestMs, second * 1000 + 1));
+    }
+  }
+
+  @Test
+  void routersOnOnePortGetTheirOwnDatagramsAndOnlyAStrangerIsNamed() throws Exception {
+    Sources sources = new Sources(Clock.SYSTEM);
+    try (ExportSource first = listenTo(sources, "127.0.0.2")) {
+      int port = ((UdpListener) first.feed()).port();
+      sendSample("127.0.1.3", port);
+      sendSample("127.0.0.2", port);
+      readUntil(first, () -> first.counters().containsKey("exporter_arrivals"));
+      try (ExportSource second = listenTo(sources, "127.0.1.0/24")) {
+        first.check();
+        sendSample("127.0.0.9", port);
+        sendSample("127.0.1.3", port);
+        readUntil(second, () -> second.counters().containsKey("exporter_arrivals"));
+        assertThat(first.counters()).doesNotContainKey("datagrams_not_allowed");
+        assertThat(second.counters()).containsEntry("datagrams_not_allowed", 1L);
+      }
+    }
+  }
+
+  private static ExportSource listenTo(Sources sources, String exporter) throws Exception {
+    Exports exports = new Exports(List.of(exporter), false, false, 0, 0, false, 1_500, 1, 1, false);
+    return (ExportSource)
+        sources.open("sflow://127.0.0.1:0", new SourceOptions(0, List.of(), null, 512, exports));
+  }
+
+  private static void sendSample(String from, int port) throws Exception {
+    byte[] datagram = Sflow.datagram(0, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4));
+    try (DatagramSocket socket = new DatagramSocket(new InetSocketAddress(from, 0))) {
+      socket.send(
+          new DatagramPacket(datagram, datagram.length, InetAddress.getLoopbackAddress(), port));
     }
   }
 

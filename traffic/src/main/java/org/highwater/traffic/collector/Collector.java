@@ -5,6 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -73,18 +74,33 @@ public final class Collector {
     drainedMs = startMs;
   }
 
-  /** Whether this is one of its exporters. Any thread may ask. */
-  public boolean allows(InetAddress from) {
-    ByteBuffer address = ByteBuffer.wrap(from.getAddress());
-    boolean v6 = address.remaining() == 16;
-    long high = v6 ? address.getLong() : 0;
-    long low = v6 ? address.getLong() : Integer.toUnsignedLong(address.getInt());
+  /** The addresses that it takes datagrams from. */
+  public List<Prefix> exporters() {
+    return settings.exporters();
+  }
+
+  public static Prefix prefixOf(InetAddress sender) {
+    ByteBuffer address = ByteBuffer.wrap(sender.getAddress());
+    return address.remaining() == 16
+        ? new Prefix(true, address.getLong(), address.getLong(), 128)
+        : new Prefix(false, 0, Integer.toUnsignedLong(address.getInt()), 32);
+  }
+
+  private boolean allows(InetAddress from) {
+    Prefix address = prefixOf(from);
     for (Prefix prefix : settings.exporters()) {
-      if (prefix.contains(v6, high, low)) {
+      if (prefix.contains(address.v6(), address.high(), address.low())) {
         return true;
       }
     }
     return false;
+  }
+
+  /** Takes a datagram that arrived after a later time than {@link #drained} was last told. */
+  public synchronized void accept(
+      InetSocketAddress from, byte[] datagram, int length, long afterMs, long arrivalMs) {
+    drainedMs = Math.max(drainedMs, Math.min(afterMs, arrivalMs));
+    accept(from, datagram, length, arrivalMs);
   }
 
   public synchronized void accept(

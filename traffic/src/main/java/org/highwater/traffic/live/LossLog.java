@@ -7,6 +7,7 @@ import org.highwater.traffic.decode.Counter;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** Tells an operator why epochs are incomplete and what to do, once a minute for each cause. */
 public final class LossLog {
@@ -28,7 +29,8 @@ public final class LossLog {
     if (before == null || Math.abs(nowMs - before) >= QUIET_MS) {
       loggedMs.put(why, nowMs);
       lines.put(why, why.label() + ": " + text.get());
-      LOG.warn("{}", lines.get(why));
+      // Every healthy stream begins once.
+      LOG.atLevel(why == Counter.EXPORTER_ARRIVALS ? Level.INFO : Level.WARN).log(lines.get(why));
     }
   }
 
