@@ -1,6 +1,6 @@
 # I-28. sFlow samples from egress were counted a second time
 
-**Open for one kind of healthy router, which is `missing`.** The wrong counts are fixed, or are [limits](../../docs/reference/input-limits.md#sflow). [The last section](#how-it-was-closed) has both.
+**Fixed, but for its [limits](../../docs/reference/input-limits.md#sflow).**
 
 ## How it showed
 
@@ -73,3 +73,8 @@ It stays `missing` if it names a listed bundle as the input only on egress or on
 What leaves no trace is [a stated limit](../../docs/reference/input-limits.md#sflow), with its twins in `SflowTwinHistoriesTest`. A router that samples both ways now contributes without a list of edge ports.
 One that names a bundle in one direction and its member in the other is still `missing`, and says why. Its samples also fit a router that samples only on egress. Its counters could tell the two apart, but that was not built.
 `SflowPortCountersTest.aRouterThatNamesTheBundleOnIngressAndItsMemberOnEgressIsCounted` is marked, and shows it.
+
+## The last router
+
+That is now built. A sample that names a bundle vouches for its sampler's own port once that port's counters have agreed with at least 30 such samples over 5 s, and while they show no fault.
+The marked test passes, and `aSamplerThatItsOwnCountersContradictIsNotTakenForAMember` is its control. Without counters the samples still fit two counts, and the switch is `missing`.

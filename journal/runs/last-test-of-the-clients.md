@@ -17,7 +17,7 @@ Each showed in two runs of two, and its control was right. Finds 2 to 7 are wron
 | 6 | With receive offload on, softflowd and pmacct's sFlow read about 500 of 10,000 packets. The guide turns it off only for tcpdump | offload off |
 | 7 | With `edge_interfaces`, flows whose ingress interface is 0, as pmacct's are, are left out as transit | no such setting |
 
-Find 4 used a scripted exporter, and [the reference](../../docs/reference/traces.md#ipfix-and-netflow) states the rule behind it. The other exporters were real.
+Find 4 used a scripted exporter, and [the reference](../../docs/reference/flow-exports.md) states the rule behind it. The other exporters were real.
 Finds 2 to 7 became [I-34](../bugs/I-34-netflow-v5-has-no-ipv6.md), [I-35](../bugs/I-35-softflowd-counts-padding.md), [I-32](../bugs/I-32-another-monitors-rate.md), [I-33](../bugs/I-33-flows-in-whole-seconds.md), [I-36](../bugs/I-36-receive-offload-merges-packets.md) and [I-37](../bugs/I-37-unknown-interface-taken-for-transit.md).
 
 ## Runs

@@ -151,9 +151,16 @@ public final class StatusCommand extends RemoteCommand {
         DeviceSet.parse(answers.path("missing").asText())
             .plus(DeviceSet.parse(status.at("/switches/declining").asText()));
     if (!absent.isEmpty()) {
+      JsonNode incomplete = answers.path("incomplete");
+      List<String> lacking =
+          incomplete.size() > DEGRADED_SHOWN
+              ? List.of()
+              : incomplete.valueStream().map(JsonNode::asText).toList();
       concerns.add(
           Figures.count(absent.size(), "switch does", "switches do")
-              + " not contribute to the answers: see 'highwater devices --problems'");
+              + " not contribute to the answers"
+              + (lacking.isEmpty() ? "" : " of " + String.join(", ", lacking))
+              + ": see 'highwater devices --problems'");
     }
     DeviceSet late = DeviceSet.parse(answers.path("late").asText());
     if (!late.isEmpty()) {

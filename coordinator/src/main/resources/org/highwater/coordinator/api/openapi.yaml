@@ -1150,6 +1150,7 @@ components:
             degraded: {type: integer}
             no_data: {type: integer}
             missing: {type: string, description: Switches that any of them lacks.}
+            incomplete: {type: array, items: {type: string}, description: The first 20 queries that lack a switch.}
             late: {type: string, description: Switches that came only in a revision though their input was on time.}
             delayed_by_exports: {type: string, description: Switches that came only in a revision since they wait for exports.}
             not_ok:

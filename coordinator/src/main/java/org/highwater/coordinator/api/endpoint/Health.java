@@ -145,6 +145,12 @@ public final class Health {
     json.put("missing", current.missing().toString())
         .put("late", late.minus(waitingForExports).toString())
         .put("delayed_by_exports", late.intersect(waitingForExports).toString());
+    ArrayNode incomplete = json.putArray("incomplete");
+    current.all().stream()
+        .map(CurrentAnswers.Current::head)
+        .filter(answer -> !answer.missing().isEmpty())
+        .limit(MAX_QUERIES_NAMED)
+        .forEach(answer -> incomplete.add(QueryIds.of(answer.query())));
     ArrayNode notOk = json.putArray("not_ok");
     current.all().stream()
         .map(CurrentAnswers.Current::head)
