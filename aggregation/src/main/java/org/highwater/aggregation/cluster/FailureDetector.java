@@ -118,7 +118,7 @@ final class FailureDetector {
   /** Whether the view may be about to change, so that every tick should judge it. */
   boolean isUnsettled(long now) {
     for (Peer peer : peers.values()) {
-      if (peer.reachable && peer.quietForMs(now) > Statements.FRESH_MS) {
+      if (peer.reachable ? peer.quietForMs(now) > Statements.FRESH_MS : peer.answers(now)) {
         return true;
       }
     }

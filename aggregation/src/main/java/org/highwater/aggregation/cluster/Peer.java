@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -58,7 +59,7 @@ final class Peer implements Connection.Listener {
 
   private record Sent(long number, int bytes, long atMs) {}
 
-  /** Only its vote changes. */
+  /** Its name and its address for peers never change. */
   Member member;
 
   final Replication replication = new Replication();
@@ -230,9 +231,9 @@ final class Peer implements Connection.Listener {
   }
 
   /** Only while it is open. */
-  void sendSpare(byte[] message) {
+  void sendSpare(byte[] head, ByteBuffer frame) {
     spares.onSent(replication.lastNumber(), clock.monotonicMs());
-    send(Channel.SPARE_COPIES, message);
+    outbound.get(Channel.SPARE_COPIES.ordinal()).send(head, frame);
   }
 
   /** Only while it is open. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
  * SpareCopies}.
  */
 public final class PeerMesh implements Connection.Listener {
+
+  /** Links and the view are judged this often, and at once when there is news of them. */
+  private static final int JUDGE_EVERY_MS = TimeBudget.HEARTBEAT_MS / 2;
 
   /** Statistics take at most an eighth of a paced link. Chosen by judgement. */
   private static final int STATS_SHARE_DIVISOR = 8;
@@ -91,6 +95,7 @@ public final class PeerMesh implements Connection.Listener {
 
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
+  private long judgeAtMs = Long.MIN_VALUE;
   private long statsNumber;
   private long firstOpenEpoch;
   private volatile boolean awaitsRepairs = true;
@@ -156,12 +161,17 @@ public final class PeerMesh implements Connection.Listener {
 
   public void setCatalog(Catalog next) {
     catalog = next;
+    judgeAtMs = Long.MIN_VALUE;
     inbound.forEach(this::closeIfUnwelcome);
     for (Peer peer : List.copyOf(peers.values())) {
-      Member withOtherVote = peer.member.withVote(!peer.member.voter());
-      if (next.members().contains(withOtherVote)) {
-        peer.member = withOtherVote;
-      } else if (!next.members().contains(peer.member)) {
+      Optional<Member> same =
+          next.members().stream()
+              .filter(each -> each.name().equals(peer.member.name()))
+              .filter(each -> each.peerAddress().equals(peer.member.peerAddress()))
+              .findAny();
+      if (same.isPresent()) {
+        peer.member = same.get();
+      } else {
         peers.remove(peer.member.name());
         peer.disconnect();
         peer.closeInbound();
@@ -179,6 +189,7 @@ public final class PeerMesh implements Connection.Listener {
   }
 
   private void onReset(Peer peer) {
+    judgeAtMs = Long.MIN_VALUE;
     statements.onReset(peer.member.name(), clock.monotonicMs());
     listener.onReset(peer.member.name());
   }
@@ -193,7 +204,10 @@ public final class PeerMesh implements Connection.Listener {
     long now = clock.monotonicMs();
     firstOpenEpoch = firstOpen;
     detector.noteRunning(now);
-    judge(inTouch, starved, now);
+    if (now >= judgeAtMs || detector.isUnsettled(now)) {
+      judgeAtMs = now + JUDGE_EVERY_MS;
+      judge(inTouch, starved, now);
+    }
     copies.send(closing, now);
   }
 
@@ -291,9 +305,16 @@ public final class PeerMesh implements Connection.Listener {
     return copies.isAggregator() && detector.isWorking();
   }
 
-  /** Whether this node is a member, and has not served for longer than an election explains. */
+  /**
+   * Whether this node is an aggregator, and has not served for longer than an election explains.
+   */
   public boolean hasStoppedServing() {
-    return detector.hasStoppedWorking(clock.monotonicMs());
+    return copies.isAggregator() && detector.hasStoppedWorking(clock.monotonicMs());
+  }
+
+  /** Whether this node is in the view, whatever its roles. */
+  public boolean isWorking() {
+    return detector.isWorking();
   }
 
   /** Whether switches may have it as their home. */
@@ -492,8 +513,9 @@ public final class PeerMesh implements Connection.Listener {
       listener.onRestart(peer.member.name());
     }
     for (LinkState state : heartbeat.getLinksList()) {
-      if (peers.containsKey(state.getName())) {
-        statements.hear(state, state.getName().equals(peer.member.name()), now);
+      boolean direct = state.getName().equals(peer.member.name());
+      if (peers.containsKey(state.getName()) && statements.hear(state, direct, now)) {
+        judgeAtMs = Long.MIN_VALUE;
       }
     }
     for (Holding holding : heartbeat.getHoldingsList()) {

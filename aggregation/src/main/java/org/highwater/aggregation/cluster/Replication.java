@@ -1,5 +1,6 @@
 package org.highwater.aggregation.cluster;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,7 +8,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
@@ -93,7 +94,7 @@ final class Replication {
       IntUnaryOperator copyOf,
       int copies,
       long maxBytes,
-      Consumer<byte[]> link) {
+      BiConsumer<byte[], ByteBuffer> link) {
     forgetDropped(store);
     long before = inFlightBytes;
     for (int turn = -1; turn < copies; turn++) {
@@ -115,12 +116,9 @@ final class Replication {
           int held = copyOf.applyAsInt(from.device());
           if (copy == WANTED || (copy == REPAIR ? held >= 0 : held == copy)) {
             link.accept(
-                ReplicatedFrame.write(
-                    from.device(),
-                    from.incarnation(),
-                    frame.certificate(),
-                    ++lastNumber,
-                    frame.message()));
+                ReplicatedFrame.head(
+                    from.device(), from.incarnation(), frame.certificate(), ++lastNumber),
+                frame.buffer());
             inFlight.add(new InFlight(lastNumber, cursor, copy, next[copy], frame.length()));
             inFlightBytes += frame.length();
             allowance -= frame.length();

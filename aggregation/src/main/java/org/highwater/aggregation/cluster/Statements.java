@@ -38,11 +38,16 @@ final class Statements {
     own = state;
   }
 
-  void hear(LinkState state, boolean direct, long now) {
+  /** Returns whether it is news that may change who is left out. */
+  boolean hear(LinkState state, boolean direct, long now) {
     Heard known = byPeer.get(state.getName());
-    if (known == null || direct || replaces(state, known, now)) {
-      byPeer.put(state.getName(), new Heard(state, direct, now));
+    if (known != null && !direct && !replaces(state, known, now)) {
+      return false;
     }
+    byPeer.put(state.getName(), new Heard(state, direct, now));
+    return known == null
+        || !state.getLateList().equals(known.state().getLateList())
+        || !state.getExcludedList().equals(known.state().getExcludedList());
   }
 
   /**

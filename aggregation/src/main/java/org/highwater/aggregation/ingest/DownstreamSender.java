@@ -135,7 +135,7 @@ final class DownstreamSender {
     boolean serving = mesh.isServing();
     Downstream.Builder news = Downstream.newBuilder();
     plan.addTo(session, serving, serving && mesh.excludedAddresses().isEmpty(), now, news);
-    if (serving && session.toldCoordinators != coordinators) {
+    if (mesh.isWorking() && session.toldCoordinators != coordinators) {
       session.toldCoordinators = coordinators;
       news.addAllCoordinators(coordinators).setHolders(mesh.holders());
       news.setRoundTripMs(budget.roundTripMs());

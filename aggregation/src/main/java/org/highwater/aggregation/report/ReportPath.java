@@ -3,7 +3,6 @@ package org.highwater.aggregation.report;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultEventExecutor;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -25,6 +24,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.CertificateExpiry;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.DroppedConnections;
+import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Credentials;
@@ -67,6 +67,7 @@ public final class ReportPath implements AutoCloseable {
     int cores = Runtime.getRuntime().availableProcessors();
     // A merge has many threads and there is one for all reports, so equal shares would starve it.
     switchThreads = sockets("switches", Math.min(6, cores / 2), Thread.NORM_PRIORITY + 2);
+    KernelSockets.pollEvery(ReportNode.TICK_MS, switchThreads);
     inbox = new SwitchInbox(this::run);
     peerThreads = sockets("peers", Math.min(4, cores / 2), Thread.MAX_PRIORITY);
     workers =
@@ -126,7 +127,7 @@ public final class ReportPath implements AutoCloseable {
 
   private static EventLoopGroup sockets(String name, int threads, int priority) {
     return new MultiThreadIoEventLoopGroup(
-        Math.max(1, threads), new DefaultThreadFactory(name, priority), NioIoHandler.newFactory());
+        Math.max(1, threads), new DefaultThreadFactory(name, priority), KernelSockets.handlers());
   }
 
   private void run(Runnable task) {
@@ -140,6 +141,7 @@ public final class ReportPath implements AutoCloseable {
   private void tick() {
     try {
       node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
+      inbox.drain();
       node.tick();
     } catch (RuntimeException e) {
       // A periodic task that throws is never run again.

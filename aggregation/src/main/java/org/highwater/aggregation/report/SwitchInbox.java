@@ -3,25 +3,26 @@ package org.highwater.aggregation.report;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.highwater.core.time.TimeBudget;
 
 /**
- * Hands what switches send to the owning thread, a slice at a time. However much is waiting, ticks
- * and peers' messages get their turn between slices, so an overloaded coordinator does not look
- * dead. Its port bounds it, by reading no more from a socket whose messages are waiting here.
+ * Hands what switches send to the owning thread, which collects it at each tick, so that no message
+ * has to wake it. It takes a slice at a time. However much is waiting, ticks and peers' messages
+ * get their turn between slices, so an overloaded coordinator does not look dead. Its port bounds
+ * it, by reading no more from a socket whose messages are waiting here.
  */
 final class SwitchInbox implements Executor {
   /** Chosen by judgement: so many messages take well under a tick. */
   private static final int SLICE = 128;
 
   private final Queue<Runnable> waiting = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean scheduled = new AtomicBoolean();
+
   private final Executor owner;
 
   /** An empty task, which waits its turn like a message. These belong to the owning thread. */
   private boolean probing;
 
+  private boolean draining;
   private long probeWaitMs;
   private long lastWaitMs;
   private long askedMs;
@@ -33,7 +34,6 @@ final class SwitchInbox implements Executor {
   @Override
   public void execute(Runnable task) {
     waiting.add(task);
-    schedule();
   }
 
   /**
@@ -53,9 +53,10 @@ final class SwitchInbox implements Executor {
     return Math.max(lastWaitMs, probeWaitMs);
   }
 
-  private void schedule() {
-    if (!waiting.isEmpty() && scheduled.compareAndSet(false, true)) {
-      owner.execute(this::runSlice);
+  /** Takes a slice now, and the rest between the owning thread's other tasks. */
+  void drain() {
+    if (!draining) {
+      runSlice();
     }
   }
 
@@ -66,8 +67,10 @@ final class SwitchInbox implements Executor {
         task.run();
       }
     } finally {
-      scheduled.set(false);
-      schedule();
+      draining = !waiting.isEmpty();
+      if (draining) {
+        owner.execute(this::runSlice);
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.store;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Where a frame is held, byte for byte as its switch sent it. */
@@ -29,6 +30,11 @@ public final class StoredFrame {
 
   public int length() {
     return length;
+  }
+
+  /** Not a copy, and not to be written. Valid as long as {@link #message} is. */
+  public ByteBuffer buffer() {
+    return ByteBuffer.wrap(chunk, offset, length);
   }
 
   /** A copy. Valid only while the epoch is held, or its {@link Arena} is retained. */

@@ -45,9 +45,11 @@ class SwitchInboxTest {
       int number = i;
       inbox.execute(() -> taken.add(number));
     }
+    owner.add(inbox::drain);
   }
 
   private void runOwner() {
+    inbox.drain();
     while (!owner.isEmpty()) {
       owner.poll().run();
     }

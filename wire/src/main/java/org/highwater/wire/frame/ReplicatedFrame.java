@@ -1,5 +1,6 @@
 package org.highwater.wire.frame;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.wire.codec.BadFrameException;
@@ -26,11 +27,14 @@ public record ReplicatedFrame(
     @SuppressWarnings("ArrayRecordComponent") byte[] frame) {
   public static byte[] write(
       int device, long incarnation, long certificate, long number, byte[] frame) {
+    byte[] head = head(device, incarnation, certificate, number);
+    return ByteBuffer.allocate(head.length + frame.length).put(head).put(frame).array();
+  }
+
+  /** All of the message but the frame. */
+  public static byte[] head(int device, long incarnation, long certificate, long number) {
     ByteSink head = new ByteSink().oneByte(Messages.FRAME).varint(device);
-    head.fixed(incarnation, 8).fixed(certificate, 8).varint(number);
-    byte[] message = Arrays.copyOf(head.array(), head.size() + frame.length);
-    System.arraycopy(frame, 0, message, head.size(), frame.length);
-    return message;
+    return head.fixed(incarnation, 8).fixed(certificate, 8).varint(number).toArray();
   }
 
   public static ReplicatedFrame read(byte[] message) {

@@ -1,5 +1,6 @@
 package org.highwater.wire.link;
 
+import java.nio.ByteBuffer;
 import org.highwater.wire.tls.Identity;
 
 /**
@@ -36,6 +37,11 @@ public interface Connection {
 
   /** Never blocks. Does nothing once closed. */
   void send(byte[] message);
+
+  /** Sends one message of these two parts. The caller may reuse both once this returns. */
+  default void send(byte[] head, ByteBuffer body) {
+    send(ByteBuffer.allocate(head.length + body.remaining()).put(head).put(body).array());
+  }
 
   /** Does not wait to share a write with later messages, for a sender that paces itself. */
   default void sendAtOnce(byte[] message) {

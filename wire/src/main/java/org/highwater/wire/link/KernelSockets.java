@@ -5,14 +5,19 @@ import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -46,10 +51,25 @@ public final class KernelSockets {
     return NioIoHandler.newFactory();
   }
 
+  /**
+   * Has these threads look at their sockets and tasks once in so many ms. Nothing then wakes them,
+   * which costs more than a small message does, and each look finds a batch of work.
+   */
+  public static void pollEvery(int ms, EventLoopGroup threads) {
+    Runnable rest = () -> LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(ms));
+    threads.forEach(thread -> thread.scheduleWithFixedDelay(rest, 0, 1, TimeUnit.NANOSECONDS));
+  }
+
   static Class<? extends Channel> typeFor(EventLoopGroup threads) {
-    return threads instanceof IoEventLoopGroup group && !group.isIoType(NioIoHandler.class)
-        ? EpollSocketChannel.class
-        : NioSocketChannel.class;
+    return areNative(threads) ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  static Class<? extends ServerChannel> listeningTypeFor(EventLoopGroup threads) {
+    return areNative(threads) ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  private static boolean areNative(EventLoopGroup threads) {
+    return threads instanceof IoEventLoopGroup group && !group.isIoType(NioIoHandler.class);
   }
 
   /** Null if the socket cannot say, or is closed. */

@@ -2,6 +2,7 @@ package org.highwater.wire.link;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -12,11 +13,13 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -60,7 +63,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private final Listener listener;
   private final Executor owner;
-  private final ConcurrentLinkedQueue<byte[]> outbox = new ConcurrentLinkedQueue<>();
+  private final ConcurrentLinkedQueue<ByteBuf> outbox = new ConcurrentLinkedQueue<>();
   private final AtomicLong outboxBytes = new AtomicLong();
   private final AtomicBoolean flushScheduled = new AtomicBoolean();
   private final CompletableFuture<Void> established = new CompletableFuture<>();
@@ -73,6 +76,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private volatile Transmission transmission = Transmission.NONE;
   private volatile boolean closed;
+  private volatile boolean nativeTls;
   private volatile LongConsumer waitingBytes = bytes -> {};
 
   /**
@@ -157,6 +161,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     // A reset, so that bytes stuck in an abandoned socket never leave later on top of the budget.
     socket.config().setOption(ChannelOption.SO_LINGER, 0);
+    nativeTls = !(tls instanceof JdkSslContext);
     SslHandler handler = tls.newHandler(socket.alloc());
     handler.setHandshakeTimeoutMillis(handshakeTimeoutMs);
     handler.setCloseNotifyFlushTimeoutMillis(1);
@@ -171,32 +176,61 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void send(byte[] message) {
-    if (enqueue(message) && flushScheduled.compareAndSet(false, true)) {
+    if (hasRoom()) {
+      enqueue(framed(message.length).writeBytes(message));
+      flushSoon();
+    }
+  }
+
+  @Override
+  public void send(byte[] head, ByteBuffer body) {
+    if (hasRoom()) {
+      enqueue(framed(head.length + body.remaining()).writeBytes(head).writeBytes(body));
+      flushSoon();
+    }
+  }
+
+  private void flushSoon() {
+    if (flushScheduled.compareAndSet(false, true)) {
       channel.eventLoop().execute(this::flush);
     }
+  }
+
+  /** In the kind of memory that TLS encrypts from, so that it need not copy the message again. */
+  private ByteBuf framed(int messageBytes) {
+    int bytes = LENGTH_BYTES + messageBytes;
+    ByteBufAllocator memory = channel.alloc();
+    return (nativeTls ? memory.directBuffer(bytes) : memory.heapBuffer(bytes))
+        .writeInt(messageBytes);
+  }
+
+  private void enqueue(ByteBuf message) {
+    outboxBytes.addAndGet(message.readableBytes());
+    outbox.add(message);
   }
 
   @Override
   public void sendAtOnce(byte[] message) {
     if (closed || !channel.eventLoop().inEventLoop()) {
       send(message);
-    } else if (enqueue(message)) {
+    } else if (hasRoom()) {
+      enqueue(framed(message.length).writeBytes(message));
       flush();
     }
   }
 
   /** Closes the connection rather than keep everything for an end that talks but never reads. */
-  private boolean enqueue(byte[] message) {
+  private boolean hasRoom() {
     if (closed || !channel.isOpen()) {
       return false;
     }
-    long unsent = outboxBytes.getAndAdd(message.length) + unsentInSocket();
+    long unsent = outboxBytes.get() + unsentInSocket();
     if (unsent > (channel.parent() == null ? MAX_UNSENT_BYTES_OF_DIALLER : Messages.MAX_BYTES)) {
       LOG.warn("Closing the connection with {}: it does not read", channel.remoteAddress());
       close();
       return false;
     }
-    return outbox.add(message);
+    return true;
   }
 
   /** Netty gives the largest long for a socket that has just closed. */
@@ -262,15 +296,9 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** Messages that were sent close together share TLS records and system calls. */
   private void flush() {
     flushScheduled.set(false);
-    for (byte[] message; (message = outbox.poll()) != null; ) {
-      outboxBytes.addAndGet(-message.length);
-      lastWrite =
-          channel.write(
-              channel
-                  .alloc()
-                  .heapBuffer(LENGTH_BYTES + message.length)
-                  .writeInt(message.length)
-                  .writeBytes(message));
+    for (ByteBuf message; (message = outbox.poll()) != null; ) {
+      outboxBytes.addAndGet(-message.readableBytes());
+      lastWrite = channel.write(message);
     }
     channel.flush();
   }
