@@ -1,16 +1,18 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Greeting;
+import org.highwater.wire.message.SwitchStatus;
 import org.jspecify.annotations.Nullable;
 
 /** A switch's connection to one coordinator, and what it last heard from there. */
 final class Route {
 
-  /** Past this, a new connection will heal sooner than TCP's backed-off retransmissions. */
-  private static final int GIVE_UP_MS = 5_000;
+  /** When an answer is this late, a new connection will heal sooner than TCP's retransmissions. */
+  private static final int GIVE_UP_MS = 4_500;
 
   /**
    * A handshake can take this long when thousands of switches arrive at once. It is a little over
@@ -37,10 +39,17 @@ final class Route {
   long dialedMs;
   long heardMs;
 
+  /** When it should have spoken again: as it has promised, or because it has been asked. */
+  long expectedMs;
+
   /** Since then it has been serving, and the switch has not had to leave it. */
   long healthySinceMs;
 
+  /** The last status that it was sent, and when that and any message last left. */
+  SwitchStatus status = SwitchStatus.getDefaultInstance();
+
   long statusSentMs;
+  long sentMs;
 
   /** Whether it has yet to answer a probe, and when that left. */
   boolean probePending;
@@ -79,9 +88,12 @@ final class Route {
     return serving && hasRoom && nowMs - healthySinceMs > TimeBudget.HOLD_DOWN_MS;
   }
 
-  /** A standby speaks once a second. */
+  void expectBy(long atMs) {
+    expectedMs = Math.min(expectedMs, atMs);
+  }
+
   boolean isWorking(long nowMs) {
-    return serving && nowMs - heardMs < GIVE_UP_MS / 2;
+    return serving && nowMs - expectedMs < TimeBudget.EXPIRY_MS;
   }
 
   /**
@@ -116,6 +128,10 @@ final class Route {
     credit.hear(downstream);
     heard = true;
     heardMs = nowMs;
+    expectedMs =
+        nowMs
+            + Math.clamp(
+                downstream.getNextWithinMs(), TimeBudget.SWITCH_HEARTBEAT_MS, Epochs.LENGTH_MS);
     failures = 0;
   }
 
@@ -126,7 +142,7 @@ final class Route {
 
   boolean hasTimedOut(long nowMs) {
     return connection != null
-        && (heard ? nowMs - heardMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
+        && (heard ? nowMs - expectedMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
   }
 
   void disconnect() {

@@ -111,6 +111,17 @@ final class Sender {
     return queuedBytes < Budgets.UNACKNOWLEDGED_BYTES / 2 && controlMessages.add(message);
   }
 
+  /** Returns false, and keeps nothing, unless the message can leave now. */
+  boolean sendControlAtOnce(Route home, byte[] message, long now) {
+    return controlMessages.isEmpty() && tryToWrite(home, message, now);
+  }
+
+  /** Whether the coordinators may be waiting for this switch to seal an epoch, or to send it. */
+  boolean isAwaited() {
+    return sealedEpoch < Math.min(firstTimelyEpoch(), Epochs.at(clock.unixMs()) - 1)
+        || timelyBytes() > 0;
+  }
+
   long timelyBytes() {
     int restBytes = unfinished == null ? 0 : unfinished.frame.length - unfinished.sentBytes;
     return buffer.unsentBytes(firstTimelyEpoch()) + restBytes;
@@ -272,6 +283,7 @@ final class Sender {
       unfinished = next.sentBytes < next.frame.length ? next : null;
       if (unfinished == null) {
         waitingSinceMs = inFlight.isEmpty() ? now : waitingSinceMs;
+        home.expectBy(now + TimeBudget.ANSWER_MS);
         next.number = ++home.framesSent;
         next.sentMs = now;
         inFlight.add(next);
@@ -329,7 +341,8 @@ final class Sender {
   /** The caller has had the pacer's leave. */
   void write(Route route, byte[] message) {
     requireNonNull(route.connection).sendAtOnce(message);
-    pacer.written(route.connection, clock.monotonicMs());
+    route.sentMs = clock.monotonicMs();
+    pacer.written(route.connection, route.sentMs);
   }
 
   void hear(Route home, Downstream downstream, long now) {

@@ -29,15 +29,19 @@ import org.jspecify.annotations.Nullable;
  * has room and answers promptly. That tells one narrow link from a general congestion, in which
  * moving would only add load, and from a fault of the switch's own path.
  *
+ * <p>Nothing that can wait adds to a failure's cost. While it has a home, a switch replaces a lost
+ * standby in mid-epoch, at a moment of its own. It moves back to a home that has returned just
+ * after a close, when the present one has next to nothing of the open epoch.
+ *
  * <p>While no coordinator serves, its home is one that only stores. So an outage of the majority
  * does not fill the send buffer.
  */
 public final class Uplink implements Connection.Listener {
-  /** Nearly two fit in a silence, after which the home no longer has the switch waited for. */
-  private static final int HOME_STATUS_MS = 400;
+  /** The longest that it waits on average to dial again, while it has no working home. */
+  private static final int REDIAL_MS = 1_500;
 
-  /** A standby needs only to know that the switch is there. Chosen by judgement. */
-  private static final int STANDBY_STATUS_MS = 1_500;
+  /** A coordinator that returns gets its switches back over this time, after a hold-down. */
+  private static final int RETURN_SPREAD_MS = 2 * Epochs.LENGTH_MS;
 
   /** A connection is kept this long after it was last needed, as a handshake is expensive. */
   private static final int KEEP_SPARE_MS = 30_000;
@@ -66,11 +70,18 @@ public final class Uplink implements Connection.Listener {
   private final Routes routes;
   private final long startedMs;
 
+  /** From 0 to 1: how late it acts within a time that the whole fleet is to be spread over. */
+  private final double turn;
+
   private Sender sender;
   private TimeBudget budget = TimeBudget.DEFAULT;
   private int holders = 2;
   private @Nullable Route home;
   private long polledMs;
+  private long sealedMs = Long.MIN_VALUE / 2;
+
+  /** Whether its last move was from a home that works. */
+  private boolean returned;
 
   public Uplink(
       int id,
@@ -89,6 +100,7 @@ public final class Uplink implements Connection.Listener {
     routes = new Routes(id, coordinators);
     startedMs = clock.monotonicMs();
     polledMs = startedMs;
+    turn = random.nextDouble();
   }
 
   /** Keeps so much of the send buffer for encoded reports that are in no frame yet. */
@@ -98,6 +110,7 @@ public final class Uplink implements Connection.Listener {
 
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
     sender.enqueue(epoch, frame, sealed);
+    sealedMs = sealed ? clock.monotonicMs() : sealedMs;
     sendFrames(clock.monotonicMs());
   }
 
@@ -118,9 +131,22 @@ public final class Uplink implements Connection.Listener {
             && (message.hasStats()
                 ? sender.enqueueStats(
                     home, thinned(message, home.sampleDivisor), message.getStats().getBytes())
-                : sender.enqueueControl(Messages.control(message)));
+                : sendWithStatus(home, message)
+                    || sender.enqueueControl(Messages.control(message)));
     sendFrames(clock.monotonicMs());
     return queued;
+  }
+
+  /** That saves a message, but only one that leaves at once: a status must not wait in a queue. */
+  private boolean sendWithStatus(Route route, Upstream message) {
+    long now = clock.monotonicMs();
+    Upstream both = message.toBuilder().setStatus(statusFor(route)).build();
+    boolean sent = sender.sendControlAtOnce(route, Messages.control(both), now);
+    if (sent) {
+      route.status = both.getStatus();
+      route.statusSentMs = now;
+    }
+    return sent;
   }
 
   private static byte[] thinned(Upstream message, int divisor) {
@@ -134,7 +160,10 @@ public final class Uplink implements Connection.Listener {
     if (now - polledMs > TimeBudget.SILENCE_MS) {
       // This switch stood still, so the silence was not the coordinators'.
       events.count("stalls");
-      routes.forEach(route -> route.heardMs = now);
+      for (Route route : routes) {
+        route.heardMs = now;
+        route.expectedMs = Math.max(route.expectedMs, now + TimeBudget.SWITCH_HEARTBEAT_MS);
+      }
       cluster.ignoreSilenceUntil(now);
     }
     cluster.moveIfDue(now).ifPresent(this::changeCluster);
@@ -144,7 +173,9 @@ public final class Uplink implements Connection.Listener {
     if (sendFrames(now) || pacer.isWatchful()) {
       return 0;
     }
-    return now > homeDueMs() ? budget.suspicionMs() / 2 : homeDueMs() - now + 1;
+    return now > homeDueMs()
+        ? budget.suspicionMs() / 2
+        : Math.min(TimeBudget.SWITCH_HEARTBEAT_MS, homeDueMs() - now + 1);
   }
 
   private void changeCluster(String next) {
@@ -168,14 +199,14 @@ public final class Uplink implements Connection.Listener {
             .build();
   }
 
-  /** After this moment, the home is overdue with an acknowledgement or a heartbeat. */
+  /** After this moment, the home is overdue with an acknowledgement or a promised message. */
   private long homeDueMs() {
     if (home == null || !routes.keepsFrames(home, clock.monotonicMs())) {
       return Long.MIN_VALUE;
     }
-    long heartbeatDueMs = home.heardMs + TimeBudget.SWITCH_HEARTBEAT_MS;
+
     int patienceMs = home.congested ? TimeBudget.CONGESTED_SILENCE_MS : TimeBudget.SILENCE_MS;
-    return Math.min(sender.waitingSinceMs(), heartbeatDueMs) + patienceMs;
+    return Math.min(sender.waitingSinceMs(), home.expectedMs) + patienceMs;
   }
 
   private boolean isHomeSlow(long now) {
@@ -204,19 +235,21 @@ public final class Uplink implements Connection.Listener {
       }
       if (route.connection == null
           && now >= route.retryAtMs
+          && (seeking || slow || mayDialStandby(route, now))
           && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
         route.dialedMs = now;
         route.connection = dialer.dial(route.address, this);
       }
-      int interval = route == home || behind ? HOME_STATUS_MS : STANDBY_STATUS_MS;
+
       boolean wanted = seeking || (slow && route.mayRelieve(now));
       if (wanted && route != home && routes.mayBeProbed(route, now)) {
         sendStatus(route, true, now);
-      } else if (route.open && now - route.statusSentMs >= interval) {
-        sendStatus(
-            route,
-            route != home && routes.mayBeProbed(route, now) && (behind || isPreferred(route, now)),
-            now);
+      } else if (route.open) {
+        boolean probe =
+            route != home && routes.mayBeProbed(route, now) && (behind || isPreferred(route, now));
+        if (isStatusDue(route, probe, now)) {
+          sendStatus(route, probe, now);
+        }
       }
       // The first standby holds the most, so the next is asked only if that does not answer.
       seeking &= route == home || !route.isAnswering(budget.suspicionMs(), now);
@@ -225,17 +258,59 @@ public final class Uplink implements Connection.Listener {
     }
   }
 
-  /** Whether the switch should move back to it: at once while starting, and else in mid-epoch. */
+  /** Whether the switch has just started, or has no home that serves. */
+  private boolean isUnsettled(long now) {
+    return home == null || !home.serving || now - startedMs < TimeBudget.HOLD_DOWN_MS;
+  }
+
+  /**
+   * A fleet's handshakes take seconds of processor time, which a failure has just made scarce. So a
+   * connection that was lost is tried again once, and any further dial waits for mid-epoch.
+   */
+  private boolean mayDialStandby(Route route, long now) {
+    int lastMs = Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS - StatusSchedule.SHORTEST_MS;
+    long sinceTurnMs =
+        sinceCloseMs() - budget.cutoffMs() - (long) (turn * (lastMs - budget.cutoffMs()));
+    return isUnsettled(now)
+        || route.failures == 1
+        || (sinceTurnMs >= 0 && sinceTurnMs < StatusSchedule.SHORTEST_MS);
+  }
+
+  private int sinceCloseMs() {
+    return Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS);
+  }
+
+  private boolean isStatusDue(Route route, boolean probe, long now) {
+    long passedMs = now - route.statusSentMs;
+    if (StatusSchedule.isDue(route, clock.unixMs(), now)) {
+      return true;
+    } else if (passedMs < StatusSchedule.SHORTEST_MS) {
+      return false;
+    } else if (route != home) {
+      return probe
+          || (passedMs >= StatusSchedule.WATCHFUL_MS
+              && (isUnsettled(now) || sender.isHeldUpFor(TimeBudget.SILENCE_MS, now)));
+    }
+    return passedMs >= TimeBudget.HOME_STATUS_MS
+        || isUnsettled(now)
+        || (now - route.sentMs >= StatusSchedule.SHORTEST_MS && sender.isAwaited())
+        || StatusSchedule.isNews(statusFor(route), route.status);
+  }
+
+  /**
+   * Whether the switch should move back to it: at once while starting, and else from the first
+   * close after the switch's turn has come.
+   */
   private boolean isPreferred(Route route, long now) {
-    long sinceCloseMs = Math.floorMod(clock.unixMs(), Epochs.LENGTH_MS);
-    boolean quiet =
-        sinceCloseMs > budget.cutoffMs()
-            && sinceCloseMs < Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS;
+    boolean isTime =
+        sealedMs - route.healthySinceMs > TimeBudget.HOLD_DOWN_MS + turn * RETURN_SPREAD_MS
+            // By then the seal has been copied.
+            && now - sealedMs > budget.roundTripMs() + TimeBudget.HEARTBEAT_MS
+            && sinceCloseMs() < Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS;
     return home != null
         && route.serving
         && routes.prefers(route, home)
-        && (now - startedMs < TimeBudget.HOLD_DOWN_MS
-            || (quiet && now - route.healthySinceMs > TimeBudget.HOLD_DOWN_MS));
+        && (isTime || now - startedMs < TimeBudget.HOLD_DOWN_MS);
   }
 
   private void onProbeAnswer(Route route, Downstream downstream, long now) {
@@ -255,10 +330,11 @@ public final class Uplink implements Connection.Listener {
         events.count("failovers");
         home.abandon(sender.bytesInFlight(), pacer, now);
       }
-      moveTo(route, downstream, now);
-    } else if (sender.bytesSavedBy(downstream) > Budgets.UNACKNOWLEDGED_BYTES
-        || (isPreferred(route, now) && isCheapToReturn(downstream))) {
-      moveTo(route, downstream, now);
+      moveTo(route, downstream, false, now);
+    } else if (sender.bytesSavedBy(downstream) > Budgets.UNACKNOWLEDGED_BYTES) {
+      moveTo(route, downstream, false, now);
+    } else if (isPreferred(route, now) && isCheapToReturn(downstream)) {
+      moveTo(route, downstream, true, now);
     }
   }
 
@@ -267,10 +343,12 @@ public final class Uplink implements Connection.Listener {
     return sender.isAllHeldBy(probeAnswer)
         || (home != null
             && home.credit.isPaced()
+            && sinceCloseMs() > budget.cutoffMs()
             && -sender.bytesSavedBy(probeAnswer) < Budgets.UPLINK_BYTES_PER_SECOND);
   }
 
-  private void moveTo(Route route, Downstream probeAnswer, long now) {
+  private void moveTo(Route route, Downstream probeAnswer, boolean returning, long now) {
+    returned = returning;
     Route former = home;
     home = route;
     sender.restart(probeAnswer);
@@ -284,22 +362,34 @@ public final class Uplink implements Connection.Listener {
     events.count("connections_lost", route.heard ? 1 : 0);
     route.disconnect();
     route.failures++;
-    int pause = Math.min(STANDBY_STATUS_MS, 100 * route.failures);
+    int pause = Math.min(REDIAL_MS, 100 * route.failures);
     route.retryAtMs = now + pause / 2 + random.nextInt(pause);
     home = route == home ? null : home;
   }
 
+  private SwitchStatus.Builder statusFor(Route route) {
+    return owner
+        .status()
+        .setHome(route == home)
+        .setReturning(returned)
+        .setBackfillBytes(sender.uncreditedBytes());
+  }
+
   private void sendStatus(Route route, boolean probe, long now) {
-    SwitchStatus.Builder status = owner.status().setHome(route == home).setProbe(probe);
-    status.setBackfillBytes(sender.uncreditedBytes());
+    SwitchStatus status = statusFor(route).setProbe(probe).build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);
       route.statusSentMs = now;
-      route.probePending |= probe;
-      route.probedMs = probe ? now : route.probedMs;
+      route.status = status;
+      if (probe) {
+        route.probePending = true;
+        route.probedMs = now;
+        route.expectBy(now + TimeBudget.SWITCH_HEARTBEAT_MS);
+      }
     } else {
-      route.statusSentMs = now - STANDBY_STATUS_MS;
+      // It is then due again at once.
+      route.status = SwitchStatus.getDefaultInstance();
     }
   }
 

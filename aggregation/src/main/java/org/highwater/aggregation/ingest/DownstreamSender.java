@@ -3,10 +3,12 @@ package org.highwater.aggregation.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.Contribution;
@@ -20,6 +22,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
+import org.highwater.wire.message.SamplingLevel;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 
@@ -28,8 +31,7 @@ import org.highwater.wire.message.Tuning;
  * finalized.
  */
 final class DownstreamSender {
-  private static final int STANDBY_INTERVAL_MS = 1_000;
-  private static final int QUIET_TUNING_INTERVAL_MS = 700;
+
   private static final int LATE_TUNING_STEP_MS = 1_000;
 
   private final PeerMesh mesh;
@@ -39,15 +41,13 @@ final class DownstreamSender {
   private final Tuner tuner;
   private final TimeBudget budget;
   private final BackfillRateLimiter backfill;
-  private final PlanSender plan = new PlanSender();
+  private final PlanSender plan;
+  private final DownstreamSchedule schedule;
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
   private List<String> coordinators = List.of();
   private ByteString tuning = ByteString.EMPTY;
-  private boolean hasLevels;
-  private boolean planChanged;
-  private boolean wasServing;
-  private boolean wasPaced;
-  private List<String> excluded = List.of();
+  private List<SamplingLevel> levels = List.of();
+  private Set<BigInteger> revokedSerials = Set.of();
 
   DownstreamSender(
       PeerMesh mesh,
@@ -56,7 +56,10 @@ final class DownstreamSender {
       EpochWatermark watermark,
       Tuner tuner,
       TimeBudget budget,
-      long nowMs) {
+      PlanSender plan,
+      DownstreamSchedule schedule) {
+    this.plan = plan;
+    this.schedule = schedule;
     backfill = new BackfillRateLimiter(budget);
     this.mesh = mesh;
     this.store = store;
@@ -66,16 +69,23 @@ final class DownstreamSender {
     this.budget = budget;
   }
 
-  void setCatalog(Catalog next) {
+  void setCatalog(Catalog next, long now) {
     plan.set(next);
-    planChanged = true;
+    schedule.onNewPlan();
     List<String> addresses = next.aggregators().stream().map(Member::switchAddress).toList();
+    if (!addresses.equals(coordinators) || !next.revokedSerials().equals(revokedSerials)) {
+      schedule.onNewsForAll(now);
+    }
+    revokedSerials = next.revokedSerials();
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
 
-  void setTuning(Tuning next) {
+  void setTuning(Tuning next, long now) {
     tuning = next.toByteString();
-    hasLevels = next.getLevelsCount() > 0;
+    if (next.getLevelsCount() > 0 && !next.getLevelsList().equals(levels)) {
+      schedule.onNewsForOwn(now);
+    }
+    levels = next.getLevelsList();
     lateTunings.clear();
   }
 
@@ -88,50 +98,9 @@ final class DownstreamSender {
     plan.advanceWatermark(mesh.time().nowMs());
   }
 
-  /**
-   * Whether the plan or the view has changed since the last call, which can make any switch due.
-   */
-  boolean takeNews() {
-    boolean news =
-        planChanged
-            || wasServing != mesh.keepsSwitches()
-            || wasPaced != mesh.link().isPaced()
-            || excluded != mesh.excludedAddresses();
-    planChanged = false;
-    wasServing = mesh.keepsSwitches();
-    wasPaced = mesh.link().isPaced();
-    excluded = mesh.excludedAddresses();
-    return news;
-  }
-
-  /** The session is not due before this, unless there is news or it sends a status. */
-  long earliestDueMs(SwitchSession session) {
-    return Math.min(session.dueMs, plan.urgentFromMs(session));
-  }
-
-  boolean isDue(SwitchSession session, long now) {
-    return session.status != null && (now >= session.dueMs || isOutOfTurn(session, now));
-  }
-
-  private boolean isOutOfTurn(SwitchSession session, long now) {
-    return now < session.dueMs && (plan.isUrgent(session, now) || hasNewsOfView(session));
-  }
-
-  /** A switch's home need only say whether it serves. Its standbys say when the home does not. */
-  private boolean hasNewsOfView(SwitchSession session) {
-    boolean unheard = !session.isHome() && session.toldExcluded != mesh.excludedAddresses();
-    return session.toldServing != mesh.keepsSwitches()
-        || (unheard && session.toldServing)
-        || (session.isHome() && session.toldPaced != mesh.link().isPaced());
-  }
-
   void speak(SwitchSession session, long now) {
     boolean home = session.isHome();
-    int interval = home ? TimeBudget.SWITCH_HEARTBEAT_MS : STANDBY_INTERVAL_MS;
-    // A message out of turn leaves the turn alone, or a new query would put the whole fleet in
-    // step.
-    long nextMs = now + interval - Math.floorMod(now + 37L * session.device, interval / 5);
-    session.dueMs = isOutOfTurn(session, now) ? Math.min(session.dueMs, nextMs) : nextMs;
+
     boolean serving = mesh.isServing();
     Downstream.Builder news = Downstream.newBuilder();
     plan.addTo(session, serving, serving && mesh.excludedAddresses().isEmpty(), now, news);
@@ -146,16 +115,11 @@ final class DownstreamSender {
     }
     if (serving && home) {
       watermark.describe(session.device, news);
-      if (session.busy
-          || hasLevels
-          || now - session.tunedMs >= QUIET_TUNING_INTERVAL_MS
-          || closeIsNear()) {
-        session.tunedMs = now;
-        news.setTuning(tuningFor(session));
-        tellTime(session, news);
-      }
+      news.setTuning(tuningFor(session));
+      tellTime(session, news);
     }
-    send(session, news);
+    schedule.onSpoken(session, now);
+    send(session, news, now);
   }
 
   private void tellTime(SwitchSession session, Downstream.Builder news) {
@@ -167,12 +131,12 @@ final class DownstreamSender {
   }
 
   /** Acknowledges the session's frames, and tells its credit, out of turn. */
-  void acknowledge(SwitchSession session) {
-    send(session, Downstream.newBuilder());
+  void acknowledge(SwitchSession session, long now) {
+    send(session, Downstream.newBuilder(), now);
   }
 
   /** Tells a switch which of its frames are held here, so that it can move and send the rest. */
-  void answerProbe(SwitchSession session) {
+  void answerProbe(SwitchSession session, long now) {
     Downstream.Builder news = Downstream.newBuilder().setProbed(true);
     if (mesh.isServing()) {
       watermark.describe(session.device, news);
@@ -190,7 +154,7 @@ final class DownstreamSender {
         }
       }
     }
-    send(session, news);
+    send(session, news, now);
   }
 
   private static void addHeld(long epoch, BitSet sequences, Downstream.Builder news) {
@@ -198,7 +162,8 @@ final class DownstreamSender {
     news.addHeld(HeldFrames.newBuilder().setEpoch(epoch).setSequences(bits));
   }
 
-  private void send(SwitchSession session, Downstream.Builder news) {
+  private void send(SwitchSession session, Downstream.Builder news, long now) {
+    news.setNextWithinMs(Math.clamp(session.dueMs - now, 0, Epochs.LENGTH_MS));
     session.unacknowledgedBytes = 0;
     if (!session.toldGreeting.equals(mesh.greeting())) {
       session.toldGreeting = mesh.greeting();
@@ -241,10 +206,5 @@ final class DownstreamSender {
     long reachedMs =
         (now - behindMs) / LATE_TUNING_STEP_MS * LATE_TUNING_STEP_MS + LATE_TUNING_STEP_MS / 2;
     return lateTunings.computeIfAbsent(reachedMs, at -> tuner.lateTuning(at).toByteString());
-  }
-
-  /** The last tuning before the close sets the quanta of most reports. */
-  private boolean closeIsNear() {
-    return Math.floorMod(mesh.time().nowMs(), Epochs.LENGTH_MS) > Epochs.LENGTH_MS - 400;
   }
 }

@@ -21,7 +21,6 @@ import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
 import org.highwater.core.flow.InputSampling;
-import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
@@ -65,6 +64,7 @@ public final class Ingest implements Connection.Listener {
 
   private final Consumer<StatsMessage> recentStats;
   private final Clock clock;
+  private final DownstreamSchedule schedule;
   private final DownstreamSender downstream;
   private final CreditScheduler credits;
   private final MeterRegistry metrics;
@@ -96,9 +96,12 @@ public final class Ingest implements Connection.Listener {
     this.recentStats = recentStats;
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
+    PlanSender plan = new PlanSender();
+    schedule = new DownstreamSchedule(mesh, plan);
     downstream =
-        new DownstreamSender(mesh, store, unjudged, watermark, tuner, budget, clock.monotonicMs());
-    credits = new CreditScheduler(mesh.link(), downstream::acknowledge);
+        new DownstreamSender(mesh, store, unjudged, watermark, tuner, budget, plan, schedule);
+    credits =
+        new CreditScheduler(mesh.link(), to -> downstream.acknowledge(to, clock.monotonicMs()));
     this.metrics = metrics;
     receivedBytes =
         Counter.builder("highwater.ingest.received.bytes")
@@ -111,7 +114,7 @@ public final class Ingest implements Connection.Listener {
         !next.enrolled().equals(catalog.enrolled())
             || !next.revokedSerials().equals(catalog.revokedSerials());
     catalog = next;
-    downstream.setCatalog(next);
+    downstream.setCatalog(next, clock.monotonicMs());
     delivery.setCatalog(next);
     if (admissionChanged) {
       sessions.values().forEach(session -> refuse(session.connection, session.identity));
@@ -142,7 +145,7 @@ public final class Ingest implements Connection.Listener {
   }
 
   public void setTuning(Tuning next) {
-    downstream.setTuning(next);
+    downstream.setTuning(next, clock.monotonicMs());
   }
 
   /**
@@ -155,7 +158,7 @@ public final class Ingest implements Connection.Listener {
   public void tick(boolean merging, int cutoffMs) {
     long now = clock.monotonicMs();
     credits.grant(inOrder, merging, cutoffMs, mesh.time().nowMs(), now);
-    boolean news = downstream.takeNews();
+    boolean news = schedule.takeChanges(now);
     for (int place = 0; place < inOrder.size(); place++) {
       if (news || now >= lookAtMs.getLong(place)) {
         lookAtMs.set(place, lookAt(inOrder.get(place), now));
@@ -167,10 +170,10 @@ public final class Ingest implements Connection.Listener {
   private long lookAt(SwitchSession session, long now) {
     if (now - session.heardMs > DROP_SILENT_MS && mesh.steadyForMs() > DROP_SILENT_MS) {
       session.connection.close();
-    } else if (downstream.isDue(session, now)) {
+    } else if (schedule.isDue(session, now)) {
       downstream.speak(session, now);
     }
-    return downstream.earliestDueMs(session);
+    return schedule.earliestDueMs(session);
   }
 
   /** For each switch that is heard here, its Unix time less this node's monotonic time. */
@@ -182,7 +185,7 @@ public final class Ingest implements Connection.Listener {
     }
     return inOrder.stream()
         .filter(session -> onlyAtHome ? session.isHome() : session.status != null)
-        .filter(session -> now - session.heardMs < TimeBudget.EXPIRY_MS)
+        .filter(session -> session.isHeard(now))
         .mapToLong(session -> session.unixLessMonotonicMs);
   }
 
@@ -204,7 +207,7 @@ public final class Ingest implements Connection.Listener {
     Delivery least = new Delivery(catalog.plan().version(), catalog.plan().version());
     for (SwitchSession session : inOrder) {
       SwitchStatus status = session.status;
-      if (status != null && status.getHome() && now - session.heardMs < TimeBudget.EXPIRY_MS) {
+      if (status != null && status.getHome() && session.isHeard(now)) {
         long planVersion = downstream.confirmedPlanVersion(status);
         long listsVersion =
             status.getListsWantedCount() == 0
@@ -222,7 +225,7 @@ public final class Ingest implements Connection.Listener {
     BitSet connected = new BitSet();
     BitSet keepingUp = new BitSet();
     for (SwitchSession session : inOrder) {
-      if (session.status != null && now - session.heardMs < TimeBudget.EXPIRY_MS) {
+      if (session.status != null && session.isHeard(now)) {
         long behind = session.status.getBehindMs() - session.clockOffsetMs;
         // Only ever set, since clearing a bit searches the set for its last one.
         if (session.isHome() && session.status.getPlanVersion() > 0) {
@@ -297,6 +300,9 @@ public final class Ingest implements Connection.Listener {
       refusals(metrics, "bad_frame").increment();
       throw e;
     }
+    if (sessions.containsKey(connection)) {
+      lookAtMs.set(session.place, Math.min(lookAtMs.getLong(session.place), session.dueMs));
+    }
   }
 
   private void takeFrame(SwitchSession session, byte[] frame) {
@@ -317,10 +323,11 @@ public final class Ingest implements Connection.Listener {
       closed(session.connection);
       return;
     }
+    schedule.onFrame(session, session.heardMs);
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
-      downstream.acknowledge(session);
+      downstream.acknowledge(session, session.heardMs);
     }
   }
 
@@ -351,13 +358,14 @@ public final class Ingest implements Connection.Listener {
     if (message.hasStatus()) {
       takeStatus(session, message.getStatus());
       if (message.getStatus().getProbe()) {
-        downstream.answerProbe(session);
+        downstream.answerProbe(session, session.heardMs);
       }
     }
     if (message.hasCreditRequest()) {
       session.request = message.getCreditRequest();
     }
     if (message.hasProgress()) {
+      schedule.onProgress(session, session.heardMs);
       progressSerials.put(session.device, session.identity.serial());
       tuner.hearSwitch(session.device, message.getProgress());
     }
@@ -368,7 +376,7 @@ public final class Ingest implements Connection.Listener {
         session.toldClockOffsetMs = session.clockOffsetMs;
         session.clockToldMs = session.heardMs;
       }
-      session.busy = message.getStats().getRecords() >= TrafficStats.BUSY_RECORDS;
+
       recentStats.accept(
           withAllowedSampling(session, message.getStats())
               .setDevice(session.device)
@@ -398,7 +406,7 @@ public final class Ingest implements Connection.Listener {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     session.status = status;
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
-    if (news && status.getHome() && due != null) {
+    if (news && status.getHome() && !status.getReturning() && due != null) {
       due.adopt(session.device);
     }
     lookAtMs.set(session.place, Long.MIN_VALUE);

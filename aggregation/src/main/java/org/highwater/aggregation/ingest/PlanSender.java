@@ -110,6 +110,21 @@ final class PlanSender {
     return status.getPlanVersion() >= lastAddedVersion ? plan.version() : status.getPlanVersion();
   }
 
+  /** How long it is until the watermark moves on. */
+  static int untilWatermarkMs(long clusterTimeMs) {
+    return Epochs.LENGTH_MS - Math.floorMod(clusterTimeMs + CLOSED_AHEAD_MS, Epochs.LENGTH_MS);
+  }
+
+  /** Whether the switch has yet to be sent a change, or a watermark whose time has come. */
+  boolean owes(SwitchSession session, long clusterTimeMs) {
+    return session.planVersion < plan.version()
+        || session.planWholeThroughEpoch < Epochs.at(clusterTimeMs + CLOSED_AHEAD_MS);
+  }
+
+  boolean lacksWholePlan(SwitchSession session) {
+    return session.planBaseVersion != plan.baseVersion() || session.planVersion == 0;
+  }
+
   void advanceWatermark(long clusterTimeMs) {
     wholeThroughEpoch = Epochs.at(clusterTimeMs + CLOSED_AHEAD_MS);
   }

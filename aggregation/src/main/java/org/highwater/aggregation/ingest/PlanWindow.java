@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
-import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.SwitchStatus;
 
@@ -13,10 +12,13 @@ import org.highwater.wire.message.SwitchStatus;
  * gets a copy of its own, so a large plan for a large fleet is gigabytes.
  */
 final class PlanWindow {
-  /** A status comes every 400 ms, so this carries over 160 MB a second: half of a usual link. */
+  /**
+   * A switch confirms a plan to its home within 400 ms, so this carries over 160 MB a second: half
+   * of a usual link.
+   */
   static final int BYTES = 64 << 20;
 
-  /** A switch that has stopped holds up others no longer. A standby's status takes 1.5 s. */
+  /** A switch that has stopped holds up others no longer. */
   private static final int GIVE_UP_MS = 2_000;
 
   private record Sent(SwitchSession session, long baseVersion, long version, int bytes, long atMs) {
@@ -28,7 +30,7 @@ final class PlanWindow {
     }
 
     boolean isStillRead(long now) {
-      return !isConfirmed() && !isSilent(session, now) && session.planBaseVersion == baseVersion;
+      return !isConfirmed() && session.isHeard(now) && session.planBaseVersion == baseVersion;
     }
   }
 
@@ -46,7 +48,7 @@ final class PlanWindow {
 
   /** A silent switch is unlikely to read, so what is sent to it stays until it is dropped. */
   boolean hasRoomFor(SwitchSession session, long now) {
-    int limit = isSilent(session, now) ? BYTES / 8 : BYTES;
+    int limit = !session.isHeard(now) ? BYTES / 8 : BYTES;
     while (!unconfirmed.isEmpty() && now - unconfirmed.peek().atMs() > GIVE_UP_MS) {
       Sent overdue = unconfirmed.poll();
       bytes -= overdue.bytes();
@@ -66,10 +68,6 @@ final class PlanWindow {
       slowBytes = slow.values().stream().mapToLong(Sent::bytes).sum();
     }
     return bytes < limit && bytes + slowBytes < 2L * BYTES;
-  }
-
-  private static boolean isSilent(SwitchSession session, long now) {
-    return now - session.heardMs > TimeBudget.EXPIRY_MS;
   }
 
   void add(SwitchSession session, PlanUpdate update, long now) {

@@ -1,6 +1,8 @@
 package org.highwater.aggregation.ingest;
 
 import java.util.List;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.CreditRequest;
@@ -34,7 +36,12 @@ final class SwitchSession {
   long toldClockOffsetMs;
 
   long clockToldMs = Long.MIN_VALUE / 2;
+
+  /** When it was last spoken to, when it is to be next, and when its progress is to be answered. */
+  long spokeMs = Long.MIN_VALUE / 2;
+
   long dueMs;
+  long tuningDueMs = Long.MIN_VALUE;
   long planVersion;
   long planBaseVersion;
   long planWholeThroughEpoch;
@@ -46,9 +53,8 @@ final class SwitchSession {
   boolean wantsNewList;
   long newQueryMs = Long.MIN_VALUE / 2;
   List<String> toldCoordinators = List.of();
-  long tunedMs = Long.MIN_VALUE / 2;
+
   long answeredMs = Long.MIN_VALUE / 2;
-  boolean busy;
 
   /**
    * Its latest request for credit, all that it has been given, and when its uplink has used that.
@@ -76,6 +82,16 @@ final class SwitchSession {
     device = identity.switchId();
     heardMs = nowMs;
     dueMs = nowMs;
+  }
+
+  void dueBy(long atMs) {
+    dueMs = Math.min(dueMs, atMs);
+  }
+
+  /** Whether it has spoken as lately as a working switch would have. */
+  boolean isHeard(long nowMs) {
+    int intervalMs = isHome() ? TimeBudget.HOME_STATUS_MS : Epochs.LENGTH_MS;
+    return nowMs - heardMs < intervalMs + TimeBudget.SILENCE_MS;
   }
 
   boolean isHome() {

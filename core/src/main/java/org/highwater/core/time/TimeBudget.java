@@ -27,8 +27,17 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** Between two coordinators. */
   public static final int HEARTBEAT_MS = 40;
 
-  /** A home speaks to each of its switches at least this often. */
+  /** A home speaks this often to a switch that is waiting for something, such as its plan. */
   public static final int SWITCH_HEARTBEAT_MS = 250;
+
+  /**
+   * A home answers a frame or a progress message within this. By then the progress has gone round
+   * the coordinators, so one message acknowledges the one and brings the tuning for the other.
+   */
+  public static final int ANSWER_MS = 350;
+
+  /** A switch sends its home a status at least this often, and a standby one in each epoch. */
+  public static final int HOME_STATUS_MS = Epochs.LENGTH_MS / 2;
 
   /** A pause shorter than this, such as a garbage collection, is no failure. */
   public static final int PAUSE_TOLERANCE_MS = 200;
