@@ -56,6 +56,7 @@ final class Route {
 
   long probedMs;
 
+  private long wokeMs = Long.MIN_VALUE;
   long neededMs;
   long retryAtMs = Long.MIN_VALUE;
   int failures;
@@ -85,7 +86,7 @@ final class Route {
 
   /** One that the switch has lately had to leave is no better than a slow home. */
   boolean mayRelieve(long nowMs) {
-    return serving && hasRoom && nowMs - healthySinceMs > TimeBudget.HOLD_DOWN_MS;
+    return serving && hasRoom && !congested && nowMs - healthySinceMs > TimeBudget.HOLD_DOWN_MS;
   }
 
   void expectBy(long atMs) {
@@ -140,9 +141,23 @@ final class Route {
     return connection != null && !heard && failures == 0 && nowMs - dialedMs < GIVE_UP_MS;
   }
 
-  boolean hasTimedOut(long nowMs) {
+  /**
+   * A coordinator may be heard though it hears nothing, so what it has been asked counts too.
+   *
+   * @param framesWaitingSinceMs since when it has acknowledged nothing that it owes
+   */
+  boolean hasTimedOut(long framesWaitingSinceMs, long nowMs) {
+    long askedMs = Math.min(framesWaitingSinceMs, probePending ? probedMs : Long.MAX_VALUE);
+    long dueMs = congested ? expectedMs : Math.min(expectedMs, Math.max(askedMs, wokeMs));
     return connection != null
-        && (heard ? nowMs - expectedMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
+        && (heard ? nowMs - dueMs > GIVE_UP_MS : nowMs - dialedMs > FIRST_WORD_MS);
+  }
+
+  /** The switch stood still, so the silence until now was its own. */
+  void ignoreSilenceUntil(long nowMs) {
+    heardMs = nowMs;
+    wokeMs = nowMs;
+    expectedMs = Math.max(expectedMs, nowMs + TimeBudget.SWITCH_HEARTBEAT_MS);
   }
 
   void disconnect() {

@@ -160,10 +160,7 @@ public final class Uplink implements Connection.Listener {
     if (now - polledMs > TimeBudget.SILENCE_MS) {
       // This switch stood still, so the silence was not the coordinators'.
       events.count("stalls");
-      for (Route route : routes) {
-        route.heardMs = now;
-        route.expectedMs = Math.max(route.expectedMs, now + TimeBudget.SWITCH_HEARTBEAT_MS);
-      }
+      routes.forEach(route -> route.ignoreSilenceUntil(now));
       cluster.ignoreSilenceUntil(now);
     }
     cluster.moveIfDue(now).ifPresent(this::changeCluster);
@@ -227,7 +224,7 @@ public final class Uplink implements Connection.Listener {
         route.disconnect();
         continue;
       }
-      if (route.hasTimedOut(now)) {
+      if (route.hasTimedOut(route == home ? sender.waitingSinceMs() : Long.MAX_VALUE, now)) {
         lose(route, now);
       } else if (route.connection != null && pacer.mustEnd(route.connection, now)) {
         events.count("connections_reset_at_budget");
@@ -271,7 +268,8 @@ public final class Uplink implements Connection.Listener {
     int lastMs = Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS - StatusSchedule.SHORTEST_MS;
     long sinceTurnMs =
         sinceCloseMs() - budget.cutoffMs() - (long) (turn * (lastMs - budget.cutoffMs()));
-    return isUnsettled(now)
+    return now - startedMs < TimeBudget.HOLD_DOWN_MS
+        || (home != null && home.storing)
         || route.failures == 1
         || (sinceTurnMs >= 0 && sinceTurnMs < StatusSchedule.SHORTEST_MS);
   }
@@ -304,6 +302,7 @@ public final class Uplink implements Connection.Listener {
   private boolean isPreferred(Route route, long now) {
     boolean isTime =
         sealedMs - route.healthySinceMs > TimeBudget.HOLD_DOWN_MS + turn * RETURN_SPREAD_MS
+            && (route.hasRoom || !route.congested)
             // By then the seal has been copied.
             && now - sealedMs > budget.roundTripMs() + TimeBudget.HEARTBEAT_MS
             && sinceCloseMs() < Epochs.LENGTH_MS - TimeBudget.UPLINK_WINDOW_MS;

@@ -141,7 +141,7 @@ class UplinkTest implements Uplink.Owner {
 
   @Override
   public SwitchStatus.Builder status() {
-    return SwitchStatus.newBuilder();
+    return SwitchStatus.newBuilder().setUnixMs(nowMs);
   }
 
   @Override

@@ -322,12 +322,9 @@ public final class PeerMesh implements Connection.Listener {
     return isServing() || (copies.isAggregator() && detector.isSpared(name, clock.monotonicMs()));
   }
 
-  /** Whether it could relieve a slow home, without adding to a shortage. */
+  /** Whether it serves, and has lately been short of nothing itself. */
   public boolean hasRoomForSwitches() {
-    return isServing()
-        && !LoadMonitor.isShortOfAnything(statements.own())
-        && !isOverloaded()
-        && !view().congested();
+    return isServing() && !LoadMonitor.isShortOfAnything(statements.own());
   }
 
   /** Whether links are late because links or processors are short at too many coordinators. */

@@ -65,7 +65,7 @@ final class DownstreamSchedule {
     return any;
   }
 
-  void onFrame(SwitchSession session, long now) {
+  void answerSoon(SwitchSession session, long now) {
     session.dueBy(now + TimeBudget.ANSWER_MS);
   }
 

@@ -79,6 +79,7 @@ public final class Ingest implements Connection.Listener {
 
   private final PlanDelivery delivery = new PlanDelivery();
   private Delivery described = Delivery.NONE;
+  private boolean mayHaveDeliveredMore;
   private Catalog catalog = Catalog.EMPTY;
 
   public Ingest(
@@ -116,6 +117,7 @@ public final class Ingest implements Connection.Listener {
     catalog = next;
     downstream.setCatalog(next, clock.monotonicMs());
     delivery.setCatalog(next);
+    mayHaveDeliveredMore = true;
     if (admissionChanged) {
       sessions.values().forEach(session -> refuse(session.connection, session.identity));
       forgetRevokedProgress();
@@ -195,9 +197,10 @@ public final class Ingest implements Connection.Listener {
 
   /** Whether its switches have confirmed more of the plan since they were last described. */
   public boolean hasDeliveredMore() {
-    if (delivery.isWhole(described)) {
+    if (!mayHaveDeliveredMore || delivery.isWhole(described)) {
       return false;
     }
+    mayHaveDeliveredMore = false;
     Delivery now = confirmed(clock.monotonicMs());
     return now.planVersion() > described.planVersion()
         || now.listsVersion() > described.listsVersion();
@@ -323,7 +326,7 @@ public final class Ingest implements Connection.Listener {
       closed(session.connection);
       return;
     }
-    schedule.onFrame(session, session.heardMs);
+    schedule.answerSoon(session, session.heardMs);
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
@@ -404,6 +407,7 @@ public final class Ingest implements Connection.Listener {
 
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
+    mayHaveDeliveredMore |= status.getHome();
     session.status = status;
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && !status.getReturning() && due != null) {
@@ -416,6 +420,11 @@ public final class Ingest implements Connection.Listener {
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getHome()) {
       tellWrongClock(session);
+      // A live switch whose clock is near the limit needs the promptest readings that it can get.
+      if (status.hasMonotonicMs()
+          && Math.abs(session.clockOffsetMs) > TimeBudget.CLOCK_ERROR_MS / 2) {
+        schedule.answerSoon(session, session.heardMs);
+      }
     }
     // A status may be older than the plan that was last sent, and must not undo that.
     if (!news && status.getPlanBaseVersion() == session.planBaseVersion) {

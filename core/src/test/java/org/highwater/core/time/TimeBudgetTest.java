@@ -39,6 +39,17 @@ class TimeBudgetTest {
   }
 
   @Property
+  void aHomeThatAnswersLateAndPausesIsNotLeft(
+      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
+    assertThat(
+            TimeBudget.ANSWER_MS
+                + TimeBudget.HEARTBEAT_MS
+                + TimeBudget.PAUSE_TOLERANCE_MS
+                + roundTripMs)
+        .isLessThan(TimeBudget.SILENCE_MS);
+  }
+
+  @Property
   void theTimersAreInOrder(@ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
 

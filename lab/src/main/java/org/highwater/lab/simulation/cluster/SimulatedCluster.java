@@ -28,7 +28,7 @@ public final class SimulatedCluster {
    * Any change to the report path does the same, so a test must pass in every variant. It is 0 in
    * the build, so that a failure can be replayed. See journal/simulation.md.
    */
-  private static final int VARIANT = Integer.getInteger("highwater.simulation.variant", 0);
+  private final int variant = Integer.getInteger("highwater.simulation.variant", 0);
 
   public final Scenario scenario;
   public final Timeline timeline;
@@ -96,9 +96,9 @@ public final class SimulatedCluster {
             host -> direction.apply(host).setBytesPerSecond((long) (capacity * ownBytesPerSecond)));
   }
 
-  private static SplittableRandom forDelays(SplittableRandom random) {
+  private SplittableRandom forDelays(SplittableRandom random) {
     SplittableRandom delays = random.split();
-    return VARIANT == 0 ? delays : new SplittableRandom(delays.nextLong() + VARIANT);
+    return variant == 0 ? delays : new SplittableRandom(delays.nextLong() + variant);
   }
 
   public List<Host> coordinatorHosts() {

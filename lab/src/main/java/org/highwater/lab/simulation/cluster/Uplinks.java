@@ -61,6 +61,7 @@ public final class Uplinks implements Network.Tap {
     private long peak;
     private long total;
     private int countersPeak;
+    private long messagesExchanged;
 
     private void add(long nowMs, int bytes) {
       while (!lastSecond.isEmpty() && lastSecond.peek().atMs() < nowMs - 1_000) {
@@ -80,6 +81,11 @@ public final class Uplinks implements Network.Tap {
     @Override
     public long peakBytesPerSecond() {
       return peak;
+    }
+
+    /** Those that it has read, and those of its own that coordinators have. */
+    public long messagesExchanged() {
+      return messagesExchanged;
     }
 
     /** By the switch's own statistics message. */
@@ -132,6 +138,9 @@ public final class Uplinks implements Network.Tap {
 
   @Override
   public void read(Host from, Host to, Connection socket, byte[] part) {
+    if (isSwitch(from) || isSwitch(to)) {
+      of(isSwitch(to) ? to : from).messagesExchanged++;
+    }
     if (isSwitch(from)) {
       arrivedFrom(from).add(timeline.nowMs(), part.length);
     }
