@@ -268,7 +268,7 @@ public final class Meter {
     totals.add(batch, selection);
     sums.count(batch, selection);
     pairs.take(batch, selection);
-    pairs.filters.grow(sumsNeed, shrinkSums);
+    pairs.divideCounters(sumsNeed, shrinkSums);
   }
 
   private void retune() {
@@ -280,13 +280,14 @@ public final class Meter {
 
   private void shrinkSumsTo(int limit) {
     preAggregation.end(rules);
-    sums.shrinkTo(limit);
+    sums.shrinkTo(limit - budget.lent());
   }
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
     pairs.observe(elapsedMs);
     reporter.observe(elapsedMs, backlogBytes);
+    pairs.divideCounters(sumsNeed, shrinkSums);
     retune();
     if (flushesEarly && elapsedMs >= sums.earlyFlushDueMs() && elapsedMs < Epochs.LENGTH_MS) {
       preAggregation.end(rules);

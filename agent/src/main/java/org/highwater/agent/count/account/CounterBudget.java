@@ -18,6 +18,7 @@ public final class CounterBudget {
   private int setAside;
   private int filters;
   private int flows;
+  private int lent;
   private int entries;
   private int peak;
 
@@ -26,6 +27,7 @@ public final class CounterBudget {
     setAside = sampleCounters + fixedCounters(compiled);
     filters = 0;
     flows = 0;
+    lent = 0;
     entries = 0;
     peak = 0;
     check();
@@ -66,7 +68,7 @@ public final class CounterBudget {
 
   /** The most entries that the table may hold. */
   public int entryLimit() {
-    return pool() - filters - flows;
+    return pool() - filters - flows - lent;
   }
 
   /** The table tells its size whenever that has peaked, and after it has shrunk. */
@@ -85,6 +87,20 @@ public final class CounterBudget {
     check();
   }
 
+  public int flows() {
+    return flows;
+  }
+
+  /** Spare counters that sampled pairs wait in, until the table of sums needs them. */
+  public void holdLent(int count) {
+    lent = count;
+    check();
+  }
+
+  public int lent() {
+    return lent;
+  }
+
   public int setAside() {
     return setAside;
   }
@@ -99,7 +115,7 @@ public final class CounterBudget {
   }
 
   private void check() {
-    peak = Math.max(peak, setAside + filters + flows + entries);
+    peak = Math.max(peak, setAside + filters + flows + lent + entries);
     // Tests stop here. A real switch declines the epoch and reports the peak, for all to see.
     assert !isOverrun() : peak + " counters is over the budget";
   }

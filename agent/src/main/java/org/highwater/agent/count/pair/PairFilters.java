@@ -1,5 +1,6 @@
 package org.highwater.agent.count.pair;
 
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
 import org.highwater.agent.count.account.CounterBudget;
@@ -186,29 +187,43 @@ public final class PairFilters {
     return new Need(used, expected, reserved);
   }
 
-  /** Gives a filter that is filling up all that it can have, from counters that the sums had. */
-  public void grow(IntSupplier sumsNeed, IntConsumer shrinkSumsTo) {
-    // Each leaves the others room to grow.
-    int forBloom = limit - exact.counters();
-    int forLossy = (int) (lossyPart * forBloom);
-    grow(lossy, sumsNeed, shrinkSumsTo, forLossy);
-    grow(compact, sumsNeed, shrinkSumsTo, forBloom - forLossy);
-    int inBloom = lossy.counters() + compact.counters();
-    grow(exact, sumsNeed, shrinkSumsTo, inBloom > 0 ? limit / 2 - inBloom : limit);
+  boolean mayGrow(IntSupplier sumsNeed) {
+    return grownSize(lossy, sumsNeed) + grownSize(compact, sumsNeed) + grownSize(exact, sumsNeed)
+        > 0;
   }
 
-  private void grow(PairFilter filter, IntSupplier sumsNeed, IntConsumer shrinkSumsTo, int most) {
-    if (most < filter.leastWorthGrowingTo() || !filter.wantsToGrow()) {
-      return;
+  /** Gives a filter that is filling up all that it can have, from counters that the sums had. */
+  void grow(IntSupplier sumsNeed, IntConsumer shrinkSumsTo) {
+    for (PairFilter filter : List.of(lossy, compact, exact)) {
+      int size = grownSize(filter, sumsNeed);
+      if (size > 0) {
+        shrinkSumsTo.accept(budget.pool() - budget.filters() + filter.counters() - size);
+        filter.grow(size);
+        holdAll();
+      }
+    }
+  }
+
+  /** 0 if it is not to grow now. */
+  private int grownSize(PairFilter filter, IntSupplier sumsNeed) {
+    if (!filter.wantsToGrow()) {
+      return 0;
     }
     int others = budget.filters() - filter.counters();
     int spare = Math.max((int) (part * budget.pool()), budget.pool() - 2 * sumsNeed.getAsInt());
-    int size = Math.min(most, Math.min(limit, spare) - others);
-    if (size >= filter.leastWorthGrowingTo()) {
-      shrinkSumsTo.accept(budget.pool() - others - size);
-      filter.grow(size);
-      holdAll();
+    int size = Math.min(most(filter), Math.min(limit, spare) - others);
+    return size >= filter.leastWorthGrowingTo() ? size : 0;
+  }
+
+  /** Each leaves the others room to grow. */
+  private int most(PairFilter filter) {
+    if (filter == exact) {
+      int inBloom = lossy.counters() + compact.counters();
+      return inBloom > 0 ? limit / 2 - inBloom : limit;
     }
+    int forBloom = limit - exact.counters();
+    int forLossy = (int) (lossyPart * forBloom);
+    return filter == lossy ? forLossy : forBloom - forLossy;
   }
 
   public int countersNeeded() {
