@@ -7,6 +7,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.RadixSort;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.highwater.agent.count.pair;
 
-
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.PairSlot;

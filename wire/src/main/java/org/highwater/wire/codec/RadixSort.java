@@ -1,11 +1,11 @@
-package org.highwater.wire.frame;
+package org.highwater.wire.codec;
 
 import java.util.Arrays;
 
 /**
  * Sorts words a byte at a time. Comparing random keys costs a mispredicted branch at every turn.
  */
-final class RadixSort {
+public final class RadixSort {
   /** Fewer words do not repay the passes over the counts. */
   private static final int MIN_WORDS = 96;
 
@@ -13,7 +13,7 @@ final class RadixSort {
   private long[] spare = {};
 
   /** By bits {@code [lowBit, endBit)}, a whole number of bytes. The words have none above those. */
-  void sort(long[] words, int from, int to, int lowBit, int endBit) {
+  public void sort(long[] words, int from, int to, int lowBit, int endBit) {
     int count = to - from;
     if (count < MIN_WORDS) {
       Arrays.sort(words, from, to);
