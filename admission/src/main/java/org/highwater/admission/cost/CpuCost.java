@@ -119,10 +119,11 @@ public final class CpuCost {
     load.serialMicros[at] += (helpers > 0 ? SERIAL_SHARING : 1) * serialNs / 1e3;
   }
 
-  /** The labels that these queries need of every record. */
-  static Set<KeyPart> labelsOf(Stream<Query> queries) {
-    return queries
-        .flatMap(query -> query.effectiveFilter().lists().stream())
+  /** The labels that measurements with these filters need of every record. */
+  static Set<KeyPart> labelsOf(Stream<Filter> filters) {
+    return filters
+        .filter(filter -> !filter.lists().isEmpty())
+        .flatMap(filter -> filter.lists().stream())
         .map(ListCondition::part)
         .collect(Collectors.toSet());
   }

@@ -75,6 +75,8 @@ public final class Reservations {
   private final CostModel model;
   private final FilteredTrafficCache filteredTraffic;
   private final Map<Long, List<PlannedQuery>> byMeasurement;
+  private final int queries;
+  private final Reservation largest;
   private final EveryRecord everyRecord;
   private final ReservedCapacity modelledPromised;
   private final ReservedCapacity modelledHeld;
@@ -100,6 +102,9 @@ public final class Reservations {
     this.snapshot = filteredTraffic.snapshot;
     this.plan = plan;
     this.byMeasurement = byMeasurement;
+    List<PlannedQuery> standing = plan.standing();
+    queries = standing.size();
+    largest = standing.stream().map(each -> each.envelope().reserved()).reduce(Reservation.UNKNOWN, Reservation::max);
     this.everyRecord = everyRecord;
     this.modelledPromised = modelledPromised;
     this.modelledHeld = modelledHeld;
@@ -221,15 +226,12 @@ public final class Reservations {
   }
 
   public int queries() {
-    return byMeasurement.values().stream().mapToInt(List::size).sum();
+    return queries;
   }
 
   /** The most of each budget that any standing query has reserved. */
   public Reservation largest() {
-    return byMeasurement.values().stream()
-        .flatMap(List::stream)
-        .map(each -> each.envelope().reserved())
-        .reduce(Reservation.UNKNOWN, Reservation::max);
+    return largest;
   }
 
   public int measurements() {
@@ -242,7 +244,7 @@ public final class Reservations {
    */
   public SwitchLoads addedForEveryRecord(Query query) {
     Set<KeyPart> labels = new HashSet<>(everyRecord.labels());
-    labels.addAll(CpuCost.labelsOf(Stream.of(query)));
+    labels.addAll(CpuCost.labelsOf(Stream.of(query.effectiveFilter())));
     return new EveryRecord(labels, Math.max(everyRecord.growth(), snapshot.growth))
         .load(snapshot)
         .add(everyRecord.load(snapshot), -1);
@@ -253,7 +255,7 @@ public final class Reservations {
   }
 
   private static Set<KeyPart> labelsOf(Map<Long, List<PlannedQuery>> byMeasurement) {
-    return CpuCost.labelsOf(byMeasurement.values().stream().map(sharing -> sharing.get(0).query()));
+    return CpuCost.labelsOf(byMeasurement.values().stream().map(sharing -> sharing.get(0).measurement().filter()));
   }
 
   public FilteredTraffic matching(Measurement measurement) {

@@ -49,10 +49,10 @@ public final class Admission implements AutoCloseable {
   private static final int POLL_MS = 100;
 
   /**
-   * Reading a large fleet's statistics takes milliseconds. While they are complete, it is done only
-   * so often as to take a fiftieth of a core, and at least once a second.
+   * Reading a large fleet's statistics takes milliseconds. While they are complete, it is followed by
+   * a millisecond's rest for every so many switches, up to a second.
    */
-  private static final int POLL_REST_TIMES_WORK = 50;
+  private static final int SWITCHES_A_MS_OF_REST = 3;
 
   private static final int MAX_POLL_REST_MS = 1_000;
 
@@ -66,14 +66,13 @@ public final class Admission implements AutoCloseable {
       Executors.newScheduledThreadPool(2, new DefaultThreadFactory("admission", true));
 
   private final StatsCoverage coverage = new StatsCoverage();
+  private final SnapshotTrust trust = new SnapshotTrust(Clock.SYSTEM::monotonicMs);
   private final RefreshSchedule schedule = new RefreshSchedule();
 
   private volatile Map<Integer, String> implausible = Map.of();
   private long pollAtMs = Long.MIN_VALUE;
   private long readRatesAtMs = Long.MIN_VALUE;
 
-  /** Monotonic. Guarded by this. */
-  private long trustedUntilMs = Long.MIN_VALUE;
 
   private Admission(
       AdmissionPolicy policy, DeviceSet trustedSwitches, Fleet fleet, Supplier<Catalog> catalog) {
@@ -96,29 +95,13 @@ public final class Admission implements AutoCloseable {
   }
 
   /** Whether the snapshot is fresh and whole, which a verdict needs if it is to mean anything. */
-  public synchronized boolean hasSnapshot() {
-    return nowMs() <= trustedUntilMs;
+  public boolean hasSnapshot() {
+    return trust.holds();
   }
 
   /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
-  public synchronized boolean awaitSnapshot() {
-    long deadlineMs = nowMs() + StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
-    try {
-      for (long now = nowMs(); now > trustedUntilMs && now < deadlineMs; now = nowMs()) {
-        wait(deadlineMs - now);
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    return hasSnapshot();
-  }
-
-  /**
-   * A copy with the present traffic and no threads, to assess a batch's queries beside one another.
-   * The plans that it is shown reach no other caller.
-   */
-  public Admission forBatch(Catalog start) {
-    return new Admission(policy.fork(start), trustedSwitches, fleet, catalog);
+  public boolean awaitSnapshot() {
+    return trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
@@ -184,6 +167,9 @@ public final class Admission implements AutoCloseable {
       return;
     }
     try {
+      if (trust.beginLook()) {
+        schedule.forget();
+      }
       fleet.setMergeCapacity(policy.mergeCapacity(catalog.get()));
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       if (whole.isPresent()) {
@@ -191,9 +177,9 @@ public final class Admission implements AutoCloseable {
         schedule.noteSampling(whole.get());
         pollAtMs = restedAtMs(startMs);
         refreshIfDue(whole.get(), weight);
-        trustUntil(nowMs() + StatsCoverage.TRUSTED_MS);
+        trust.renew();
       } else if (coverage.lacksSwitches()) {
-        trustUntil(Long.MIN_VALUE);
+        trust.withdraw();
         schedule.forget();
       }
     } catch (RuntimeException e) {
@@ -202,6 +188,7 @@ public final class Admission implements AutoCloseable {
   }
 
   private void readRates() {
+    trust.tick();
     long startMs = nowMs();
     if (startMs < readRatesAtMs) {
       return;
@@ -216,8 +203,8 @@ public final class Admission implements AutoCloseable {
     }
   }
 
-  private static long restedAtMs(long startMs) {
-    return startMs + Math.min(MAX_POLL_REST_MS, POLL_REST_TIMES_WORK * (nowMs() - startMs));
+  private long restedAtMs(long startMs) {
+    return startMs + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / SWITCHES_A_MS_OF_REST);
   }
 
   private List<TrafficStats> believed(List<TrafficStats> recentStats) {
@@ -249,11 +236,6 @@ public final class Admission implements AutoCloseable {
     Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(recentStats.size());
     recentStats.forEach(stats -> peaks.mergeLong(stats.device(), stats.flows(), Math::max));
     return peaks.values().longStream().asDoubleStream().sum();
-  }
-
-  private synchronized void trustUntil(long monotonicMs) {
-    trustedUntilMs = monotonicMs;
-    notifyAll();
   }
 
   private static long nowMs() {

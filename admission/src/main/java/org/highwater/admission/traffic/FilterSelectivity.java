@@ -1,11 +1,14 @@
 package org.highwater.admission.traffic;
 
+import java.util.Arrays;
+
 /**
  * The part of each switch's traffic that a filter matches, from a few sampled rows a switch.
  *
  * <p>One hit in eight rows means little if the filter hits everywhere at random, and much if all
  * its hits are at the same few switches. So each switch's rate is drawn towards the network's, by
- * as much as the hits' scatter warrants (the method of moments for a beta-binomial).
+ * as much as the hits' scatter warrants (the method of moments for a beta-binomial). Switches
+ * without a hit are estimated a place at a time, so the work does not grow with the fleet.
  */
 final class FilterSelectivity {
   /** A filter that no row matches is taken to have just missed this many. */
@@ -14,37 +17,87 @@ final class FilterSelectivity {
   /** With no sample at all, a filter is taken to match this much. */
   private static final double UNSAMPLED_RATE = 0.002;
 
-  private FilterSelectivity() {}
+  /**
+   * How many records or flows match, by place.
+   *
+   * @param highest at any one of its switches
+   * @param error the relative standard error of the network's total; 0 if switches have counted it
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Matches(double[] highest, double[] sums, double error) {}
+
+  private final TrafficSample sample;
+  private final SwitchGroups groups;
+
+  /** By place, the mean of its switches' rows. */
+  private final double[] rowsEach;
+
+  private final double pairsOfRows;
+
+  FilterSelectivity(TrafficSample sample, SwitchGroups groups) {
+    this.sample = sample;
+    this.groups = groups;
+    rowsEach = groups.sums(Arrays.stream(sample.rowsAt).asDoubleStream().toArray());
+    for (int place = 0; place < rowsEach.length; place++) {
+      rowsEach[place] /= groups.members[place].length;
+    }
+    pairsOfRows = Arrays.stream(sample.rowsAt).mapToDouble(rows -> rows * (rows - 1.0)).sum();
+  }
 
   /**
-   * @param population how many records or flows each switch's rows were drawn from
-   * @return how many of them match, at each switch
+   * @param rows those that match, in order
+   * @param population the records or flows that each switch's rows were drawn from
    */
-  static double[] of(TrafficSample sample, int[] rows, double[] population) {
-    double[] hits = new double[population.length];
-    for (int row : rows) {
-      hits[sample.switchOf[row]]++;
-    }
+  Matches of(int[] rows, SwitchFigure population) {
     int size = sample.size;
     double rate = size == 0 ? UNSAMPLED_RATE : Math.min(1, (rows.length + UNSEEN_HITS) / size);
-    double priorWeight = priorWeight(hits, sample.rowsAt, rate);
-    double[] matched = new double[population.length];
-    for (int at = 0; at < matched.length; at++) {
-      matched[at] =
-          population[at] * (hits[at] + priorWeight * rate) / (sample.rowsAt[at] + priorWeight);
+    double priorWeight = priorWeight(rows, rate);
+    double[] highest = new double[rowsEach.length];
+    double[] sums = new double[rowsEach.length];
+    for (int place = 0; place < highest.length; place++) {
+      double withoutHits = priorWeight * rate / (rowsEach[place] + priorWeight);
+      highest[place] = population.highest[place] * withoutHits;
+      sums[place] = population.sums[place] * withoutHits;
     }
-    return matched;
+    for (int first = 0, hits; first < rows.length; first += hits) {
+      hits = hitsFrom(rows, first);
+      int at = sample.switchOf[rows[first]];
+      int place = groups.placeOf[at];
+      double aRow = population.bySwitch[at] / (sample.rowsAt[at] + priorWeight);
+      highest[place] = Math.max(highest[place], aRow * (hits + priorWeight * rate));
+      sums[place] += aRow * hits;
+    }
+    return new Matches(highest, sums, relativeError(sums, population));
+  }
+
+  /** How many of the rows from this one on are of its switch. */
+  private int hitsFrom(int[] rows, int first) {
+    int end = first + 1;
+    while (end < rows.length && sample.switchOf[rows[end]] == sample.switchOf[rows[first]]) {
+      end++;
+    }
+    return end - first;
   }
 
   /** The weight of the network's rate, in rows. */
-  private static double priorWeight(double[] hits, int[] rowsAt, double rate) {
+  private double priorWeight(int[] rows, double rate) {
     double pairsOfHits = 0;
-    double pairsOfRows = 0;
-    for (int at = 0; at < hits.length; at++) {
-      pairsOfHits += hits[at] * (hits[at] - 1);
-      pairsOfRows += (double) rowsAt[at] * (rowsAt[at] - 1);
+    for (int first = 0, hits; first < rows.length; first += hits) {
+      hits = hitsFrom(rows, first);
+      pairsOfHits += hits * (hits - 1.0);
     }
     double correlation = (pairsOfHits / pairsOfRows - rate * rate) / (rate * (1 - rate));
     return correlation > 1e-6 ? Math.max(0.01, 1 / correlation - 1) : 1e6;
+  }
+
+  /** A row stands for many records at a busy switch, and for few at a light one. */
+  private double relativeError(double[] sums, SwitchFigure population) {
+    double sum = 0;
+    double variance = 0;
+    for (int place = 0; place < sums.length; place++) {
+      sum += sums[place];
+      variance += rowsEach[place] == 0 ? 0 : sums[place] * population.highest[place] / rowsEach[place];
+    }
+    return sum > 0 ? Math.sqrt(variance) / sum : 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.admission.traffic;
 
+import org.highwater.admission.traffic.FilterSelectivity.Matches;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -122,16 +123,15 @@ public final class FilteredTraffic {
     Filter filter = measurement.filter();
     boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
     TrafficSample sample = distinct ? snapshot.flowSample : snapshot.recordSample;
-    double[] population = distinct ? snapshot.switchFlows : snapshot.switchRecords;
+    SwitchFigure population = snapshot.onlyAt(filter, distinct ? snapshot.switchFlows : snapshot.switchRecords);
     int[] rows = sample.select(filter, lists);
     this.rows = rows.length;
     matchingRows = unfiltered ? null : rows;
     seen = (rows.length > 0 || unfiltered) && snapshot.switchesIn(filter) > 0;
-    double[] switchDraws =
-        snapshot.onlyAt(
-            filter, unfiltered ? population : FilterSelectivity.of(sample, rows, population));
-    draws = snapshot.groups.highest(switchDraws);
-    error = unfiltered ? 0 : relativeError(switchDraws, population, sample.rowsAt);
+    FilterSelectivity selectivity = distinct ? snapshot.flowSelectivity : snapshot.recordSelectivity;
+    Matches matches = unfiltered ? new Matches(population.highest, population.sums, 0) : selectivity.of(rows, population);
+    draws = matches.highest();
+    error = matches.error();
     shortFlowFactor =
         distinct || unfiltered
             ? 1
@@ -154,7 +154,7 @@ public final class FilteredTraffic {
         new KeyFields(measurement.key(), lists, snapshot.switchesIn(filter)).domainWithin(filter);
     floodPacket = measurement.measure().kind() == Measure.Kind.BYTES ? FLOOD_PACKET_BYTES : 1;
     distinctAt = key.isAddressesOnly() ? snapshot.addressPairs : snapshot.flows;
-    double[] drawSums = snapshot.groups.sums(switchDraws);
+    double[] drawSums = matches.sums();
     multiplicity = new double[draws.length];
     Arrays.setAll(multiplicity, at -> draws[at] > 0 ? drawSums[at] / draws[at] : 1);
     if (distinct) {
@@ -173,15 +173,13 @@ public final class FilteredTraffic {
     } else {
       boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
-      double[] switchWhole = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
-      whole = snapshot.groups.highest(switchWhole);
-      wholeSums = snapshot.groups.sums(switchWhole);
-      double[] switchMass =
-          unfiltered
-              ? snapshot.onlyAt(filter, switchWhole)
-              : volumes(switchDraws, switchWhole, meanWeight(snapshot, rows, inBytes));
-      mass = snapshot.groups.highest(switchMass);
-      massSums = snapshot.groups.sums(switchMass);
+      SwitchFigure everywhere = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
+      whole = everywhere.highest;
+      wholeSums = everywhere.sums;
+      SwitchFigure included = snapshot.onlyAt(filter, everywhere);
+      double meanWeight = unfiltered ? 0 : meanWeight(snapshot, rows, inBytes);
+      mass = unfiltered ? included.highest : volumes(draws, included.highest, meanWeight);
+      massSums = unfiltered ? included.sums : volumes(drawSums, included.sums, meanWeight);
     }
     double sum = 0;
     double wholeSum = 0;
@@ -258,17 +256,6 @@ public final class FilteredTraffic {
   private static double shortFlowFactor(TrafficSnapshot snapshot, int flowRows, int recordRows) {
     double ofFlows = (flowRows - 2 * Math.sqrt(flowRows)) / Math.max(1, snapshot.flowSample.size);
     return Math.max(1, ofFlows * snapshot.recordSample.size / (recordRows + 1));
-  }
-
-  /** A row stands for many records at a busy switch, and for few at a light one. */
-  private static double relativeError(double[] draws, double[] population, int[] rowsAt) {
-    double sum = 0;
-    double variance = 0;
-    for (int at = 0; at < draws.length; at++) {
-      sum += draws[at];
-      variance += rowsAt[at] == 0 ? 0 : draws[at] * population[at] / rowsAt[at];
-    }
-    return sum > 0 ? Math.sqrt(variance) / sum : 0;
   }
 
   /** The highest of thousands of Poisson counts with this mean is seldom more. */

@@ -14,8 +14,8 @@ public final class RefreshSchedule {
   /** A snapshot has each switch's last three epochs, so none goes unseen. */
   private static final int MAX_ROUNDS_APART = 3;
 
-  /** Routine refreshes aim at a sixteenth of a core. */
-  private static final int ROUTINE_REST_TIMES_WORK = 15;
+  /** Routine refreshes aim at a fortieth of a core. */
+  private static final int ROUTINE_REST_TIMES_WORK = 40;
 
   /** Traffic that has changed by this part is not left waiting for a routine refresh. */
   private static final double NOTABLE_CHANGE = 0.2;

@@ -15,7 +15,7 @@ import org.highwater.core.time.Epochs;
  * silent stays in it with its last ones, since its traffic is likely to return.
  */
 public final class StatsCoverage {
-  /** A complete view is trusted for so long, through a pause or a cut. */
+  /** A complete view is trusted for so long, while this coordinator is cut off. */
   public static final int TRUSTED_MS = 15_000;
 
   /** After a start or a long silence, switches that are alive have connected by then. */
@@ -27,6 +27,15 @@ public final class StatsCoverage {
    */
   public static final int STATS_TIMEOUT_MS = 6_500;
 
+  /**
+   * A storm shows halfway through its first epoch. So a coordinator that was out of touch for less
+   * than this has heard of any storm whose first epoch has closed.
+   */
+  public static final int GAP_MS = 2_000;
+
+  /** After a longer gap, the last closed epoch's statistics are waited for so long. */
+  static final int CATCH_UP_MS = 1_500;
+
   /** A few switches that join or lag do not hold up admission for all the others. */
   private static final double NEGLIGIBLE_PART = 0.1;
 
@@ -34,6 +43,7 @@ public final class StatsCoverage {
   private boolean listening;
   private long listeningSinceMs;
   private long inTouchMs;
+  private long catchUpUntilMs = Long.MIN_VALUE;
   private boolean wasWhole;
 
   /**
@@ -54,6 +64,8 @@ public final class StatsCoverage {
       listeningSinceMs = nowMs;
       awaitedSinceMs.clear();
       wasWhole = false;
+    } else if (nowMs - inTouchMs > GAP_MS) {
+      catchUpUntilMs = nowMs + CATCH_UP_MS;
     }
     inTouchMs = nowMs;
     long epoch = Epochs.at(fleet.clusterTimeMs());
@@ -68,12 +80,34 @@ public final class StatsCoverage {
       estimated.forEach(one -> known.set(one.device()));
     }
     wasWhole = isWhole(fleet.devices(), known, nowMs);
-    return wasWhole ? Optional.of(estimated) : Optional.empty();
+    if (isCatchingUp() && hasCaughtUp(held, epoch)) {
+      catchUpUntilMs = Long.MIN_VALUE;
+    }
+    return lacksSwitches() ? Optional.empty() : Optional.of(estimated);
+  }
+
+  private boolean isCatchingUp() {
+    return inTouchMs < catchUpUntilMs;
+  }
+
+  /** Whether nearly all switches that report promptly have told of the last closed epoch. */
+  private static boolean hasCaughtUp(List<TrafficStats> held, long epoch) {
+    BitSet prompt = new BitSet();
+    BitSet current = new BitSet();
+    for (TrafficStats stats : held) {
+      if (stats.isFreshIn(epoch) && stats.input().delayMs() < Epochs.LENGTH_MS) {
+        prompt.set(stats.device());
+        if (stats.epoch() >= epoch - 1) {
+          current.set(stats.device());
+        }
+      }
+    }
+    return current.cardinality() >= (1 - NEGLIGIBLE_PART) * prompt.cardinality();
   }
 
   /** Whether the view is known to be partial, as opposed to merely out of touch for now. */
   public boolean lacksSwitches() {
-    return !wasWhole;
+    return !wasWhole || isCatchingUp();
   }
 
   private boolean isWhole(List<Fleet.Device> devices, BitSet known, long nowMs) {

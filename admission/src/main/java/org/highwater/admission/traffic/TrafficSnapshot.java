@@ -61,18 +61,18 @@ public final class TrafficSnapshot {
 
   final SwitchGroups groups;
 
-  /** These four are indexed by switch, as are the samples. */
-  final double[] switchRecords;
-
-  final double[] switchPackets;
-  final double[] switchBytes;
-  final double[] switchFlows;
+  final SwitchFigure switchRecords;
+  final SwitchFigure switchPackets;
+  final SwitchFigure switchBytes;
+  final SwitchFigure switchFlows;
 
   private final List<SwitchPeaks> peaks;
 
   final TrafficSample recordSample;
 
   final TrafficSample flowSample;
+  final FilterSelectivity recordSelectivity;
+  final FilterSelectivity flowSelectivity;
 
   /**
    * A switch's own count of its address pairs, over what the flow sample makes of them; at least 1.
@@ -109,9 +109,9 @@ public final class TrafficSnapshot {
     switchPackets = bySwitch(SwitchPeaks::packets);
     switchBytes = bySwitch(SwitchPeaks::bytes);
     switchFlows = bySwitch(SwitchPeaks::flows);
-    records = groups.highest(switchRecords);
-    flows = groups.highest(switchFlows);
-    addressPairs = groups.highest(bySwitch(SwitchPeaks::addressPairs));
+    records = switchRecords.highest;
+    flows = switchFlows.highest;
+    addressPairs = bySwitch(SwitchPeaks::addressPairs).highest;
     places = IntStream.range(0, records.length).toArray();
     newest = new TrafficStats[places.length];
     lastingReportBytes = new int[places.length];
@@ -125,9 +125,9 @@ public final class TrafficSnapshot {
       lastingReportBytes[place] = fullest.lastingReportBytes();
       helpers[place] = membersOf(place).mapToInt(SwitchPeaks::helpers).min().orElseThrow();
     }
-    allRecords = Arrays.stream(switchRecords).sum();
-    allPackets = Arrays.stream(switchPackets).sum();
-    allBytes = Arrays.stream(switchBytes).sum();
+    allRecords = Arrays.stream(switchRecords.sums).sum();
+    allPackets = Arrays.stream(switchPackets.sums).sum();
+    allBytes = Arrays.stream(switchBytes.sums).sum();
     epoch =
         bySwitch.stream()
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
@@ -135,11 +135,13 @@ public final class TrafficSnapshot {
             .orElse(-1);
     recordSample = pool(bySwitch, TrafficStats::sample, false);
     flowSample = pool(bySwitch, TrafficStats::flowSample, true);
+    recordSelectivity = new FilterSelectivity(recordSample, groups);
+    flowSelectivity = new FilterSelectivity(flowSample, groups);
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
     mostRecordGrowth =
-        Arrays.stream(groups.highest(switchBytes))
+        Arrays.stream(switchBytes.highest)
             .map(bytes -> Math.min(settings.headroom(), LINK_BYTES / Math.max(1, bytes)))
             .toArray();
   }
@@ -149,8 +151,8 @@ public final class TrafficSnapshot {
     return Math.max(1, Math.min(times, mostRecordGrowth[place]));
   }
 
-  private double[] bySwitch(ToDoubleFunction<SwitchPeaks> figure) {
-    return peaks.stream().mapToDouble(figure).toArray();
+  private SwitchFigure bySwitch(ToDoubleFunction<SwitchPeaks> figure) {
+    return new SwitchFigure(peaks.stream().mapToDouble(figure).toArray(), groups);
   }
 
   private Stream<SwitchPeaks> membersOf(int place) {
@@ -183,9 +185,9 @@ public final class TrafficSnapshot {
     double light = 0;
     double busy = 0;
     for (int at = 0; at < switches(); at++) {
-      boolean isLight = switchRecords[at] * times < TransferRates.LIGHT_RECORDS;
-      light += isLight ? switchBytes[at] : 0;
-      busy += isLight ? 0 : switchBytes[at];
+      boolean isLight = switchRecords.bySwitch[at] * times < TransferRates.LIGHT_RECORDS;
+      light += isLight ? switchBytes.bySwitch[at] : 0;
+      busy += isLight ? 0 : switchBytes.bySwitch[at];
     }
     return TransferRates.between(light, busy);
   }
@@ -208,13 +210,9 @@ public final class TrafficSnapshot {
         : (int) peaks.stream().filter(each -> includes(filter, each)).count();
   }
 
-  /** Amounts by switch, with 0 at those that the filter leaves out. */
-  double[] onlyAt(Filter filter, double[] amounts) {
-    return filter.device().isEmpty()
-        ? amounts
-        : IntStream.range(0, switches())
-            .mapToDouble(at -> includes(filter, peaks.get(at)) ? amounts[at] : 0)
-            .toArray();
+  /** With 0 at the switches that the filter leaves out. */
+  SwitchFigure onlyAt(Filter filter, SwitchFigure figure) {
+    return filter.device().isEmpty() ? figure : figure.onlyAt(at -> includes(filter, peaks.get(at)));
   }
 
   /** Whether the filter includes any switch of a place. */
@@ -262,7 +260,7 @@ public final class TrafficSnapshot {
 
   private double growthTo(ExpectedLoad expected) {
     double total = Math.max(1, allBytes);
-    double busiest = Math.max(1, Arrays.stream(switchBytes).max().orElse(0));
+    double busiest = Math.max(1, Arrays.stream(switchBytes.highest).max().orElse(0));
     return Math.max(
         bytesPerEpoch(expected.totalBitsPerSecond()) / total,
         bytesPerEpoch(expected.busiestBitsPerSecond()) / busiest);

@@ -110,13 +110,38 @@ class StatsCoverageTest implements Fleet {
 
   /** A storm may have begun meanwhile. The switches' newer statistics have yet to be read. */
   @Test
-  @ExpectedToFail(
-      value = "Q-17: a coordinator that wakes from a pause takes its old picture for whole",
-      withExceptions = AssertionError.class)
   void aPictureFromBeforeAPauseIsNotWholeJustAfterIt() {
     hear(0, SWITCHES, 100);
     after(0);
-    assertThat(after(6_000)).isEmpty();
+    nowMs += 6_000;
+    assertThat(after(0)).isEmpty();
+    assertThat(coverage.lacksSwitches()).isTrue();
+    hear(0, SWITCHES / 2, 1_000);
+    assertThat(after(100)).isEmpty();
+    hear(SWITCHES / 2, SWITCHES, 1_000);
+    assertThat(after(100)).isPresent();
+  }
+
+  @Test
+  void aSlowLookHoldsNothingUpIfTheStatisticsAreCurrent() {
+    hear(0, SWITCHES, 100);
+    after(0);
+    nowMs += 6_000;
+    hear(0, SWITCHES, 100);
+    assertThat(after(0)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Q-17: statistics that were lost in a cut are not asked for again",
+      withExceptions = AssertionError.class)
+  void aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes() {
+    hear(0, SWITCHES, 100);
+    after(0);
+    cutOff = true;
+    after(6_000);
+    cutOff = false;
+    assertThat(after(StatsCoverage.CATCH_UP_MS)).isEmpty();
   }
 
   /** As after a forced start, or with many non-voters down. */

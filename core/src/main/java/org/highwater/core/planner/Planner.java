@@ -40,9 +40,9 @@ public final class Planner {
             : lossyFilter ? PairSampling.LOSSY : PairSampling.losslessFor(query);
     for (PlannedQuery other : plan.queries()) {
       Measurement shared = other.measurement();
-      if (shared.filter().equals(filter)
-          && shared.key().equals(query.key())
+      if (shared.key().equals(query.key())
           && shared.measure().equals(query.measure())
+          && shared.filter().equals(filter)
           && PairSampling.of(shared) == sampling) {
         return shared;
       }
