@@ -76,7 +76,7 @@ public record AdmissionSettings(
    * copies, fits the configured links.
    */
   public long reportsWithinDeadline(List<Member> members) {
-    int coordinators = Math.max(1, members.size());
+    int coordinators = (int) Math.max(1, members.stream().filter(Member::aggregator).count());
     int failures = Placement.failuresTolerated(members);
     return Math.min(
         timeBudget.bookedCapacity(coordinators, mergeThreads, failures, headroom),

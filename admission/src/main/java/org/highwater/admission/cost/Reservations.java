@@ -104,7 +104,10 @@ public final class Reservations {
     this.byMeasurement = byMeasurement;
     List<PlannedQuery> standing = plan.standing();
     queries = standing.size();
-    largest = standing.stream().map(each -> each.envelope().reserved()).reduce(Reservation.UNKNOWN, Reservation::max);
+    largest =
+        standing.stream()
+            .map(each -> each.envelope().reserved())
+            .reduce(Reservation.UNKNOWN, Reservation::max);
     this.everyRecord = everyRecord;
     this.modelledPromised = modelledPromised;
     this.modelledHeld = modelledHeld;
@@ -255,7 +258,8 @@ public final class Reservations {
   }
 
   private static Set<KeyPart> labelsOf(Map<Long, List<PlannedQuery>> byMeasurement) {
-    return CpuCost.labelsOf(byMeasurement.values().stream().map(sharing -> sharing.get(0).measurement().filter()));
+    return CpuCost.labelsOf(
+        byMeasurement.values().stream().map(sharing -> sharing.get(0).measurement().filter()));
   }
 
   public FilteredTraffic matching(Measurement measurement) {

@@ -11,10 +11,10 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.stats.OutlierLimit;
+import org.highwater.admission.stats.RefreshSchedule;
+import org.highwater.admission.stats.StatsCoverage;
 import org.highwater.admission.traffic.MatchedTraffic;
-import org.highwater.admission.traffic.OutlierLimit;
-import org.highwater.admission.traffic.RefreshSchedule;
-import org.highwater.admission.traffic.StatsCoverage;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Cost;
@@ -49,8 +49,8 @@ public final class Admission implements AutoCloseable {
   private static final int POLL_MS = 100;
 
   /**
-   * Reading a large fleet's statistics takes milliseconds. While they are complete, it is followed by
-   * a millisecond's rest for every so many switches, up to a second.
+   * Reading a large fleet's statistics takes milliseconds. While they are complete, it is followed
+   * by a millisecond's rest for every so many switches, up to a second.
    */
   private static final int SWITCHES_A_MS_OF_REST = 3;
 
@@ -72,7 +72,6 @@ public final class Admission implements AutoCloseable {
   private volatile Map<Integer, String> implausible = Map.of();
   private long pollAtMs = Long.MIN_VALUE;
   private long readRatesAtMs = Long.MIN_VALUE;
-
 
   private Admission(
       AdmissionPolicy policy, DeviceSet trustedSwitches, Fleet fleet, Supplier<Catalog> catalog) {
@@ -102,6 +101,14 @@ public final class Admission implements AutoCloseable {
   /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
   public boolean awaitSnapshot() {
     return trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
+  }
+
+  /**
+   * A copy with the present traffic and no threads, to assess a batch's queries beside one another.
+   * The plans that it is shown reach no other caller.
+   */
+  public Admission forBatch(Catalog start) {
+    return new Admission(policy.fork(start), trustedSwitches, fleet, catalog);
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
@@ -204,7 +211,8 @@ public final class Admission implements AutoCloseable {
   }
 
   private long restedAtMs(long startMs) {
-    return startMs + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / SWITCHES_A_MS_OF_REST);
+    return startMs
+        + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / SWITCHES_A_MS_OF_REST);
   }
 
   private List<TrafficStats> believed(List<TrafficStats> recentStats) {

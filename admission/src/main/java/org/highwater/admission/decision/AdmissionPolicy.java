@@ -13,7 +13,8 @@ import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.Shortage;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
-import org.highwater.admission.traffic.ExportLag;
+import org.highwater.admission.stats.ExportLag;
+import org.highwater.admission.stats.SampleHistory;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
@@ -40,6 +41,7 @@ public final class AdmissionPolicy {
   private final CostModel model = new CostModel();
   private final EnvelopeGrowth growth;
   private final ExportLag lag = new ExportLag();
+  private final SampleHistory history = new SampleHistory();
   private Reservations reservations;
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
@@ -48,7 +50,9 @@ public final class AdmissionPolicy {
     growth = new EnvelopeGrowth(settings.headroom());
     reservations =
         Reservations.of(
-            model, new TrafficSnapshot(List.of(), Catalog.EMPTY.enrolled(), settings), Plan.NONE);
+            model,
+            new TrafficSnapshot(List.of(), List.of(), Catalog.EMPTY.enrolled(), settings),
+            Plan.NONE);
   }
 
   /** A copy at this catalog's plan, which may then be shown plans that are not saved. */
@@ -62,7 +66,8 @@ public final class AdmissionPolicy {
   /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
   public void refresh(List<TrafficStats> recent, Catalog catalog) {
     TrafficSnapshot snapshot =
-        new TrafficSnapshot(lag.upToDate(recent), catalog.enrolled(), settings);
+        new TrafficSnapshot(
+            lag.upToDate(recent), history.before(recent), catalog.enrolled(), settings);
     Reservations refreshed = Reservations.of(model, snapshot, catalog.plan());
     // Most of what changed during the refresh is caught up with before anyone has to wait for it.
     Plan latest = standing(catalog).plan;
@@ -261,7 +266,7 @@ public final class AdmissionPolicy {
     return new BudgetLimits(
         settings.mergeReportsPerSecond(),
         settings.reportsWithinDeadline(catalog.members()),
-        catalog.members().size(),
+        catalog.aggregators().size(),
         catalog.enrolled().size(),
         settings.keysOnDisk());
   }

@@ -1,7 +1,7 @@
 package org.highwater.admission.decision;
 
 import java.util.function.LongSupplier;
-import org.highwater.admission.traffic.StatsCoverage;
+import org.highwater.admission.stats.StatsCoverage;
 
 /**
  * Whether verdicts may rest on the present snapshot. A pause of the process ends that trust, since

@@ -26,7 +26,7 @@ final class FilterSelectivity {
   @SuppressWarnings("ArrayRecordComponent")
   record Matches(double[] highest, double[] sums, double error) {}
 
-  private final TrafficSample sample;
+  final TrafficSample sample;
   private final SwitchGroups groups;
 
   /** By place, the mean of its switches' rows. */
@@ -96,7 +96,8 @@ final class FilterSelectivity {
     double variance = 0;
     for (int place = 0; place < sums.length; place++) {
       sum += sums[place];
-      variance += rowsEach[place] == 0 ? 0 : sums[place] * population.highest[place] / rowsEach[place];
+      variance +=
+          rowsEach[place] == 0 ? 0 : sums[place] * population.highest[place] / rowsEach[place];
     }
     return sum > 0 ? Math.sqrt(variance) / sum : 0;
   }

@@ -1,9 +1,9 @@
 package org.highwater.admission.traffic;
 
-import org.highwater.admission.traffic.FilterSelectivity.Matches;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.highwater.admission.traffic.FilterSelectivity.Matches;
 import org.highwater.core.flow.Header;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
@@ -53,6 +53,8 @@ public final class FilteredTraffic {
 
   /** The relative standard error of the sum of the draws; 0 if switches have counted them. */
   private final double error;
+
+  final TrafficSample sample;
 
   /** Whether any sampled row passes the filter. */
   public final boolean seen;
@@ -122,14 +124,18 @@ public final class FilteredTraffic {
     boolean distinct = measurement.measure().isDistinct();
     Filter filter = measurement.filter();
     boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
-    TrafficSample sample = distinct ? snapshot.flowSample : snapshot.recordSample;
-    SwitchFigure population = snapshot.onlyAt(filter, distinct ? snapshot.switchFlows : snapshot.switchRecords);
+    FilterSelectivity selectivity = snapshot.sampleFor(filter, lists, distinct);
+    sample = selectivity.sample;
+    SwitchFigure population =
+        snapshot.onlyAt(filter, distinct ? snapshot.switchFlows : snapshot.switchRecords);
     int[] rows = sample.select(filter, lists);
     this.rows = rows.length;
     matchingRows = unfiltered ? null : rows;
     seen = (rows.length > 0 || unfiltered) && snapshot.switchesIn(filter) > 0;
-    FilterSelectivity selectivity = distinct ? snapshot.flowSelectivity : snapshot.recordSelectivity;
-    Matches matches = unfiltered ? new Matches(population.highest, population.sums, 0) : selectivity.of(rows, population);
+    Matches matches =
+        unfiltered
+            ? new Matches(population.highest, population.sums, 0)
+            : selectivity.of(rows, population);
     draws = matches.highest();
     error = matches.error();
     shortFlowFactor =
@@ -177,7 +183,7 @@ public final class FilteredTraffic {
       whole = everywhere.highest;
       wholeSums = everywhere.sums;
       SwitchFigure included = snapshot.onlyAt(filter, everywhere);
-      double meanWeight = unfiltered ? 0 : meanWeight(snapshot, rows, inBytes);
+      double meanWeight = unfiltered ? 0 : meanWeight(rows, inBytes);
       mass = unfiltered ? included.highest : volumes(draws, included.highest, meanWeight);
       massSums = unfiltered ? included.sums : volumes(drawSums, included.sums, meanWeight);
     }
@@ -295,8 +301,7 @@ public final class FilteredTraffic {
    * Record sizes have a heavy tail, so a sample's mean is usually too low and now and then far too
    * high. One standard error covers the first case, and the switch's exact total caps the second.
    */
-  private static double meanWeight(TrafficSnapshot snapshot, int[] rows, boolean inBytes) {
-    TrafficSample sample = snapshot.recordSample;
+  private double meanWeight(int[] rows, boolean inBytes) {
     double meanOfAll =
         (inBytes ? snapshot.allBytes : snapshot.allPackets) / Math.max(1, snapshot.allRecords);
     double sum = meanOfAll;

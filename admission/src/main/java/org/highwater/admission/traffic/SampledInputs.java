@@ -188,7 +188,7 @@ public final class SampledInputs {
       return sampled.isEmpty();
     }
     TrafficSnapshot snapshot = matching.snapshot;
-    TrafficSample sample = snapshot.recordSample;
+    TrafficSample sample = matching.sample;
     for (int row : matching.matchingRows) {
       if (snapshot.isAmong(sampled, sample.switchOf[row])) {
         return false;

@@ -1,9 +1,9 @@
 package org.highwater.admission.traffic;
 
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -190,7 +190,9 @@ public final class TrafficSample {
     BitSet rows = new BitSet(size);
     for (Range range : ranges) {
       int found = Arrays.binarySearch(byPort, (long) range.low() << Integer.SIZE);
-      for (int at = found < 0 ? ~found : found; at < size && byPort[at] >>> Integer.SIZE <= range.high(); at++) {
+      for (int at = found < 0 ? ~found : found;
+          at < size && byPort[at] >>> Integer.SIZE <= range.high();
+          at++) {
         rows.set((int) byPort[at]);
       }
     }

@@ -19,6 +19,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.TransferRates;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
@@ -71,8 +72,13 @@ public final class TrafficSnapshot {
   final TrafficSample recordSample;
 
   final TrafficSample flowSample;
-  final FilterSelectivity recordSelectivity;
-  final FilterSelectivity flowSelectivity;
+  private final FilterSelectivity recentRecords;
+  private final FilterSelectivity recentFlows;
+
+  /** With earlier epochs' rows too, if there are any. */
+  private final FilterSelectivity longerRecords;
+
+  private final FilterSelectivity longerFlows;
 
   /**
    * A switch's own count of its address pairs, over what the flow sample makes of them; at least 1.
@@ -93,8 +99,14 @@ public final class TrafficSnapshot {
 
   private final Map<Double, TransferRates> transferRatesByGrowth = new ConcurrentHashMap<>();
 
+  /**
+   * @param earlier older statistics of the same switches, of which only the samples are used
+   */
   public TrafficSnapshot(
-      List<TrafficStats> recent, DeviceSet enrolled, AdmissionSettings settings) {
+      List<TrafficStats> recent,
+      List<TrafficStats> earlier,
+      DeviceSet enrolled,
+      AdmissionSettings settings) {
     List<List<TrafficStats>> bySwitch = newestFirst(recent, enrolled);
     sampledInputs = new SampledInputs(bySwitch);
     bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
@@ -135,8 +147,17 @@ public final class TrafficSnapshot {
             .orElse(-1);
     recordSample = pool(bySwitch, TrafficStats::sample, false);
     flowSample = pool(bySwitch, TrafficStats::flowSample, true);
-    recordSelectivity = new FilterSelectivity(recordSample, groups);
-    flowSelectivity = new FilterSelectivity(flowSample, groups);
+    recentRecords = new FilterSelectivity(recordSample, groups);
+    recentFlows = new FilterSelectivity(flowSample, groups);
+    if (earlier.isEmpty()) {
+      longerRecords = recentRecords;
+      longerFlows = recentFlows;
+    } else {
+      List<List<TrafficStats>> longer =
+          bySwitch.stream().map(own -> followedBy(own, earlier)).toList();
+      longerRecords = new FilterSelectivity(pool(longer, TrafficStats::sample, false), groups);
+      longerFlows = new FilterSelectivity(pool(longer, TrafficStats::flowSample, true), groups);
+    }
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
@@ -144,6 +165,30 @@ public final class TrafficSnapshot {
         Arrays.stream(switchBytes.highest)
             .map(bytes -> Math.min(settings.headroom(), LINK_BYTES / Math.max(1, bytes)))
             .toArray();
+  }
+
+  private static List<TrafficStats> followedBy(List<TrafficStats> own, List<TrafficStats> earlier) {
+    return Stream.concat(
+            own.stream(), earlier.stream().filter(one -> one.device() == own.get(0).device()))
+        .toList();
+  }
+
+  /**
+   * The sample to estimate a filter from. That is the longer one, unless the recent one has more
+   * matches than it suggests by two standard errors, as when an attack has just begun.
+   */
+  FilterSelectivity sampleFor(Filter filter, Map<String, PrefixList> lists, boolean ofFlows) {
+    FilterSelectivity recent = ofFlows ? recentFlows : recentRecords;
+    FilterSelectivity longer = ofFlows ? longerFlows : longerRecords;
+    if (longer.sample.size == recent.sample.size) {
+      return recent;
+    }
+    double expected =
+        (double) longer.sample.select(filter, lists).length
+            * recent.sample.size
+            / longer.sample.size;
+    boolean risen = recent.sample.select(filter, lists).length > expected + 2 * Math.sqrt(expected);
+    return risen ? recent : longer;
   }
 
   /** How many times today's records a switch must have time for, if traffic grows so many times. */
@@ -212,7 +257,9 @@ public final class TrafficSnapshot {
 
   /** With 0 at the switches that the filter leaves out. */
   SwitchFigure onlyAt(Filter filter, SwitchFigure figure) {
-    return filter.device().isEmpty() ? figure : figure.onlyAt(at -> includes(filter, peaks.get(at)));
+    return filter.device().isEmpty()
+        ? figure
+        : figure.onlyAt(at -> includes(filter, peaks.get(at)));
   }
 
   /** Whether the filter includes any switch of a place. */

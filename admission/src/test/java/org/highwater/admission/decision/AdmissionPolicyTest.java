@@ -88,6 +88,27 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void onFastLinksARareFiltersEnvelopeNarrowsWithTimeButNotAcrossAChange() {
+    Query rare = spreaders(0.5).withFilter(heavy("'src_port':[[0,31]]", 0.1).filter());
+    double truth = TestNetwork.SWITCHES * 1_000_000.0 * 32 / 65_536;
+    double first = network.carry(1_000_000).assess(rare).envelope().total();
+    IntStream.range(0, 8).forEach(epoch -> network.carry(1_000_000));
+    assertThat(network.assess(rare).envelope().total()).isBetween(truth, 0.7 * first);
+
+    assertThat(network.carry(3_000_000).assess(rare).envelope().total()).isGreaterThan(6 * truth);
+  }
+
+  @Test
+  void earlierSamplesDoNotHideTrafficThatHasJustBegun() {
+    IntStream.range(0, 8).forEach(epoch -> network.carry(1_000_000));
+    network.rarePort = 123;
+    Envelope envelope = network.carry(1_000_000).assess(heavy("'dst_port':[123]", 0.1)).envelope();
+
+    assertThat(envelope.total())
+        .isGreaterThan(2 * 100_000.0 * TestNetwork.SWITCHES * TestNetwork.RECORD_BYTES);
+  }
+
+  @Test
   void devicesInterfacesAndListsNarrowTheEnvelope() {
     network.carry(100_000);
     network.putList(

@@ -2,7 +2,7 @@ package org.highwater.admission.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.highwater.admission.traffic.OutlierLimit;
+import org.highwater.admission.stats.OutlierLimit;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;

@@ -2,7 +2,7 @@ package org.highwater.admission.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.highwater.admission.traffic.StatsCoverage;
+import org.highwater.admission.stats.StatsCoverage;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTrustTest {

@@ -42,6 +42,9 @@ final class TestNetwork {
 
   final AdmissionPolicy policy;
 
+  /** Where a tenth of the records go. */
+  int rarePort = 53;
+
   private final List<PlannedQuery> queries = new ArrayList<>();
   private final List<ListVersion> lists = new ArrayList<>();
   private final Map<Long, Cost> booked = new HashMap<>();
@@ -91,7 +94,7 @@ final class TestNetwork {
   TrafficStats stats(int device, long records, int reportBytes, TrafficStats.Input input) {
     List<SampledRecord> sample = new ArrayList<>();
     for (int row = 0; row < Math.min(512, records); row++) {
-      long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? 53 : 443, 17, 0);
+      long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? rarePort : 443, 17, 0);
       long src = (long) device << 24 | random.nextInt(1 << 24);
       sample.add(
           new SampledRecord(

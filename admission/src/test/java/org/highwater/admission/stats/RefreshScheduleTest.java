@@ -1,4 +1,4 @@
-package org.highwater.admission.traffic;
+package org.highwater.admission.stats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -66,7 +66,7 @@ class RefreshScheduleTest {
   @Test
   void aRateThatWaversAddsOneRefreshToEachRoutineOne() {
     assertThat(refreshes(400, now -> 1, now -> now / 500 % 2 == 0 ? 1 : 1_024))
-        .containsExactly(0L, 1_600L, 10_000L, 11_600L);
+        .containsExactly(0L, 1_600L, 15_000L, 16_600L);
   }
 
   private static TrafficStats stats(long epoch, int rate) {

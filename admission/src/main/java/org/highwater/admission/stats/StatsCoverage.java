@@ -1,4 +1,4 @@
-package org.highwater.admission.traffic;
+package org.highwater.admission.stats;
 
 import java.util.BitSet;
 import java.util.HashMap;
