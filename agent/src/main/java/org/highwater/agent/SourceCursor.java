@@ -91,6 +91,7 @@ final class SourceCursor {
         }
       }
       int from = row;
+      row = areAllWithin(batch.timeMs, row, batch.size, startMs, limitMs) ? batch.size : row;
       while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
         row++;
       }
@@ -109,6 +110,16 @@ final class SourceCursor {
       budget -= row - from;
     }
     return false;
+  }
+
+  /** It has no branch on a record, so the compiler vectorizes it. */
+  private static boolean areAllWithin(
+      long[] timesMs, int from, int to, long startMs, long limitMs) {
+    long signs = 0;
+    for (int row = from; row < to; row++) {
+      signs |= (timesMs[row] - startMs) | (limitMs - 1 - timesMs[row]);
+    }
+    return signs >= 0;
   }
 
   private void advanceTo(long unixMs) {

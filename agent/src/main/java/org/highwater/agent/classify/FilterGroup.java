@@ -1,7 +1,7 @@
 package org.highwater.agent.classify;
 
-import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.IntUnaryOperator;
 import org.highwater.agent.lanes.Lanes;
 import org.jspecify.annotations.Nullable;
 
@@ -25,35 +25,50 @@ final class FilterGroup {
   /** Bounds the memory of a try. So many states next to never come down to the classes allowed. */
   private static final int MAX_STATES = 4_096;
 
+  /** A table of up to so many cells has a column for each interval, which saves a read. */
+  private static final int DIRECT_CELLS = 4_096;
+
   /**
-   * @param columns by the field's interval
-   * @param next by state plus column. A state is where its cells begin in the following table
+   * @param columns by the field's interval; null if each interval has its own
+   * @param next by state plus column. A state is where its cells begin in the following table. The
+   *     last table has {@code class << 8}, or -1 for the state without filters
    */
-  private record Step(int field, char[] columns, char[] next, int width) {}
+  private record Step(int field, char @Nullable [] columns, int[] next) {}
 
   private final int[] filters;
   private final Step[] steps;
 
-  /** The first step in one table, as it starts from one state. */
-  private final char[] first;
-
   /** The filters of each last state. The first has none. */
   private final FilterSets classes;
 
-  /** The last table, with {@code class << 8} for each state; -1 for the state without filters. */
-  private final int[] lastHits;
-
-  private FilterGroup(int[] filters, Step[] steps, FilterSets classes, int firstClass) {
+  /**
+   * @param tables by state times the field's sets, plus its set: the next state's number
+   */
+  private FilterGroup(
+      int[] filters,
+      int[] fields,
+      Segments[] segments,
+      char[][] tables,
+      FilterSets classes,
+      int firstClass) {
     this.filters = filters;
-    this.steps = steps;
     this.classes = classes;
-    first = new char[steps[0].columns.length];
-    for (int number = 0; number < first.length; number++) {
-      first[number] = steps[0].next[steps[0].columns[number]];
+    steps = new Step[fields.length];
+    IntUnaryOperator ofState = state -> state == 0 ? -1 : (firstClass + state - 1) << 8;
+    for (int at = steps.length - 1; at >= 0; at--) {
+      char[] columns = columnsOf(segments[at]);
+      int sets = segments[at].sets().size();
+      int states = tables[at].length / sets;
+      boolean direct = (long) states * columns.length <= DIRECT_CELLS;
+      int width = direct ? columns.length : sets;
+      int[] next = new int[states * width];
+      for (int cell = 0; cell < next.length; cell++) {
+        int set = direct ? columns[cell % width] : cell % width;
+        next[cell] = ofState.applyAsInt(tables[at][cell / width * sets + set]);
+      }
+      steps[at] = new Step(fields[at], direct ? null : columns, next);
+      ofState = state -> state * width;
     }
-    char[] last = steps.length == 1 ? first : steps[steps.length - 1].next;
-    lastHits = new int[last.length];
-    Arrays.setAll(lastHits, cell -> last[cell] == 0 ? -1 : (firstClass + last[cell] - 1) << 8);
   }
 
   /**
@@ -96,18 +111,7 @@ final class FilterGroup {
       tables[step] = next;
       states = after;
     }
-    Step[] steps = new Step[fields.length];
-    Arrays.setAll(
-        steps,
-        at ->
-            new Step(fields[at], columnsOf(segments[at]), tables[at], segments[at].sets().size()));
-    for (int step = 0; step + 1 < steps.length; step++) {
-      char[] next = steps[step].next;
-      for (int cell = 0; cell < next.length; cell++) {
-        next[cell] = (char) (next[cell] * steps[step + 1].width);
-      }
-    }
-    return new FilterGroup(filters, steps, states, firstClass);
+    return new FilterGroup(filters, fields, segments, tables, states, firstClass);
   }
 
   private static char[] columnsOf(Segments segments) {
@@ -135,44 +139,51 @@ final class FilterGroup {
     return BitSet.valueOf(classes.get(ownClass + 1)).stream().map(own -> filters[own]).toArray();
   }
 
-  /** Lists the records that match any of its filters, and returns how many they are. */
-  int classify(int[][] numbersOfField, int from, int to, int[] states, int[] hits) {
-    int last = steps.length - 1;
-    int[] firstNumbers = numbersOfField[steps[0].field];
-    if (last == 0) {
-      hitsByOneField(firstNumbers, from, to, hits);
-    } else {
-      begin(firstNumbers, from, to, states);
-      for (int step = 1; step < last; step++) {
-        advance(steps[step], numbersOfField[steps[step].field], from, to, states);
+  /**
+   * Lists the records that match any of its filters, and returns how many they are.
+   *
+   * @param spare working space
+   */
+  int classify(int[][] numbersOfField, int from, int to, int[] spare, int[] hits) {
+    for (int at = 0; at < steps.length; at++) {
+      Step step = steps[at];
+      int[] columns = numbersOfField[step.field];
+      if (step.columns != null) {
+        putColumns(step.columns, columns, from, to, spare);
+        columns = spare;
       }
-      hitsByLastStep(states, numbersOfField[steps[last].field], from, to, hits);
+      if (at == 0) {
+        begin(step.next, columns, from, to, hits);
+      } else {
+        advance(step.next, columns, from, to, hits);
+      }
     }
+    addRows(from, to, hits);
     return Lanes.keepNonNegative(hits, from, to, hits);
   }
 
-  private void hitsByOneField(int[] numbers, int from, int to, int[] hits) {
+  private static void putColumns(
+      char[] ofInterval, int[] numbers, int from, int to, int[] columns) {
     for (int row = from; row < to; row++) {
-      hits[row] = lastHits[numbers[row]] | row;
+      columns[row] = ofInterval[numbers[row]];
     }
   }
 
-  private void begin(int[] numbers, int from, int to, int[] states) {
+  private static void begin(int[] next, int[] columns, int from, int to, int[] states) {
     for (int row = from; row < to; row++) {
-      states[row] = first[numbers[row]];
+      states[row] = next[columns[row]];
     }
   }
 
-  private void hitsByLastStep(int[] states, int[] numbers, int from, int to, int[] hits) {
-    char[] columns = steps[steps.length - 1].columns;
+  private static void advance(int[] next, int[] columns, int from, int to, int[] states) {
     for (int row = from; row < to; row++) {
-      hits[row] = lastHits[states[row] + columns[numbers[row]]] | row;
+      states[row] = next[states[row] + columns[row]];
     }
   }
 
-  private static void advance(Step step, int[] numbers, int from, int to, int[] states) {
+  private static void addRows(int from, int to, int[] hits) {
     for (int row = from; row < to; row++) {
-      states[row] = step.next[states[row] + step.columns[numbers[row]]];
+      hits[row] |= row;
     }
   }
 }

@@ -13,17 +13,14 @@ import org.highwater.core.query.Filter;
 final class ProtocolIndex implements FieldIndex {
   private static final int PROTOCOLS = 256;
 
-  /** What flags add to TCP's number. It has only as many bits as some filter looks at. */
-  private final int[] ofFlags;
+  /** Only as many bits as some filter looks at. */
+  private final int flagMask;
 
   private final int[][] edges;
 
   ProtocolIndex(List<Filter> filters) {
     int used = filters.stream().mapToInt(Filter::flagMask).reduce(1, (a, b) -> a | b) & 0xff;
-    ofFlags = new int[2 * Integer.highestOneBit(used)];
-    for (int flags = 1; flags < ofFlags.length; flags++) {
-      ofFlags[flags] = PROTOCOLS + flags - 1 - Header.TCP;
-    }
+    flagMask = 2 * Integer.highestOneBit(used) - 1;
     edges = filters.stream().map(this::edgesOf).toArray(int[][]::new);
   }
 
@@ -52,7 +49,7 @@ final class ProtocolIndex implements FieldIndex {
 
   @Override
   public int intervals() {
-    return PROTOCOLS + ofFlags.length - 1;
+    return PROTOCOLS + flagMask;
   }
 
   @Override
@@ -62,9 +59,12 @@ final class ProtocolIndex implements FieldIndex {
 
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
+    long[] headers = batch.header;
+    int mask = flagMask;
     for (int row = from; row < to; row++) {
-      long header = batch.header[row];
-      numbers[row] = Header.proto(header) + ofFlags[Header.tcpFlags(header) & ofFlags.length - 1];
+      int flags = Header.tcpFlags(headers[row]) & mask;
+      numbers[row] =
+          Header.proto(headers[row]) + flags + (-flags >> 31 & (PROTOCOLS - 1 - Header.TCP));
     }
   }
 }

@@ -24,6 +24,9 @@ public final class Lanes {
    */
   static final boolean VECTORS = Boolean.getBoolean("highwater.vectors") && VectorLanes.areFast();
 
+  /** So many items take no longer than one. */
+  public static final int WIDTH = VECTORS ? VectorLanes.width() : 1;
+
   private Lanes() {}
 
   /**

@@ -28,6 +28,10 @@ final class VectorLanes {
     return INTS.vectorBitSize() >= 256;
   }
 
+  static int width() {
+    return INTS.length();
+  }
+
   static int keep(int[] items, int from, int to, int least, int mask, int tag, int[] out, int at) {
     int end = at;
     for (int i = from; i < to; i += INTS.length()) {

@@ -87,28 +87,26 @@ public final class Sieve {
   }
 
   /**
-   * Appends the candidates of the measurements without a filter, as {@code slot << 8 | row}. Each
-   * looks only at the rows that reached the cut before its own.
+   * Appends the candidates of the measurements without a filter, as {@code slot << 8 | row}. The
+   * list of rows is narrowed whenever most of it has fallen short of a cut.
    *
    * @param rows working space
    */
   public void siftAll(int[] levels, int from, int to, ItemList rows, ItemList candidates) {
     int[] left = rows.cleared(to);
-    int first = 0;
     int end = 0;
     for (int i = 0; i < unfiltered.length; i++) {
       int test = unfiltered[i];
+      int cut = test & ~BELOW_CUT;
       if (i == 0 || (test & SHIFT) != (unfiltered[i - 1] & SHIFT)) {
         listRows(levels, test & SHIFT, from, to, left);
-        first = from;
-        end = to;
+        end = Lanes.keep(left, from, to, cut, -1, 0, left, 0);
       }
-      if (end > first) {
-        end = Lanes.keep(left, first, end, test & ~BELOW_CUT, -1, 0, left, 0);
-        first = 0;
-        int slot = test & BELOW_CUT & ~ROW;
-        candidates.size =
-            Lanes.keep(left, 0, end, 0, ROW, slot, candidates.withRoom(end), candidates.size);
+      int slot = test & BELOW_CUT & ~ROW;
+      int before = candidates.size;
+      candidates.size = Lanes.keep(left, 0, end, cut, ROW, slot, candidates.withRoom(end), before);
+      if (end > Lanes.WIDTH + 2 * (candidates.size - before)) {
+        end = Lanes.keep(left, 0, end, cut, -1, 0, left, 0);
       }
     }
   }
@@ -131,7 +129,8 @@ public final class Sieve {
       return;
     }
     int[] left = likely.cleared(count);
-    markHopeless(levels, hits, count, left);
+    subtractCuts(levels, leastCuts, hits, count, left);
+    markHopeless(guards, hits, count, left);
     int end = Lanes.keepNonNegative(left, 0, count, left);
     int step = Math.ceilDiv(CANDIDATES_AT_ONCE, longestList);
     for (int from = 0; from < end; from += step) {
@@ -142,13 +141,17 @@ public final class Sieve {
     }
   }
 
-  private void markHopeless(int[] levels, int[] hits, int count, int[] marked) {
-    int[] least = leastCuts;
-    int tops = guards;
+  private static void subtractCuts(int[] levels, int[] cuts, int[] hits, int count, int[] margins) {
     for (int i = 0; i < count; i++) {
-      int hit = hits[i];
-      int reached = (levels[hit & ROW] | tops) - least[hit >>> 8] & tops;
-      marked[i] = hit | ((reached >>> 1) - 1) >> 31;
+      margins[i] = levels[hits[i] & ROW] - cuts[hits[i] >>> 8];
+    }
+  }
+
+  /** Replaces each margin with its hit, or with -1 if every field has borrowed. */
+  private static void markHopeless(int guards, int[] hits, int count, int[] margins) {
+    for (int i = 0; i < count; i++) {
+      int reached = (margins[i] + guards) & guards;
+      margins[i] = hits[i] | ((reached >>> 1) - 1) >> 31;
     }
   }
 }

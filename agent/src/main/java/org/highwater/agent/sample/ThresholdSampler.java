@@ -27,17 +27,19 @@ final class ThresholdSampler {
   private static final int ROWS = RecordBatch.CAPACITY;
   private static final long[] STEPS = LongStream.range(0, ROWS).map(Hashing::drawStep).toArray();
 
-  /** Eight levels to an octave: the exponent of a double, and three bits more. */
-  private static final int LEVEL_SHIFT = 49;
+  /** A logarithm has 32 steps to an octave. */
+  private static final int FRACTION_BITS = 5;
 
+  /** A {@link #logarithm} is low by under so many steps: 2.76 for its chord, and 1 for rounding. */
+  private static final double LOGARITHM_ERROR = 3.8;
+
+  /** At two steps a level, priorities of 2^32 and more have the highest. */
   private static final int LEVEL_BITS = 9;
-  private static final long ONE = Double.doubleToRawLongBits(1);
-  private static final long TWO_TO_THE_52 = Double.doubleToRawLongBits(0x1p52);
 
   /** By row: uniform in [0, 2^63). */
   private final long[] draws = new long[ROWS];
 
-  private final double[] inverses = new double[ROWS];
+  private final int[] drawLogarithms = new int[ROWS];
   private final int[] logarithms = new int[ROWS];
   private final int[] levels = new int[ROWS];
 
@@ -47,18 +49,21 @@ final class ThresholdSampler {
   private final ItemList spare = new ItemList();
   private final ItemList candidates = new ItemList();
 
-  /** The lowest level of a record that passes, in the top field. It allows for rounding. */
+  /** The lowest level of a record that passes, in the top field. */
   static int cutOf(long threshold) {
-    return level(logarithm(0.999 * (double) threshold));
+    double steps = (1 << FRACTION_BITS) * Math.log((double) Math.max(1, threshold)) / Math.log(2);
+    return level((int) Math.ceil(steps - LOGARITHM_ERROR));
   }
 
-  private static int logarithm(double priority) {
-    return (int) (Double.doubleToRawLongBits(priority) >>> LEVEL_SHIFT);
+  /** Of twice an unsigned number, to base 2, and linear between the powers of 2. It is 0 for 0. */
+  private static int logarithm(int value) {
+    int zeros = Integer.numberOfLeadingZeros(value);
+    return ((Integer.SIZE - 1 - zeros) << FRACTION_BITS)
+        + (value << zeros >>> (Integer.SIZE - 1 - FRACTION_BITS));
   }
 
   private static int level(int logarithm) {
-    int aboveOne = logarithm - (int) (ONE >>> LEVEL_SHIFT);
-    return Math.min(Math.max(aboveOne, 0), (1 << LEVEL_BITS) - 1)
+    return Math.min(Math.max(logarithm >> 1, 0), (1 << LEVEL_BITS) - 1)
         << (Integer.SIZE - 1 - LEVEL_BITS);
   }
 
@@ -78,13 +83,15 @@ final class ThresholdSampler {
       SampledBatch into) {
     SamplingThresholds thresholds = requireNonNull(into.rules).thresholds;
     drawAll(seed, from, to, draws);
-    invertAll(draws, from, to, inverses);
+    putUpperHalves(draws, from, to, drawLogarithms);
+    putLogarithms(from, to, drawLogarithms);
     Arrays.fill(levels, 0);
     for (int unit = 0; unit < 2; unit++) {
       long[] column = unit == 0 ? batch.bytes : batch.packets;
       System.arraycopy(column, from, weights, unit * ROWS + from, to - from);
-      putLogarithms(column, inverses, from, to, logarithms);
-      addLevels(logarithms, unit * FIELD_BITS, from, to, levels);
+      putSaturated(column, from, to, logarithms);
+      putLogarithms(from, to, logarithms);
+      addLevels(logarithms, drawLogarithms, unit * FIELD_BITS, from, to, levels);
     }
     candidates.size = 0;
     if (unfiltered) {
@@ -103,27 +110,31 @@ final class ThresholdSampler {
     }
   }
 
-  /**
-   * A draw is rounded down, so no priority is too low. AVX2 cannot convert a long, but can this.
-   */
-  private static void invertAll(long[] draws, int from, int to, double[] inverses) {
+  /** Rounding a draw down can only raise a level. */
+  private static void putUpperHalves(long[] draws, int from, int to, int[] halves) {
     for (int row = from; row < to; row++) {
-      inverses[row] = 1 / (Double.longBitsToDouble(draws[row] >>> 11 | ONE) - 1);
+      halves[row] = (int) (draws[row] >>> Integer.SIZE);
     }
   }
 
-  /** A meter takes no weight of over 50 bits. */
-  private static void putLogarithms(
-      long[] weights, double[] inverses, int from, int to, int[] logarithms) {
+  /** A weight that does not fit gets the largest that does, and so the highest level. */
+  private static void putSaturated(long[] weights, int from, int to, int[] unsigned) {
     for (int row = from; row < to; row++) {
-      double weight = Double.longBitsToDouble(weights[row] | TWO_TO_THE_52) - 0x1p52;
-      logarithms[row] = logarithm(weight * inverses[row]);
+      unsigned[row] = (int) weights[row] | -(int) (weights[row] >>> Integer.SIZE) >> 31;
     }
   }
 
-  private static void addLevels(int[] logarithms, int shift, int from, int to, int[] levels) {
+  private static void putLogarithms(int from, int to, int[] values) {
     for (int row = from; row < to; row++) {
-      levels[row] |= level(logarithms[row]) >>> shift;
+      values[row] = logarithm(values[row]);
+    }
+  }
+
+  private static void addLevels(
+      int[] ofWeights, int[] ofDraws, int shift, int from, int to, int[] levels) {
+    int ofOne = (Integer.SIZE - 1) << FRACTION_BITS;
+    for (int row = from; row < to; row++) {
+      levels[row] |= level(ofWeights[row] - ofDraws[row] + ofOne) >>> shift;
     }
   }
 

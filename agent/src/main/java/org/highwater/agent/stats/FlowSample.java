@@ -3,6 +3,7 @@ package org.highwater.agent.stats;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.wire.codec.TrafficStatsCodec;
@@ -33,7 +34,7 @@ public final class FlowSample {
   private final SplittableRandom random;
   private final UltraLogLog flows = UltraLogLog.create(PRECISION);
   private final UltraLogLog pairs = UltraLogLog.create(PRECISION);
-  private final byte[] rows = new byte[RecordBatch.CAPACITY];
+  private final int[] rows = new int[RecordBatch.CAPACITY + Lanes.PADDING];
   private long seedA;
   private long seedB;
   private long thinMask;
@@ -66,15 +67,27 @@ public final class FlowSample {
   }
 
   public void offer(RecordBatch batch, int from, int to) {
-    int count = 0;
-    for (int row = from; row < to; row++) {
-      long src = batch.srcLow[row] + batch.srcHigh[row];
-      long dst = batch.dstLow[row] + batch.dstHigh[row];
-      rows[count] = (byte) row;
-      count += (int) (((Hashing.fold(src ^ seedB, dst ^ seedA) >>> 32 & thinMask) - 1) >>> 63);
+    Arrays.fill(rows, (int) (seedA >>> 16));
+    addHashes(batch.srcHigh, batch.srcLow, seedA | 1, from, to, rows);
+    addHashes(batch.dstHigh, batch.dstLow, seedB | 1, from, to, rows);
+    markThinned((int) thinMask, from, to, rows);
+    for (int i = 0, count = Lanes.keepNonNegative(rows, from, to, rows); i < count; i++) {
+      take(batch, rows[i]);
     }
-    for (int i = 0; i < count; i++) {
-      take(batch, rows[i] & 0xff);
+  }
+
+  private static void addHashes(
+      long[] highs, long[] lows, long secret, int from, int to, int[] sums) {
+    for (int row = from; row < to; row++) {
+      sums[row] += (int) ((secret * (lows[row] + highs[row])) >>> 32);
+    }
+  }
+
+  /** Replaces each sum with its row, or with a negative number if its pair is left out. */
+  private static void markThinned(int mask, int from, int to, int[] sums) {
+    for (int row = from; row < to; row++) {
+      int mixed = (sums[row] ^ sums[row] >>> 16) * 0x9e3779b1;
+      sums[row] = -(mixed >>> 24 & mask) | row;
     }
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.agent.count.account;
 
+import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SampledBatch;
@@ -10,10 +12,20 @@ import org.highwater.core.flow.RecordBatch;
  * added up from its classes when somebody asks.
  */
 public final class TrafficTotals {
-  private static final int BYTES = 0;
-  private static final int PACKETS = 1;
-  private static final int RECORDS = 2;
+  // A class has three words, of which a single packet changes only the first.
+  /** Its records in the upper half. The lower half has some of its bytes. */
+  private static final int RECORDS = 0;
+
+  /** The rest of its bytes. */
+  private static final int BYTES = 1;
+
+  /** Its packets, less its records. */
+  private static final int MORE_PACKETS = 2;
+
+  private static final long ONE_RECORD = 1L << 32;
   private static final int STRIDE = 3;
+  private static final long[] ONES =
+      LongStream.generate(() -> 1).limit(RecordBatch.CAPACITY).toArray();
 
   public long records;
   public long packets;
@@ -23,11 +35,16 @@ public final class TrafficTotals {
   private int[][] classesOfFilter;
 
   private long[] ofClass = {};
+  private long lastBytes;
+
+  /** No class has more than this there. */
+  private long bytesInLowerHalves;
 
   public void open(CompiledPlan compiled) {
     records = 0;
     packets = 0;
     bytes = 0;
+    bytesInLowerHalves = 0;
     classesOfFilter = compiled.classesOfFilter;
     ofClass = new long[STRIDE * compiled.classes];
   }
@@ -37,26 +54,63 @@ public final class TrafficTotals {
     records += count;
     bytes += allBytes;
     packets += allPackets;
+    lastBytes = allBytes;
+    ofClass[ofClass.length - STRIDE + RECORDS] = records * ONE_RECORD;
     ofClass[ofClass.length - STRIDE + BYTES] = bytes;
-    ofClass[ofClass.length - STRIDE + PACKETS] = packets;
-    ofClass[ofClass.length - STRIDE + RECORDS] = records;
+    ofClass[ofClass.length - STRIDE + MORE_PACKETS] = packets - records;
   }
 
+  /** Adds the records of the last {@link #addAll} to their classes. */
   public void add(RecordBatch batch, SampledBatch selection) {
-    int[] hits = selection.hits;
-    int count = selection.hitCount;
-    long[] all = ofClass;
+    if (lastBytes < ONE_RECORD && areSinglePackets(batch.packets, batch.size)) {
+      if (bytesInLowerHalves + lastBytes >= ONE_RECORD) {
+        emptyLowerHalves();
+      }
+      bytesInLowerHalves += lastBytes;
+      addPackets(batch.bytes, selection.hits, selection.hitCount, ofClass);
+    } else {
+      addTrains(batch, selection.hits, selection.hitCount, ofClass);
+    }
+  }
+
+  private static boolean areSinglePackets(long[] packets, int count) {
+    return Arrays.equals(packets, 0, count, ONES, 0, count);
+  }
+
+  private void emptyLowerHalves() {
+    for (int at = 0; at < ofClass.length; at += STRIDE) {
+      ofClass[at + BYTES] += ofClass[at + RECORDS] & (ONE_RECORD - 1);
+      ofClass[at + RECORDS] &= -ONE_RECORD;
+    }
+    bytesInLowerHalves = 0;
+  }
+
+  private static void addPackets(long[] bytes, int[] hits, int count, long[] all) {
+    for (int i = 0; i < count; i++) {
+      all[STRIDE * (hits[i] >>> 8) + RECORDS] += ONE_RECORD + bytes[hits[i] & 0xff];
+    }
+  }
+
+  private static void addTrains(RecordBatch batch, int[] hits, int count, long[] all) {
     for (int i = 0; i < count; i++) {
       int at = STRIDE * (hits[i] >>> 8);
       int row = hits[i] & 0xff;
+      all[at + RECORDS] += ONE_RECORD;
       all[at + BYTES] += batch.bytes[row];
-      all[at + PACKETS] += batch.packets[row];
-      all[at + RECORDS]++;
+      all[at + MORE_PACKETS] += batch.packets[row] - 1;
     }
   }
 
   public long matched(SumSlot slot) {
-    return ofFilter(slot.filter(), slot.countsBytes() ? BYTES : PACKETS);
+    long sum = 0;
+    for (int someClass : classesOfFilter[slot.filter()]) {
+      int at = STRIDE * someClass;
+      sum +=
+          slot.countsBytes()
+              ? (ofClass[at + RECORDS] & (ONE_RECORD - 1)) + ofClass[at + BYTES]
+              : (ofClass[at + RECORDS] >>> 32) + ofClass[at + MORE_PACKETS];
+    }
+    return sum;
   }
 
   public long whole(SumSlot slot) {
@@ -64,13 +118,9 @@ public final class TrafficTotals {
   }
 
   public long matchedRecords(int filter) {
-    return ofFilter(filter, RECORDS);
-  }
-
-  private long ofFilter(int filter, int what) {
     long sum = 0;
     for (int someClass : classesOfFilter[filter]) {
-      sum += ofClass[STRIDE * someClass + what];
+      sum += ofClass[STRIDE * someClass + RECORDS] >>> 32;
     }
     return sum;
   }
