@@ -50,9 +50,9 @@ public final class Admission implements AutoCloseable {
 
   /**
    * Reading a large fleet's statistics takes milliseconds. While they are complete, it is followed
-   * by a millisecond's rest for every so many switches, up to a second.
+   * by a millisecond's rest for every so many messages, up to a second.
    */
-  private static final int SWITCHES_A_MS_OF_REST = 3;
+  private static final int MESSAGES_A_MS_OF_REST = 10;
 
   private static final int MAX_POLL_REST_MS = 1_000;
 
@@ -182,7 +182,7 @@ public final class Admission implements AutoCloseable {
       if (whole.isPresent()) {
         double weight = weight(whole.get());
         schedule.noteSampling(whole.get());
-        pollAtMs = restedAtMs(startMs);
+        pollAtMs = restedAtMs(startMs, whole.get());
         refreshIfDue(whole.get(), weight);
         trust.renew();
       } else if (coverage.lacksSwitches()) {
@@ -202,17 +202,16 @@ public final class Admission implements AutoCloseable {
     }
     try {
       long epoch = Epochs.at(fleet.clusterTimeMs());
-      policy.noteSampling(
-          fleet.recentStats().stream().filter(one -> one.isFreshIn(epoch)).toList());
-      readRatesAtMs = restedAtMs(startMs);
+      List<TrafficStats> held = fleet.recentStats();
+      policy.noteSampling(held.stream().filter(one -> one.isFreshIn(epoch)).toList());
+      readRatesAtMs = restedAtMs(startMs, held);
     } catch (RuntimeException e) {
       LOG.error("Could not read the switches' sampling rates", e);
     }
   }
 
-  private long restedAtMs(long startMs) {
-    return startMs
-        + Math.min(MAX_POLL_REST_MS, catalog.get().enrolled().size() / SWITCHES_A_MS_OF_REST);
+  private static long restedAtMs(long startMs, List<TrafficStats> read) {
+    return startMs + Math.min(MAX_POLL_REST_MS, read.size() / MESSAGES_A_MS_OF_REST);
   }
 
   private List<TrafficStats> believed(List<TrafficStats> recentStats) {
