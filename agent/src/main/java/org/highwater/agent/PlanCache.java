@@ -1,12 +1,19 @@
 package org.highwater.agent;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.SwitchStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The plan that a switch holds, and whether it is fit to begin an epoch with. An epoch cannot be
@@ -35,6 +42,12 @@ final class PlanCache {
   private long polledMs;
   private long wokeMs;
 
+  /** It keeps its result in the compiler's cache. If it fails, so does {@link #compile}. */
+  private Future<?> compiling = CompletableFuture.completedFuture(Plan.NONE);
+
+  private long compilingEpoch;
+  private long compilingVersion;
+
   /**
    * @param live whether records are lost unless they are read as they come
    */
@@ -56,6 +69,23 @@ final class PlanCache {
     compiledEpoch = epoch;
     lists.follow(plan, epoch);
     return compiler.compile(plan, epoch, device, lists::contentOf);
+  }
+
+  /** Once a coming epoch's plan is whole, has another thread do the work of {@link #compile}. */
+  void compileAhead(long epoch, int device, Executor executor) {
+    boolean begun = epoch == compilingEpoch && plan.version() == compilingVersion;
+    if (begun || !compiling.isDone() || !isWholeFor(epoch)) {
+      return;
+    }
+    Plan whole = plan;
+    compilingEpoch = epoch;
+    compilingVersion = whole.version();
+    Map<Long, @Nullable PrefixList> contents = new HashMap<>();
+    whole.lists().forEach(list -> contents.put(list.id(), lists.contentOf(list)));
+    compiling =
+        CompletableFuture.supplyAsync(
+            () -> compiler.compile(whole, epoch, device, list -> contents.get(list.id())),
+            executor);
   }
 
   /** Adds a request for the prefix lists that it lacks. */

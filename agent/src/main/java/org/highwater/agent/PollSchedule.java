@@ -2,6 +2,7 @@ package org.highwater.agent;
 
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.SourceOptions;
 
 /** How often a switch turns to its source: seldom, which is cheaper, but never so as to be late. */
 final class PollSchedule {
@@ -28,6 +29,9 @@ final class PollSchedule {
 
   /** A light switch lets so many gather before it reads (journal/packet-path.md). */
   private static final int RECORDS_A_REST = 3_000;
+
+  /** A live switch lets no more than this gather, which is what a pipe's queue holds. */
+  private static final int LIVE_RECORDS_A_POLL = SourceOptions.DEFAULT_QUEUE_RECORDS;
 
   /** Spreads the fleet's periodic work over time. */
   final int jitterMs;
@@ -56,8 +60,11 @@ final class PollSchedule {
   }
 
   long opensAfterMs() {
+    if (live) {
+      return Math.min(EARLIEST_OPEN_MS, liveStepMs(0) - 1);
+    }
     long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
-    long latestMs = live ? EARLIEST_OPEN_MS : LATEST_OPEN_MS + (isBusy(0) ? 0L : jitterMs);
+    long latestMs = LATEST_OPEN_MS + (isBusy(0) ? 0L : jitterMs);
     return Math.max(EARLIEST_OPEN_MS, Math.min(latestMs, pileUpMs));
   }
 
@@ -80,14 +87,29 @@ final class PollSchedule {
 
   /** Reads in large steps, but leaves little for after the close. */
   long pauseMs(long records, long untilCloseMs) {
-    if (untilCloseMs <= 0) {
-      return FASTEST_POLL_MS;
+    if (untilCloseMs <= 0 || (live && liveStepMs(records) < FASTEST_POLL_MS)) {
+      return soonestMs(records);
     }
     long step = toPoll(25_000_000 / Math.max(1, Math.max(recordsLastEpoch, records)));
     long lastReadMs = 20L + jitterMs / 4;
     return untilCloseMs <= lastReadMs + FASTEST_POLL_MS
         ? Math.min(step, untilCloseMs)
         : Math.min(step, untilCloseMs - lastReadMs);
+  }
+
+  /** The shortest pause, which is shorter still for a fast live link. */
+  long soonestMs(long records) {
+    return live ? Math.min(FASTEST_POLL_MS, liveStepMs(records)) : FASTEST_POLL_MS;
+  }
+
+  private long liveStepMs(long records) {
+    long anEpoch = Math.max(1, Math.max(recordsLastEpoch, records));
+    return Math.max(1, (long) LIVE_RECORDS_A_POLL * Epochs.LENGTH_MS / anEpoch);
+  }
+
+  /** Whether its input buffer could not wait for a plan to be compiled, which takes about 50 ms. */
+  boolean cannotWaitForCompiler() {
+    return live && liveStepMs(0) < EARLIEST_OPEN_MS;
   }
 
   static long toPoll(long pauseMs) {

@@ -286,6 +286,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       seal();
       return Math.max(0, opensAtMs() - now);
     }
+    if (pollSchedule.cannotWaitForCompiler()) {
+      plan.compileAhead(epoch + 1, id, Thread.ofPlatform().daemon().name("plan-compiler")::start);
+    }
     stats.measuredUntil(cursor.readUntilMs(), meter::stats);
     boolean waiting = cursor.isWaitingForLive(now);
     long restMs = waiting ? 0 : pollSchedule.restMs(meter.records(), elapsedMs());
@@ -294,7 +297,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
             + Math.min(meter.dueMs(), reportSchedule.nextDueWhenLightMs() + pollSchedule.jitterMs);
     restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
     return waiting
-        ? PollSchedule.FASTEST_POLL_MS
+        ? pollSchedule.soonestMs(meter.records())
         : pollSchedule.pauseMs(meter.records(), closeMs - now);
   }
 

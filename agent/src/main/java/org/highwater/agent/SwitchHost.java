@@ -70,7 +70,7 @@ public final class SwitchHost implements AutoCloseable {
       Switch node = host.create(switches.get(i), contexts.get(i), thread, secrets.nextLong());
       node.keepRevocationsIn(revocations.get(i));
       // Packed switches have one another to keep the cores busy.
-      if (switches.size() == 1 && cores > 2) {
+      if (switches.size() == 1 && cores > 1) {
         node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));
       }
       host.schedule(node, switches.get(i).id(), thread, (long) START_GAP_MS * (i / threads));

@@ -2,6 +2,8 @@ package org.highwater.agent;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -68,5 +70,20 @@ class PlanCacheTest {
       replayed.notePoll();
       live.notePoll();
     }
+  }
+
+  @Test
+  void aPlanIsCompiledAheadOnceAndOnlyWhenItIsWhole() {
+    List<Runnable> tasks = new ArrayList<>();
+    live.compileAhead(EPOCH, 0, tasks::add);
+    assertThat(tasks).isEmpty();
+
+    live.hear(Downstream.newBuilder().setPlanWatermarkEpoch(EPOCH).build());
+    live.compileAhead(EPOCH, 0, tasks::add);
+    assertThat(live.compile(EPOCH, 0).sums).as("with no need for that thread to run").isEmpty();
+    tasks.forEach(Runnable::run);
+    live.compileAhead(EPOCH, 0, tasks::add);
+
+    assertThat(tasks).hasSize(1);
   }
 }

@@ -17,4 +17,15 @@ class PollScheduleTest {
     replay.sealed(1_000);
     assertThat(replay.restMs(500, 2_500)).isPositive();
   }
+
+  @Test
+  void aFullLiveLinkIsReadEveryMillisecondAndAcrossTheClose() {
+    PollSchedule live = new PollSchedule(199, true);
+    live.sealed(60_000_000);
+
+    assertThat(live.opensAfterMs()).isZero();
+    assertThat(live.pauseMs(0, 4_000)).isEqualTo(1);
+    assertThat(live.soonestMs(0)).isEqualTo(1);
+    assertThat(live.cannotWaitForCompiler()).isTrue();
+  }
 }

@@ -66,7 +66,7 @@ public final class PlanCompiler {
   }
 
   /** The plan after the update; the same plan if the update is old, or builds on one it lacks. */
-  public synchronized Plan apply(Plan held, PlanUpdate update) {
+  public Plan apply(Plan held, PlanUpdate update) {
     boolean sameCluster = update.getBaseVersion() == held.baseVersion();
     boolean whole = update.getSinceVersion() == 0;
     if (sameCluster
@@ -74,12 +74,15 @@ public final class PlanCompiler {
         : !whole) {
       return held;
     }
-    Plan plan =
-        plans.computeIfAbsent(
-            new Step(update.getBaseVersion(), update.getVersion()),
-            unused -> merge(whole ? List.of() : held.queries(), update));
-    keepNewest(plans, PLANS_KEPT);
-    return plan;
+    // A lock of its own, so that a switch does not wait while another thread compiles.
+    synchronized (plans) {
+      Plan plan =
+          plans.computeIfAbsent(
+              new Step(update.getBaseVersion(), update.getVersion()),
+              unused -> merge(whole ? List.of() : held.queries(), update));
+      keepNewest(plans, PLANS_KEPT);
+      return plan;
+    }
   }
 
   private static Plan merge(List<PlannedQuery> held, PlanUpdate update) {

@@ -57,7 +57,8 @@ final class SyntheticTraffic implements RecordSource {
     int service = PORTS[(int) (flow >>> 8) & 7];
     int client = (int) (flow >>> 40) & 0xffff;
     boolean reply = (flow & 1) == 0;
-    long packets = draw >>> 62 == 0 ? 1 + (draw >>> 56) : 1;
+    // Every other epoch has only single packets, as a capture does.
+    long packets = draw >>> 62 == 0 && Epochs.at(timeMs) % 2 == 0 ? 1 + (draw >>> 56) : 1;
     batch.add(
         nextTimeMs(),
         v6 ? V6_BASE | src << 8 : 0,
