@@ -11,13 +11,18 @@ import org.highwater.core.query.Query;
  */
 public enum PairSampling {
   /** About 16 bits a coupon, and about nine bits a pair in the duplicate filter. */
-  COMPACT(46, 14, 1 - 1.0 / 64, 1, 7.2),
+  COMPACT(PairSampling.SHORT_HASH_BITS, PairSampling.SHORT_MANTISSA_BITS, 1 - 1.0 / 64, 1, 7.2),
   /**
    * The same coupons, and under four bits for each that is sent. The filter lets a new coupon
    * through with a chance of {@link #LOSSY_PASS}, and {@link CouponCount} corrects for the coupons
    * that several switches had.
    */
-  LOSSY(46, 14, 0.75 - 0x1p-20, 0.75 + 0x1p-20, 21.4),
+  LOSSY(
+      PairSampling.SHORT_HASH_BITS,
+      PairSampling.SHORT_MANTISSA_BITS,
+      0.75 - 0x1p-20,
+      0.75 + 0x1p-20,
+      21.4),
   /** A new pair's 64-bit hash may equal one of under 2¹⁶ that its filter holds, of any slot. */
   EXACT(62, 62, 1 - 0x1p-48, 1, 2.0 / 3);
 
@@ -30,6 +35,9 @@ public enum PairSampling {
 
   /** The chance that a {@link #LOSSY} filter aims for. Its rounding and clashes are within 2⁻²⁰. */
   public static final double LOSSY_PASS = 0.75;
+
+  private static final int SHORT_HASH_BITS = 46;
+  private static final int SHORT_MANTISSA_BITS = 14;
 
   private static final double[] KEPT_PARTS =
       IntStream.rangeClosed(0, MAX_LEVEL).mapToDouble(PairSampling::halved).toArray();
@@ -51,7 +59,7 @@ public enum PairSampling {
     this.leastPass = leastPass;
     this.mostPass = mostPass;
     for (int level = 0; level <= MAX_LEVEL; level++) {
-      cuts[level] = roundedDown((long) Math.scalb(halved(level), hashBits));
+      cuts[level] = roundedDown((long) Math.scalb(halved(level), hashBits), mantissaBits);
     }
   }
 
@@ -94,12 +102,19 @@ public enum PairSampling {
   }
 
   public long coupon(long hash) {
-    return roundedDown(hash >>> (Long.SIZE - hashBits));
+    return roundedDown(hash >>> (Long.SIZE - hashBits), mantissaBits);
   }
 
-  private long roundedDown(long value) {
+  /**
+   * That of {@link #COMPACT} and {@link #LOSSY}, for a loop in which its widths must be constants.
+   */
+  public static long shortCoupon(long hash) {
+    return roundedDown(hash >>> (Long.SIZE - SHORT_HASH_BITS), SHORT_MANTISSA_BITS);
+  }
+
+  private static long roundedDown(long value, int mantissaBits) {
     int exponent = Math.max(0, 63 - Long.numberOfLeadingZeros(value) - mantissaBits);
-    return coupon(exponent, value >>> exponent);
+    return ((long) exponent << mantissaBits) + (value >>> exponent);
   }
 
   /** The coupon of the hashes from {@code significand << exponent} up. */

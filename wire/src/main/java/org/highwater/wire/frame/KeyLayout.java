@@ -134,16 +134,21 @@ public final class KeyLayout {
    */
   public long hash(RecordBatch batch, int row, long[] secrets) {
     long header = batch.header[row] & headerMask;
-    long sum = Hashing.term(header, secrets[0], secrets[1]);
     if (!Header.isV6(header)) {
-      long addresses = batch.srcLow[row] << 32 | batch.dstLow[row];
-      return sum + Hashing.term(addresses & v4Mask, secrets[2], secrets[3]);
+      return hashAsV4(batch, row, secrets);
     }
-    return sum
+    return Hashing.term(header, secrets[0], secrets[1])
         + Hashing.term(batch.srcHigh[row] & srcHighMask, secrets[2], secrets[3])
         + Hashing.term(batch.srcLow[row] & srcLowMask, secrets[4], secrets[5])
         + Hashing.term(batch.dstHigh[row] & dstHighMask, secrets[6], secrets[7])
         + Hashing.term(batch.dstLow[row] & dstLowMask, secrets[8], secrets[9]);
+  }
+
+  /** The same, if the key is not IPv6. */
+  public long hashAsV4(RecordBatch batch, int row, long[] secrets) {
+    long addresses = batch.srcLow[row] << 32 | batch.dstLow[row];
+    return Hashing.term(batch.header[row] & headerMask, secrets[0], secrets[1])
+        + Hashing.term(addresses & v4Mask, secrets[2], secrets[3]);
   }
 
   /** Writes the key of an IPv4 record, whose addresses are {@code src << 32 | dst}. */

@@ -43,10 +43,6 @@ final class BloomPairFilter implements PairFilter {
   private int added;
   private boolean full;
 
-  /** Keeps the compiler from dropping the reads that only fetch. */
-  @SuppressWarnings("UnusedVariable")
-  private long touched;
-
   @Override
   public boolean add(long hash) {
     int block = blockOf(hash);
@@ -96,16 +92,6 @@ final class BloomPairFilter implements PairFilter {
 
   private int blockOf(long hash) {
     return BLOCK_WORDS * Hashing.index(Hashing.scramble(hash), words.length / BLOCK_WORDS);
-  }
-
-  /** Reads both ends of each pair's block, which seldom lies in one cache line. */
-  void fetch(long[] hashes, int count) {
-    long sum = 0;
-    for (int i = 0; i < count && words.length > 0; i++) {
-      int block = blockOf(hashes[i]);
-      sum += words[block] + words[block + BLOCK_WORDS - 1];
-    }
-    touched = sum;
   }
 
   private long riskOf(int block) {

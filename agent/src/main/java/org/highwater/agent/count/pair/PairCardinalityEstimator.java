@@ -28,6 +28,9 @@ final class PairCardinalityEstimator {
   /** How many of the hashes' top 62 bits fall to one bit of the map. */
   private long[] widths = {};
 
+  /** The hashes' top 62 bits from which on they are not in the map. */
+  private long[] limits = {};
+
   void open(PairSlot[] next) {
     slots = next;
     double reports =
@@ -35,11 +38,13 @@ final class PairCardinalityEstimator {
     double reportsAWord = Math.max(REPORTS_A_WORD, reports / MAX_WORDS);
     firstWord = new int[slots.length + 1];
     widths = new long[slots.length];
+    limits = new long[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
       PairSlot pairs = slots[slot];
       firstWord[slot + 1] = firstWord[slot] + 1 + (int) (reservedReports(pairs) / reportsAWord);
       long finest = pairs.cut(pairs.level()) / bits(slot);
       widths[slot] = Math.max(1, Math.min(finest, (long) (0x1p62 / pairs.reservedPairs())));
+      limits[slot] = widths[slot] * bits(slot);
     }
     words = new long[firstWord[slots.length]];
   }
@@ -56,9 +61,14 @@ final class PairCardinalityEstimator {
     return words.length - slots.length;
   }
 
+  /** 1 if {@link #see} would note this hash, or else 0. */
+  int maps(int slot, long hash) {
+    return (int) (((hash >>> 2) - limits[slot]) >>> 63);
+  }
+
   /** Due for every pair below the planned cut, whatever the present one. */
   void see(int slot, long hash) {
-    if (hash >>> 2 < widths[slot] * bits(slot)) {
+    if (maps(slot, hash) == 1) {
       int bit = (int) ((hash >>> 2) / widths[slot]);
       words[firstWord[slot] + bit / Long.SIZE] |= 1L << bit;
     }

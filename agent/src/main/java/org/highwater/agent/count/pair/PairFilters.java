@@ -92,19 +92,8 @@ public final class PairFilters {
     };
   }
 
-  /** See {@link LossyPairFilter#isNewKey}. */
-  boolean isNewKey(long hash) {
-    return lossy.isNewKey(hash);
-  }
-
-  /** 1 if the lossy filter would refuse this hash as a repeat, or else 0. */
-  int lossyHolds(long hash) {
-    return lossy.holds(hash);
-  }
-
-  /** Brings what these pairs need into the cache. Exact ones are too few to matter. */
-  void fetch(long[] hashes, int count) {
-    compact.fetch(hashes, count);
+  LossyPairFilter lossy() {
+    return lossy;
   }
 
   /** Takes last epoch's traffic, by which the next epoch's filters are sized. */

@@ -2,7 +2,6 @@ package org.highwater.agent.count.pair;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -16,13 +15,11 @@ import org.highwater.agent.plan.ExtendedKeyFields;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.frame.BlockBuilder;
-import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
@@ -37,17 +34,12 @@ import org.highwater.wire.message.SamplingLevel;
  * packed 4,096, or more while those are spare. {@code DistinctBound} gives the error.
  */
 public final class PairSampler {
-  /** So many pairs' cache misses are taken together. */
-  private static final int FETCHED = 64;
-
   /** Counters are spare if the sums keep so many times what they have needed. */
   private static final double SUMS_MARGIN = 1.3;
 
-  /** Above every coupon of a lossy filter. */
-  private static final long NO_COUPON = 1L << 31;
+  /** Of the 64 pairs in hand, what the filters know each by. */
+  private final long[] filterHashes = new long[Long.SIZE];
 
-  private final long[] salted = new long[FETCHED];
-  private final int[] unseenPairs = new int[FETCHED];
   private final BlockBuilder block = new BlockBuilder();
   private final PairCardinalityEstimator cardinalities = new PairCardinalityEstimator();
 
@@ -63,10 +55,13 @@ public final class PairSampler {
   private CompiledPlan compiled;
 
   private PairSlot[] slots = {};
-  private long slotSalt;
-  private long salt;
-  private final long[] keySecrets = new long[KeyLayout.HASH_SECRETS];
-  private final long[] couponSecrets = new long[7];
+
+  /** By slot, 1 if it has the lossy filter. */
+  private byte[] isLossy = {};
+
+  @SuppressWarnings("NullAway.Init")
+  private FilterHash filterHash;
+
   private int[] withheld = {};
   private float[] progressPairs = {};
   private int lastSumsNeed;
@@ -105,84 +100,100 @@ public final class PairSampler {
     sender.open(slots, switches);
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
-    slotSalt = random.nextLong();
-    salt = random.nextLong();
-    Arrays.setAll(keySecrets, unused -> random.nextLong());
-    Arrays.setAll(couponSecrets, unused -> random.nextLong());
+    filterHash = new FilterHash(next, random);
+    isLossy = new byte[slots.length];
+    for (int slot = 0; slot < slots.length; slot++) {
+      isLossy[slot] = (byte) (slots[slot].sampling() == PairSampling.LOSSY ? 1 : 0);
+    }
     withheld = new int[slots.length];
     filters.open(next, previousSlot, sumsNeed);
   }
 
-  /** Takes the pairs that were picked by the plan's cuts, and are below the present ones too. */
-  public void take(RecordBatch batch, SampledBatch selection) {
-    for (int from = 0; from < selection.pairCount; from += FETCHED) {
-      int count = Math.min(FETCHED, selection.pairCount - from);
-      for (int i = 0; i < count; i++) {
-        salted[i] = filterHash(batch, selection.pairs[from + i], selection.hashes[from + i]);
-        cardinalities.see(selection.pairs[from + i] >>> 8, selection.hashes[from + i]);
-      }
-      filters.fetch(salted, count);
-      int unseen = listUnseen(selection.pairs, from, count);
-      for (int listed = 0; listed < unseen; listed++) {
-        int i = unseenPairs[listed];
-        int slot = selection.pairs[from + i] >>> 8;
-        long hash = selection.hashes[from + i];
-        boolean belowCut = !isDegraded(slot) || hash >>> 2 < slots[slot].cut(sender.level(slot));
-        if (belowCut && filters.of(slots[slot].sampling()).add(salted[i])) {
-          keep(
-              slot,
-              hash,
-              requireNonNull(selection.rules).device,
-              batch,
-              selection.pairs[from + i] & 0xff);
-        }
-      }
-    }
-  }
-
   /**
-   * Leaves out the repeats that the lossy filter holds already, which it would refuse. No branch
-   * depends on the filter, so its cache misses overlap.
+   * Takes the pairs that were picked by the plan's cuts, and are below the present ones too. On a
+   * fast link nearly all are repeats. Each step is a short loop over 64 pairs, which marks those
+   * for the next in a word. So no branch or address depends on a repeat, and cache misses overlap.
    */
-  private int listUnseen(int[] pairs, int from, int count) {
-    int unseen = 0;
-    for (int i = 0; i < count; i++) {
-      unseenPairs[unseen] = i;
-      boolean lossy = slots[pairs[from + i] >>> 8].sampling() == PairSampling.LOSSY;
-      unseen += lossy ? 1 - filters.lossyHolds(salted[i]) : 1;
+  public void take(RecordBatch batch, SampledBatch selection) {
+    for (int from = 0; from < selection.pairCount; from += Long.SIZE) {
+      int count = Math.min(Long.SIZE, selection.pairCount - from);
+      estimateCardinalities(selection, from, count);
+      long lossy = markLossy(selection.pairs, from, count);
+      long lossless = ~lossy & -1L >>> -count;
+      for (long rest = lossless; rest != 0; rest &= rest - 1) {
+        int at = from + Long.numberOfTrailingZeros(rest);
+        filterHashes[at - from] =
+            filterHash.ofPair(selection.pairs[at] >>> 8, selection.hashes[at]);
+      }
+      hashCells(batch, selection, from, lossy);
+      offer(batch, selection, from, lossless | (lossy & ~markHeld(lossy)));
     }
-    return unseen;
   }
 
-  /** What the duplicate filter knows a pair by. A lossy one must go by its key and coupon alone. */
-  private long filterHash(RecordBatch batch, int picked, long hash) {
-    int slot = picked >>> 8;
-    if (slots[slot].sampling() != PairSampling.LOSSY) {
-      return Hashing.mix(hash ^ salt, slotSalt + slot);
+  private void estimateCardinalities(SampledBatch selection, int from, int count) {
+    int[] pairs = selection.pairs;
+    long[] hashes = selection.hashes;
+    long mapped = 0;
+    for (int at = from + count - 1; at >= from; at--) {
+      mapped = 2 * mapped + cardinalities.maps(pairs[at] >>> 8, hashes[at]);
     }
-    return keyHash(slot, batch, picked & 0xff, PairSampling.LOSSY.coupon(hash));
+    for (; mapped != 0; mapped &= mapped - 1) {
+      int at = from + Long.numberOfTrailingZeros(mapped);
+      cardinalities.see(pairs[at] >>> 8, hashes[at]);
+    }
   }
 
-  /** Of a measurement, a row's key in it, and a coupon. */
-  private long keyHash(int slot, RecordBatch batch, int row, long coupon) {
-    return Hashing.scramble(
-        slots[slot].key().hash(batch, row, keySecrets)
-            + Hashing.term((long) slot << 32 | coupon, couponSecrets[0], couponSecrets[1])
-            + couponSecrets[2]
-            + (slots[slot].key().isWide()
-                ? extendedKeyTerms(compiled.pairKeyParts[slot], batch, row)
-                : 0));
+  private long markLossy(int[] pairs, int from, int count) {
+    long lossy = 0;
+    for (int at = from + count - 1; at >= from; at--) {
+      lossy = 2 * lossy + isLossy[pairs[at] >>> 8];
+    }
+    return lossy;
   }
 
-  /** The device is left out, as it is the same for every pair here. */
-  private long extendedKeyTerms(ExtendedKeyFields key, RecordBatch batch, int row) {
-    return Hashing.term(key.ingress(0, batch, row), couponSecrets[3], couponSecrets[4])
-        + Hashing.term(key.labels(batch, row), couponSecrets[5], couponSecrets[6]);
+  private void hashCells(RecordBatch batch, SampledBatch selection, int from, long marked) {
+    int[] pairs = selection.pairs;
+    long[] hashes = selection.hashes;
+    long longKeys = 0;
+    for (; marked != 0; marked &= marked - 1) {
+      int place = Long.numberOfTrailingZeros(marked);
+      int pair = pairs[from + place];
+      filterHashes[place] =
+          filterHash.ofShortCell(pair >>> 8, batch, pair & 0xff, hashes[from + place]);
+      longKeys |= (long) filterHash.isLong(pair >>> 8, batch, pair & 0xff) << place;
+    }
+    for (; longKeys != 0; longKeys &= longKeys - 1) {
+      int place = Long.numberOfTrailingZeros(longKeys);
+      int pair = pairs[from + place];
+      filterHashes[place] = filterHash.ofCell(pair >>> 8, batch, pair & 0xff, hashes[from + place]);
+    }
+  }
+
+  /** The repeats that the lossy filter holds already, which it would refuse. */
+  private long markHeld(long marked) {
+    LossyPairFilter filter = filters.lossy();
+    long held = 0;
+    for (; marked != 0; marked &= marked - 1) {
+      int place = Long.numberOfTrailingZeros(marked);
+      held |= (long) filter.holds(filterHashes[place]) << place;
+    }
+    return held;
+  }
+
+  private void offer(RecordBatch batch, SampledBatch selection, int from, long marked) {
+    for (; marked != 0; marked &= marked - 1) {
+      int at = from + Long.numberOfTrailingZeros(marked);
+      int slot = selection.pairs[at] >>> 8;
+      long hash = selection.hashes[at];
+      boolean belowCut = !isDegraded(slot) || hash >>> 2 < slots[slot].cut(sender.level(slot));
+      if (belowCut && filters.of(slots[slot].sampling()).add(filterHashes[at - from])) {
+        keep(slot, hash, requireNonNull(selection.rules).device, batch, selection.pairs[at] & 0xff);
+      }
+    }
   }
 
   private void keep(int slot, long hash, int device, RecordBatch batch, int row) {
-    PairSlot pairs = slots[slot];
-    if (pairs.withholds() && filters.isNewKey(keyHash(slot, batch, row, NO_COUPON))) {
+    if (slots[slot].withholds() && filters.lossy().isNewKey(filterHash.ofKey(slot, batch, row))) {
       withheld[slot]++;
       return;
     }
