@@ -56,3 +56,8 @@ Small fleets admit fewer sums with tight shares or low thresholds. Of the standa
 Under small traces, a lone sum can be refused if its threshold is under about a three-thousandth of the traffic, and one near that can reserve half a switch ([the figures](../runs/review-of-envelopes-and-limits.md)).
 Of 400 random queries on four light switches, many with very low thresholds, 170 were admitted together where `71beb445` admits 283. [That reservation is needed](../runs/review-of-the-switch-and-refusals.md):
 without it, 137 answers of 2,420 were `degraded` by floods inside their envelopes, and with it 3 of 2,244.
+
+## A count is charged its own bytes
+
+`PairPackWriter` now puts each key's bits down to the measurements that report it, so a count no longer pays for others' long keys. `aSteadyCountIsAnsweredAsAskedWhenOthersKeysTurnToIpv6` passes unchanged.
+One case became slightly worse, by reasoning: a sudden surge inside the envelopes is [packed in bands](../pair-bands.md), which take about a sixth more bytes, and in a fleet of over 100 may leave a quarter of the uplink unused.

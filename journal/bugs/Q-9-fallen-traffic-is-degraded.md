@@ -1,6 +1,6 @@
 # Q-9. Answers are degraded because traffic has fallen
 
-**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls by over a quarter, and a distinct count in the epoch in which a storm ends. Their stated bounds still hold.
+**Open.** Shares can be `degraded` when much more than a third of a large fleet's traffic is lost, if the plan is too full to leave spare counters and uplink, or the switches that are left are very busy. So can a share of sampled traffic that falls by over a quarter. Their stated bounds still hold.
 
 ## How it showed
 
@@ -44,3 +44,8 @@ In `InsideEnvelopeTest`, `sharesAreAnsweredAsAskedWhenMostOfALargeFleetIsLost` f
 ## Cost
 
 Sums can use more of the uplink in a lasting storm. A large fleet with few queries sends more reports, by at most 40 million an epoch.
+
+## A storm's last epoch, for distinct counts
+
+That is fixed too. A count is beyond its envelope only by this epoch's pairs, and the last epoch decides only [what waits](../pair-bands.md). `theEpochInWhichAStormEndsIsAnsweredAsAsked` passes unchanged, and so do both simulations that failed before.
+The price is that every epoch of a tripled storm on `kestrel` sends about 190 million pairs, where the second sent 114.

@@ -1,7 +1,5 @@
 # S-7. A burst of pairs just before the close was not shed
 
-**Open.** A flood that turns from one distinct count to the next, in the later part of an epoch, can degrade another distinct count at that switch inside its envelope. That takes a count whose traffic begins only after the flood, or then brings more than its share of 12 kB. The stated bound holds, and the switch is in time.
-
 ## How it showed
 
 Found by an independent review of the switch and the bounds, at `71beb445`.
@@ -43,3 +41,9 @@ Counts that had sent nothing were at first not spared at all, which was [S-13](S
 The counts that a late burst matches are `degraded`, where the whole switch was missing. The second rule spares no count for long, so it can also degrade one that is inside its envelope.
 An early burst beyond an envelope can no longer borrow the room of counts that turn out not to need it, so it is sampled less than it was.
 `lab study storm --workload kestrel,seed=90417 --one-in 400` printed the same before and after.
+
+## Closed
+
+The halvings, the grace and the kept room are gone. A burst is now packed in bands, which are discarded unsent once its count has passed its envelope, so what it took inside the envelope comes back.
+If that is not enough, nothing more is packed, and the packer's fixed sample drops the flooded counts' pairs first ([the design](../pair-bands.md)).
+`soIsOneThatBeginsAfterALateBurstHasTurnedFromCountToCount` passes unchanged. Bursts that all stay inside their envelopes can still exceed what is left of an epoch's uplink, which is [Q-8](Q-8-other-shape-inside-the-envelope.md).
