@@ -24,7 +24,6 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.plan.Reservation;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What a plan's standing queries hold, given one snapshot. Each is promised what it reserved for
@@ -63,6 +62,37 @@ public final class Reservations {
     }
   }
 
+  /**
+   * What one measurement's standing queries were charged.
+   *
+   * @param growth how many times today's traffic their widest envelope allows
+   */
+  private record Charge(
+      List<PlannedQuery> queries, double growth, SwitchLoads promised, SwitchLoads held) {
+    void addTo(ReservedCapacity toPromised, ReservedCapacity toHeld, int times) {
+      boolean distinct = queries.get(0).query().measure().isDistinct();
+      toPromised.add(promised, distinct, times);
+      toHeld.add(held, distinct, times);
+      if (queries.stream().allMatch(each -> each.envelope().reserved().fromReserve())) {
+        toPromised.ofReserve().add(promised, times);
+      }
+    }
+  }
+
+  /** The charges by measurement, and their totals with the work for every record. */
+  private record Ledger(
+      Map<Long, Charge> charges,
+      EveryRecord everyRecord,
+      ReservedCapacity promised,
+      ReservedCapacity held) {}
+
+  /**
+   * Real use less the model's figure for the same epoch and queries, scaled to what is held.
+   *
+   * @param inside the part of it that is put down to queries inside their envelope
+   */
+  private record ModelError(SwitchLoads all, SwitchLoads inside) {}
+
   public final TrafficSnapshot snapshot;
   public final Plan plan;
 
@@ -74,50 +104,34 @@ public final class Reservations {
 
   private final CostModel model;
   private final FilteredTrafficCache filteredTraffic;
-  private final Map<Long, List<PlannedQuery>> byMeasurement;
+  private final Ledger ledger;
+  private final ModelError error;
   private final int queries;
   private final Reservation largest;
-  private final EveryRecord everyRecord;
-  private final ReservedCapacity modelledPromised;
-  private final ReservedCapacity modelledHeld;
-
-  /** Real use less the model's figure for the same epoch and queries, scaled to what is held. */
-  private final SwitchLoads error;
-
-  /** The part of that error that is put down to queries inside their envelope. */
-  private final SwitchLoads errorInside;
 
   private Reservations(
       CostModel model,
       FilteredTrafficCache filteredTraffic,
       Plan plan,
-      Map<Long, List<PlannedQuery>> byMeasurement,
-      EveryRecord everyRecord,
-      ReservedCapacity modelledPromised,
-      ReservedCapacity modelledHeld,
-      SwitchLoads error,
-      SwitchLoads errorInside) {
+      Ledger ledger,
+      ModelError error) {
     this.model = model;
     this.filteredTraffic = filteredTraffic;
     this.snapshot = filteredTraffic.snapshot;
     this.plan = plan;
-    this.byMeasurement = byMeasurement;
+    this.ledger = ledger;
+    this.error = error;
     List<PlannedQuery> standing = plan.standing();
     queries = standing.size();
     largest =
         standing.stream()
             .map(each -> each.envelope().reserved())
             .reduce(Reservation.UNKNOWN, Reservation::max);
-    this.everyRecord = everyRecord;
-    this.modelledPromised = modelledPromised;
-    this.modelledHeld = modelledHeld;
-    this.error = error;
-    this.errorInside = errorInside;
-    promised = modelledPromised.corrected(errorInside, MAX_PROMISED_TIMES_MODEL);
-    held = modelledHeld.corrected(error, Double.POSITIVE_INFINITY);
+    promised = ledger.promised.corrected(error.inside, MAX_PROMISED_TIMES_MODEL);
+    held = ledger.held.corrected(error.all, Double.POSITIVE_INFINITY);
   }
 
-  /** Costs every query afresh, which takes up to a millisecond for each measurement. */
+  /** Prices every query afresh, which takes up to a millisecond for each measurement. */
   public static Reservations of(CostModel model, TrafficSnapshot snapshot, Plan plan) {
     FilteredTrafficCache filteredTraffic = new FilteredTrafficCache(snapshot);
     SwitchLoads none = new SwitchLoads(snapshot);
@@ -127,105 +141,103 @@ public final class Reservations {
             model,
             filteredTraffic,
             plan,
-            Map.of(),
-            new EveryRecord(Set.of(), 1),
-            nothing,
-            nothing,
-            none,
-            none);
+            new Ledger(Map.of(), new EveryRecord(Set.of(), 1), nothing, nothing),
+            new ModelError(none, none));
     Map<Long, List<PlannedQuery>> standing = group(plan.standing());
     Map<Long, List<PlannedQuery>> ran = group(plan.activeIn(snapshot.epoch));
-    ReservedCapacity promised = nothing.copy();
-    double widest = standing.values().stream().mapToDouble(empty::widestGrowth).max().orElse(1);
-    EveryRecord everyRecord = new EveryRecord(labelsOf(standing), widest);
-    promised.add(everyRecord.load(snapshot), false, 1);
-    ReservedCapacity held = promised.copy();
+    Map<Long, Charge> charges = new HashMap<>();
     SwitchLoads expected = none.copy();
     SwitchLoads expectedInside = none.copy();
     SwitchLoads expectedOfPairs = none.copy();
     SwitchLoads heldForThose = none.copy();
     for (long id : union(standing, ran)) {
-      SwitchLoads load = empty.charge(standing.getOrDefault(id, List.of()), 1, promised, held);
-      List<PlannedQuery> running = ran.getOrDefault(id, List.of());
-      if (!running.isEmpty()) {
+      List<PlannedQuery> sharing = standing.get(id);
+      if (sharing != null) {
+        charges.put(id, empty.charge(sharing));
+      }
+      List<PlannedQuery> running = ran.get(id);
+      if (running != null) {
         SwitchLoads today = empty.today(running);
+        Charge charge = charges.get(id);
         expected.add(today, 1);
         expectedOfPairs.add(today, running.get(0).query().measure().isDistinct() ? 1 : 0);
         expectedInside.add(today, empty.widestGrowth(running) >= 1 ? 1 : 0);
-        heldForThose.add(load == null ? today : load, 1);
+        heldForThose.add(charge == null ? today : charge.held, 1);
       }
     }
+    double widest = charges.values().stream().mapToDouble(Charge::growth).max().orElse(1);
+    EveryRecord everyRecord = new EveryRecord(labelsOf(standing), widest);
+    ReservedCapacity promised = nothing.copy();
+    promised.add(everyRecord.load(snapshot), false, 1);
+    ReservedCapacity held = promised.copy();
+    charges.values().forEach(charge -> charge.addTo(promised, held, 1));
     SwitchLoads error = error(snapshot, expected, expectedOfPairs, heldForThose);
     return new Reservations(
         model,
         filteredTraffic,
         plan,
-        standing,
-        everyRecord,
-        promised,
-        held,
-        error,
-        partOf(error, expectedInside, expected));
+        new Ledger(charges, everyRecord, promised, held),
+        new ModelError(error, partOf(error, expectedInside, expected)));
   }
 
-  /** The same snapshot with another plan. Costs only the measurements that differ. */
+  /** The same charges, with new queries priced from a later snapshot that has the same places. */
+  public Reservations carriedOverTo(TrafficSnapshot later) {
+    return new Reservations(model, new FilteredTrafficCache(later), plan, ledger, error);
+  }
+
+  /** The same snapshot with another plan. Prices only the measurements that differ. */
   public Reservations with(Plan other) {
     Map<Long, List<PlannedQuery>> standing = group(other.standing());
-    ReservedCapacity newPromised = modelledPromised.copy();
-    ReservedCapacity newHeld = modelledHeld.copy();
     List<String> changedLists =
         other.lists().stream()
             .map(ListVersion::name)
             .filter(name -> !plan.newestList(name).equals(other.newestList(name)))
             .toList();
-    Reservations costing =
-        new Reservations(
-            model,
-            filteredTraffic,
-            other,
-            standing,
-            everyRecord,
-            newPromised,
-            newHeld,
-            error,
-            errorInside);
-    double widest = everyRecord.growth();
-    for (long id : union(standing, byMeasurement)) {
-      List<PlannedQuery> before = byMeasurement.getOrDefault(id, List.of());
-      List<PlannedQuery> after = standing.getOrDefault(id, List.of());
-      if (!before.equals(after)
-          || other.switches() != plan.switches()
-          || usesAny(after, changedLists)) {
-        charge(before, -1, newPromised, newHeld);
-        costing.charge(after, 1, newPromised, newHeld);
-        widest = after.isEmpty() ? widest : Math.max(widest, costing.widestGrowth(after));
+    ReservedCapacity newPromised = ledger.promised.copy();
+    ReservedCapacity newHeld = ledger.held.copy();
+    Map<Long, Charge> charges = HashMap.newHashMap(standing.size());
+    ledger.charges.forEach(
+        (id, charge) -> {
+          if (charge.queries.equals(standing.get(id))
+              && other.switches() == plan.switches()
+              && !usesAny(charge.queries, changedLists)) {
+            charges.put(id, charge);
+          } else {
+            charge.addTo(newPromised, newHeld, -1);
+          }
+        });
+    Reservations pricing = new Reservations(model, filteredTraffic, other, ledger, error);
+    double widest = ledger.everyRecord.growth();
+    for (Map.Entry<Long, List<PlannedQuery>> sharing : standing.entrySet()) {
+      if (!charges.containsKey(sharing.getKey())) {
+        Charge charge = pricing.charge(sharing.getValue());
+        charges.put(sharing.getKey(), charge);
+        charge.addTo(newPromised, newHeld, 1);
+        widest = Math.max(widest, charge.growth);
       }
     }
     EveryRecord next = new EveryRecord(labelsOf(standing), widest);
-    SwitchLoads more = next.load(snapshot).add(everyRecord.load(snapshot), -1);
+    SwitchLoads more = next.load(snapshot).add(ledger.everyRecord.load(snapshot), -1);
     newPromised.add(more, false, 1);
     newHeld.add(more, false, 1);
     return new Reservations(
-        model, filteredTraffic, other, standing, next, newPromised, newHeld, error, errorInside);
+        model, filteredTraffic, other, new Ledger(charges, next, newPromised, newHeld), error);
   }
 
   /** As another sample might have it: the standing queries hold more, by this part. */
   public Reservations higherBy(double part) {
-    return new Reservations(
-        model,
-        filteredTraffic,
-        plan,
-        byMeasurement,
-        everyRecord,
-        modelledPromised.plusPart(part),
-        modelledHeld.plusPart(part),
-        error,
-        errorInside);
+    Ledger higher =
+        new Ledger(
+            ledger.charges,
+            ledger.everyRecord,
+            ledger.promised.plusPart(part),
+            ledger.held.plusPart(part));
+    return new Reservations(model, filteredTraffic, plan, higher, error);
   }
 
   /** Uplink that a switch really uses beyond the model's figure, with headroom. */
   public double unmodelledBytes(int place) {
-    return Math.max(0, error.at(Budget.UPLINK, place));
+    return Math.max(0, error.all.at(Budget.UPLINK, place));
   }
 
   public int queries() {
@@ -238,7 +250,7 @@ public final class Reservations {
   }
 
   public int measurements() {
-    return byMeasurement.size();
+    return ledger.charges.size();
   }
 
   /**
@@ -246,6 +258,7 @@ public final class Reservations {
    * look up, and the records by which its headroom passes all their envelopes.
    */
   public SwitchLoads addedForEveryRecord(Query query) {
+    EveryRecord everyRecord = ledger.everyRecord;
     Set<KeyPart> labels = new HashSet<>(everyRecord.labels());
     labels.addAll(CpuCost.labelsOf(Stream.of(query.effectiveFilter())));
     return new EveryRecord(labels, Math.max(everyRecord.growth(), snapshot.growth))
@@ -254,7 +267,7 @@ public final class Reservations {
   }
 
   private static boolean usesAny(List<PlannedQuery> sharing, List<String> lists) {
-    return !sharing.isEmpty() && lists.stream().anyMatch(sharing.get(0)::uses);
+    return !lists.isEmpty() && lists.stream().anyMatch(sharing.get(0)::uses);
   }
 
   private static Set<KeyPart> labelsOf(Map<Long, List<PlannedQuery>> byMeasurement) {
@@ -268,7 +281,8 @@ public final class Reservations {
 
   /** The standing queries that a measurement serves. */
   public List<PlannedQuery> sharing(Measurement measurement) {
-    return byMeasurement.getOrDefault(measurement.id(), List.of());
+    Charge charge = ledger.charges.get(measurement.id());
+    return charge == null ? List.of() : charge.queries;
   }
 
   /**
@@ -283,22 +297,11 @@ public final class Reservations {
         .orElseThrow();
   }
 
-  /** Adds one measurement's queries so many times to both accounts, and returns what they hold. */
-  private @Nullable SwitchLoads charge(
-      List<PlannedQuery> sharing, int times, ReservedCapacity toPromised, ReservedCapacity toHeld) {
-    if (sharing.isEmpty()) {
-      return null;
-    }
-    boolean distinct = sharing.get(0).query().measure().isDistinct();
+  private Charge charge(List<PlannedQuery> sharing) {
     double within = widestGrowth(sharing);
     SwitchLoads atEnvelope = promisedAt(sharing, within);
-    SwitchLoads larger = within >= 1 ? atEnvelope : promisedAt(sharing, 1);
-    toPromised.add(atEnvelope, distinct, times);
-    toHeld.add(larger, distinct, times);
-    if (sharing.stream().allMatch(each -> each.envelope().reserved().fromReserve())) {
-      toPromised.ofReserve().add(atEnvelope, times);
-    }
-    return larger;
+    return new Charge(
+        sharing, within, atEnvelope, within >= 1 ? atEnvelope : promisedAt(sharing, 1));
   }
 
   /** What one measurement's queries cost at so many times today's traffic, or any less. */

@@ -51,7 +51,7 @@ public final class AdmissionPolicy {
     reservations =
         Reservations.of(
             model,
-            new TrafficSnapshot(List.of(), List.of(), Catalog.EMPTY.enrolled(), settings),
+            new TrafficSnapshot(List.of(), List.of(), Catalog.EMPTY.enrolled(), settings, null),
             Plan.NONE);
   }
 
@@ -63,12 +63,23 @@ public final class AdmissionPolicy {
     return copy;
   }
 
-  /** Costs the whole plan against new traffic. Assessments go on meanwhile, with the old. */
+  /**
+   * Takes in new traffic, and prices the standing queries again unless it is a large fleet's and
+   * steady. Assessments go on meanwhile, with the old.
+   */
   public void refresh(List<TrafficStats> recent, Catalog catalog) {
+    Reservations before = standing(catalog);
     TrafficSnapshot snapshot =
         new TrafficSnapshot(
-            lag.upToDate(recent), history.before(recent), catalog.enrolled(), settings);
-    Reservations refreshed = Reservations.of(model, snapshot, catalog.plan());
+            lag.upToDate(recent),
+            history.before(recent),
+            catalog.enrolled(),
+            settings,
+            before.snapshot);
+    Reservations refreshed =
+        snapshot.hasPlacesOf(before.snapshot)
+            ? before.carriedOverTo(snapshot)
+            : Reservations.of(model, snapshot, catalog.plan());
     // Most of what changed during the refresh is caught up with before anyone has to wait for it.
     Plan latest = standing(catalog).plan;
     refreshed = refreshed.with(latest);

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.highwater.core.flow.TrafficStats;
 
 /**
  * Divides a fleet into a few hundred <em>places</em>, so that costing a query takes about as long
@@ -31,6 +33,14 @@ final class SwitchGroups {
   /** No group has more than one part in so many of the fleet. It bounds the over-estimate. */
   private static final int MIN_GROUPS = 128;
 
+  /** Groups are kept for a minute at most. */
+  private static final int MAX_AGE_EPOCHS = 12;
+
+  /** And only while no switch's traffic has moved by this part of the busiest's, nor the total. */
+  private static final double MAX_CHANGE = 0.2;
+
+  private final List<SwitchPeaks> switches;
+
   /** By place, its switches, as indexes into the list that was given. */
   final int[][] members;
 
@@ -38,6 +48,7 @@ final class SwitchGroups {
   final int[] placeOf;
 
   SwitchGroups(List<SwitchPeaks> switches) {
+    this.switches = switches;
     placeOf = new int[switches.size()];
     BitSet alone = leaders(switches);
     List<int[]> places = new ArrayList<>();
@@ -66,6 +77,40 @@ final class SwitchGroups {
         placeOf[at] = place;
       }
     }
+  }
+
+  /**
+   * Whether a large fleet still has the switches and much the traffic that it was grouped by, and
+   * none of them is short of anything.
+   */
+  boolean stillFits(List<SwitchPeaks> now) {
+    if (switches.size() <= MAX_UNGROUPED || now.size() != switches.size()) {
+      return false;
+    }
+    for (int at = 0; at < now.size(); at++) {
+      TrafficStats was = switches.get(at).newest();
+      TrafficStats is = now.get(at).newest();
+      if (was == null
+          || is == null
+          || is.device() != was.device()
+          || Math.abs(is.epoch() - was.epoch()) >= MAX_AGE_EPOCHS
+          || is.throttled() + was.throttled() != 0
+          || now.get(at).samplingRate() != switches.get(at).samplingRate()) {
+        return false;
+      }
+    }
+    return isSteady(now, SwitchPeaks::records) && isSteady(now, SwitchPeaks::addressPairs);
+  }
+
+  private boolean isSteady(List<SwitchPeaks> now, ToDoubleFunction<SwitchPeaks> figure) {
+    DoubleSummaryStatistics before = switches.stream().mapToDouble(figure).summaryStatistics();
+    DoubleSummaryStatistics change =
+        IntStream.range(0, now.size())
+            .mapToDouble(
+                at -> figure.applyAsDouble(now.get(at)) - figure.applyAsDouble(switches.get(at)))
+            .summaryStatistics();
+    return Math.abs(change.getSum()) <= MAX_CHANGE * before.getSum()
+        && Math.max(change.getMax(), -change.getMin()) <= MAX_CHANGE * before.getMax();
   }
 
   private static BitSet leaders(List<SwitchPeaks> switches) {

@@ -3,7 +3,6 @@ package org.highwater.admission.traffic;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -47,11 +46,6 @@ public final class TrafficSample {
   private final SampleAddressIndex destinations;
   private final int[] allRows;
 
-  /** Each row under its port, sorted. */
-  private final long[] bySrcPort;
-
-  private final long[] byDstPort;
-
   public TrafficSample(List<List<SampledRecord>> bySwitch) {
     rowsAt = bySwitch.stream().mapToInt(List::size).toArray();
     int rows = Arrays.stream(rowsAt).sum();
@@ -78,8 +72,6 @@ public final class TrafficSample {
     }
     sources = new SampleAddressIndex(this, SOURCE);
     destinations = new SampleAddressIndex(this, DESTINATION);
-    bySrcPort = sortedByPort(Header.SRC_PORT_SHIFT);
-    byDstPort = sortedByPort(Header.DST_PORT_SHIFT);
     allRows = IntStream.range(0, rows).toArray();
   }
 
@@ -111,9 +103,6 @@ public final class TrafficSample {
    */
   int[] select(Filter filter, Map<String, PrefixList> lists) {
     int[] rows = byAddresses(filter);
-    if (rows.length == size) {
-      rows = byPorts(filter);
-    }
     rows = keepValues(rows, filter.dstPort(), Header.DST_PORT_SHIFT, 0xffff);
     rows = keepValues(rows, filter.srcPort(), Header.SRC_PORT_SHIFT, 0xffff);
     rows = keepValues(rows, filter.proto(), Header.PROTO_SHIFT, 0xff);
@@ -167,34 +156,6 @@ public final class TrafficSample {
     BitSet rows = destinations.within(filter.dstIp());
     if (!filter.srcIp().isEmpty()) {
       rows.and(sources.within(filter.srcIp()));
-    }
-    return rows.stream().toArray();
-  }
-
-  /** At least the rows that pass the filter's ports. */
-  private int[] byPorts(Filter filter) {
-    if (!filter.dstPort().isEmpty()) {
-      return within(byDstPort, filter.dstPort());
-    }
-    return filter.srcPort().isEmpty() ? allRows : within(bySrcPort, filter.srcPort());
-  }
-
-  private long[] sortedByPort(int shift) {
-    long[] entries = new long[size];
-    Arrays.setAll(entries, row -> ((header[row] >>> shift) & 0xffff) << Integer.SIZE | row);
-    LongArrays.radixSort(entries);
-    return entries;
-  }
-
-  private int[] within(long[] byPort, List<Range> ranges) {
-    BitSet rows = new BitSet(size);
-    for (Range range : ranges) {
-      int found = Arrays.binarySearch(byPort, (long) range.low() << Integer.SIZE);
-      for (int at = found < 0 ? ~found : found;
-          at < size && byPort[at] >>> Integer.SIZE <= range.high();
-          at++) {
-        rows.set((int) byPort[at]);
-      }
     }
     return rows.stream().toArray();
   }

@@ -24,6 +24,7 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last few epochs' traffic: exact totals of each switch's busiest recent epoch, and samples.
@@ -101,12 +102,14 @@ public final class TrafficSnapshot {
 
   /**
    * @param earlier older statistics of the same switches, of which only the samples are used
+   * @param previous lends its places, if the fleet is large and its traffic steady
    */
   public TrafficSnapshot(
       List<TrafficStats> recent,
       List<TrafficStats> earlier,
       DeviceSet enrolled,
-      AdmissionSettings settings) {
+      AdmissionSettings settings,
+      @Nullable TrafficSnapshot previous) {
     List<List<TrafficStats>> bySwitch = newestFirst(recent, enrolled);
     sampledInputs = new SampledInputs(bySwitch);
     bySwitch.removeIf(all -> all.stream().allMatch(one -> one.records() == 0));
@@ -116,7 +119,10 @@ public final class TrafficSnapshot {
         onlyExpected
             ? expectedPeaks(expected, Math.max(1, enrolled.size()))
             : bySwitch.stream().map(SwitchPeaks::of).toList();
-    groups = new SwitchGroups(peaks);
+    groups =
+        previous != null && previous.groups.stillFits(peaks)
+            ? previous.groups
+            : new SwitchGroups(peaks);
     switchRecords = bySwitch(SwitchPeaks::records);
     switchPackets = bySwitch(SwitchPeaks::packets);
     switchBytes = bySwitch(SwitchPeaks::bytes);
@@ -202,6 +208,11 @@ public final class TrafficSnapshot {
 
   private Stream<SwitchPeaks> membersOf(int place) {
     return Arrays.stream(groups.members[place]).mapToObj(peaks::get);
+  }
+
+  /** Whether the traffic has been so steady since the other that its places were kept. */
+  public boolean hasPlacesOf(TrafficSnapshot other) {
+    return groups == other.groups;
   }
 
   /** How many switches have traffic. */

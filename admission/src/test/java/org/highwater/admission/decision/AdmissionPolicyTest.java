@@ -366,6 +366,24 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void aLargeFleetsChargesLastThroughSteadyEpochsButNotThroughAChange() {
+    TestNetwork large = new TestNetwork(AdmissionSettings.withHeadroom(2), 400).carry(20_000);
+    assertThat(large.submit(greedy(30_000))).isTrue();
+    long reports = large.use(Budget.MERGE).reserved();
+    large.rarePort = 123;
+    assertThat(large.carry(21_000).use(Budget.MERGE).reserved()).isEqualTo(reports);
+    assertThat(large.assess(heavy("'dst_port':[123]", 0.1)).envelope().total())
+        .as("a new query is priced from the new sample")
+        .isGreaterThan(400.0 * 2 * 2_100 * TestNetwork.RECORD_BYTES);
+
+    large.carry(device -> large.stats(device, device == 7 ? 100_000 : 21_000, 0, 1));
+    assertThat(large.use(Budget.UPLINK).device()).isEqualTo(7);
+
+    large.carry(device -> large.stats(device, device == 7 ? 100_000 : 21_000, 0, 1)).cancelAll();
+    assertThat(large.use(Budget.MERGE).reserved()).isZero();
+  }
+
+  @Test
   void aQuietEpochFreesNoReservation() {
     network.carry(50_000);
     int admitted = fill(AdmissionPolicyTest::greedy);

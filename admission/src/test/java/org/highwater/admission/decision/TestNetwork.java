@@ -23,6 +23,7 @@ import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
@@ -49,6 +50,7 @@ final class TestNetwork {
   private final List<ListVersion> lists = new ArrayList<>();
   private final Map<Long, Cost> booked = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
+  private final int switches;
   private long version = 1;
   private long epoch = 100;
 
@@ -57,14 +59,19 @@ final class TestNetwork {
   }
 
   TestNetwork(AdmissionSettings settings) {
+    this(settings, SWITCHES);
+  }
+
+  TestNetwork(AdmissionSettings settings, int switches) {
+    this.switches = switches;
     policy = new AdmissionPolicy(settings);
     policy.refresh(List.of(), catalog());
   }
 
   Catalog catalog() {
-    Plan bare = new Plan(version, 1, 0, 0, SWITCHES, queries);
-    Plan plan = new Plan(version, 1, 0, bare.secrets(), SWITCHES, queries, lists);
-    return new Catalog(plan, DeviceSet.parse("0-" + (SWITCHES - 1)), List.of(), Set.of());
+    Plan bare = new Plan(version, 1, 0, 0, switches, queries);
+    Plan plan = new Plan(version, 1, 0, bare.secrets(), switches, queries, lists);
+    return new Catalog(plan, DeviceSet.parse("0-" + (switches - 1)), List.of(), Set.of());
   }
 
   /** An epoch in which every switch has this many records, each a flow of its own. */
@@ -75,7 +82,7 @@ final class TestNetwork {
   TestNetwork carry(IntFunction<TrafficStats> stats) {
     epoch++;
     List<TrafficStats> all = new ArrayList<>();
-    for (int device = 0; device < SWITCHES; device++) {
+    for (int device = 0; device < switches; device++) {
       all.add(stats.apply(device));
     }
     policy.refresh(all, catalog());
@@ -93,7 +100,7 @@ final class TestNetwork {
 
   TrafficStats stats(int device, long records, int reportBytes, TrafficStats.Input input) {
     List<SampledRecord> sample = new ArrayList<>();
-    for (int row = 0; row < Math.min(512, records); row++) {
+    for (int row = 0; row < Math.min(Budgets.sampleSize(0, switches), records); row++) {
       long header = Header.of(false, random.nextInt(65536), row % 10 == 0 ? rarePort : 443, 17, 0);
       long src = (long) device << 24 | random.nextInt(1 << 24);
       sample.add(
