@@ -1,6 +1,13 @@
 package org.highwater.aggregation.merge;
 
+import static java.util.Objects.requireNonNull;
+
+import org.highwater.aggregation.store.Contribution;
 import org.highwater.wire.frame.EpochTrailer;
 
 /** A switch whose reports of an epoch are whole, and how it measured them. */
-record Contributor(int device, EpochTrailer seal) {}
+record Contributor(int device, EpochTrailer seal) {
+  static Contributor of(Contribution whole) {
+    return new Contributor(whole.device(), requireNonNull(whole.seal()));
+  }
+}

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 public final class ErrorSummary {
   private long mass;
   private long busiestMass;
-  private double slack;
-  private double variance;
+  private final ExactSum slack = new ExactSum();
+  private final ExactSum variance = new ExactSum();
   private int recordThresholdCode;
   private int evictionThresholdCode;
   private int startLevel;
@@ -32,8 +32,8 @@ public final class ErrorSummary {
     if (samplingRate > 1) {
       addSampledMass(Stratum.numberOf(samplingRate), summary.mass());
     }
-    slack += summary.slack();
-    variance += summary.variance();
+    slack.add((double) summary.slack());
+    variance.add(summary.variance());
     recordThresholdCode = Math.max(recordThresholdCode, summary.recordThresholdCode());
     evictionThresholdCode = Math.max(evictionThresholdCode, summary.evictionThresholdCode());
     startLevel = Math.max(startLevel, summary.startLevel());
@@ -46,8 +46,8 @@ public final class ErrorSummary {
     for (int number = 0; others.sampledMass != null && number < Stratum.LIMIT; number++) {
       addSampledMass(number, others.sampledMass[number]);
     }
-    slack += others.slack;
-    variance += others.variance;
+    slack.add(others.slack);
+    variance.add(others.variance);
     recordThresholdCode = Math.max(recordThresholdCode, others.recordThresholdCode);
     evictionThresholdCode = Math.max(evictionThresholdCode, others.evictionThresholdCode);
     startLevel = Math.max(startLevel, others.startLevel);
@@ -68,7 +68,8 @@ public final class ErrorSummary {
   /** As it crosses between coordinators. */
   ByteString toBytes() {
     ByteSink sink = new ByteSink().varint(mass).varint(busiestMass);
-    sink.fixed(Double.doubleToLongBits(slack), 8).fixed(Double.doubleToLongBits(variance), 8);
+    slack.write(sink);
+    variance.write(sink);
     sink.varint(recordThresholdCode).varint(evictionThresholdCode).varint(startLevel).varint(level);
     sink.varint(coarsestDevice + 1L)
         .fixed(Double.doubleToLongBits(coarsest), 8)
@@ -84,8 +85,8 @@ public final class ErrorSummary {
     ErrorSummary read = new ErrorSummary();
     read.mass = source.varint();
     read.busiestMass = source.varint();
-    read.slack = Double.longBitsToDouble(source.fixed(8));
-    read.variance = Double.longBitsToDouble(source.fixed(8));
+    read.slack.read(source);
+    read.variance.read(source);
     read.recordThresholdCode = (int) source.varint();
     read.evictionThresholdCode = (int) source.varint();
     read.startLevel = (int) source.varint();
@@ -126,8 +127,8 @@ public final class ErrorSummary {
 
   public SumNoise noise() {
     return new SumNoise(
-        slack,
-        variance,
+        slack.value(),
+        variance.value(),
         LogScale.value(recordThresholdCode),
         LogScale.value(evictionThresholdCode));
   }
@@ -153,6 +154,6 @@ public final class ErrorSummary {
 
   /** Of a sum's declared error, the part that the coarsest switch has. */
   double coarsestPart() {
-    return coarsest / Math.max(1, slack + Math.sqrt(variance));
+    return coarsest / Math.max(1, slack.value() + Math.sqrt(variance.value()));
   }
 }

@@ -230,8 +230,19 @@ final class KeyTable {
       count += sums[number] >= cutoff ? 1 : 0;
     }
     // A switch can choose the sums and their order, and so make a quicksort take quadratic time.
-    IntArrays.mergeSort(numbers, 0, count, (a, b) -> Long.compare(sums[b], sums[a]));
+    IntArrays.mergeSort(numbers, 0, count, this::compareRanks);
     return Arrays.copyOf(numbers, Math.min(count, maxKeys));
+  }
+
+  /** Keys that tie go by their family and content, and not by the order in which they came. */
+  private int compareRanks(int a, int b) {
+    if (sums[a] != sums[b]) {
+      return Long.compare(sums[b], sums[a]);
+    }
+    return isV6(a) != isV6(b)
+        ? Boolean.compare(isV6(a), isV6(b))
+        : Arrays.compare(
+            entries, a * stride + 1, (a + 1) * stride, entries, b * stride + 1, (b + 1) * stride);
   }
 
   /** No sum may change after the first call, since many queries share one sort. */

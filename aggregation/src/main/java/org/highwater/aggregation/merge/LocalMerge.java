@@ -123,7 +123,7 @@ public final class LocalMerge implements AutoCloseable {
             .setEpoch(epoch)
             .setInitiator("0")
             .setSeed(random.nextLong())
-            .setGroups(MergeDispatcher.groupsFor(participants.size()));
+            .setGroups(MergeDispatcher.GROUPS);
     catalog.plan().activeIn(epoch).forEach(query -> request.addQueries(query.number()));
     for (int i = 0; i < participants.size(); i++) {
       EpochReports held = stores.get(i).epochs().get(epoch);

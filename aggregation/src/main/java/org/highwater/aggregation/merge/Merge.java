@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -21,8 +22,10 @@ import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.aggregation.work.Workers;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.plan.PlannedQuery;
@@ -100,6 +103,38 @@ final class Merge {
         from.wasSentWith(revoked)
             ? changedSinceClose && isInAnAnswer(from.device())
             : catalog.enrolled().contains(from.device()) || isInAnAnswer(from.device());
+  }
+
+  /**
+   * Those that cannot count for some query whose answer has their switch. That answer was therefore
+   * made from another report of the switch, and no revision could improve on it with this one.
+   */
+  List<Contribution> secondReports(List<Contribution> whole) {
+    Map<Long, DeviceSet> published = new HashMap<>();
+    for (long query : queries.keySet()) {
+      AnswerLog.Published latest = host.log().latest(query, request.getEpoch());
+      if (latest != null) {
+        published.put(query, latest.contributors());
+      }
+    }
+    // A catalog that is older than an answer could condemn the very reports that made it.
+    if (published.isEmpty() || !host.log().catalog().plan().equals(catalog.plan())) {
+      return List.of();
+    }
+    BitSet misfits = new BitSet();
+    answers
+        .byContributors(List.copyOf(queries.values()), whole.stream().map(Contributor::of).toList())
+        .forEach(
+            (eligible, alike) -> {
+              BitSet counted = new BitSet();
+              alike.stream()
+                  .map(query -> published.getOrDefault(query.number(), DeviceSet.EMPTY))
+                  .distinct()
+                  .forEach(ids -> counted.or(ids.toBitSet()));
+              eligible.forEach(each -> counted.clear(each.device()));
+              misfits.or(counted);
+            });
+    return whole.stream().filter(each -> misfits.get(each.device())).toList();
   }
 
   private boolean isInAnAnswer(int device) {

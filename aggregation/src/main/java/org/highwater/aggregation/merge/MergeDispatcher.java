@@ -27,8 +27,11 @@ public final class MergeDispatcher {
   /** A merge that has not ended after this long is given up, by its initiator and by all others. */
   public static final int TIMEOUT_MS = 20_000;
 
-  /** More groups than participants keep all workers busy, and let small answers go first. */
-  private static final int GROUPS_PER_PARTICIPANT = 4;
+  /**
+   * More groups than participants keep all workers busy, and let small answers go first. Each group
+   * shares out spare keys by itself, so their number must not depend on that of the participants.
+   */
+  public static final int GROUPS = 12;
 
   /** Delivers messages in order, to this coordinator too, and never within the call. */
   public interface Transport {
@@ -109,11 +112,6 @@ public final class MergeDispatcher {
   public MergeDispatcher(Host host) {
     this.host = host;
     host.decoder().setListener(this::pollScanners);
-  }
-
-  /** How many groups a merge among so many coordinators should have. */
-  public static int groupsFor(int participants) {
-    return GROUPS_PER_PARTICIPANT * participants;
   }
 
   /** Takes any step but those that go to the initiator. */

@@ -110,7 +110,7 @@ final class Reducer {
     KeyTable keys = merge.newTable(scan.getQuery());
     if (measurement.measure().isDistinct()) {
       return CouponSets.count(
-              counts, keys, PairSampling.of(measurement), scan, merge.request.getSeed())
+              counts, keys, PairSampling.of(measurement), scan, merge.rows.schema().couponSeed())
           .then(counted -> heaviest(scan, counted));
     }
     counts.forEach(keys::addSums);

@@ -67,11 +67,17 @@ final class Scanner {
         .sorted(Contribution.BUSIEST_FIRST)
         .forEach(given::add);
     merge.rows.queueFirst(given);
+    List<Contribution> second = merge.secondReports(given);
+    if (!second.isEmpty()) {
+      // The next merge gives these switches to another holder.
+      second.forEach(merge.rows.frames()::markDamaged);
+      merge.fail();
+    }
   }
 
   /** Declares as soon as its switches are decoded, or no time is left to decode more. */
   void poll() {
-    if (batches != null) {
+    if (batches != null || merge.isStopped()) {
       return;
     }
     while (waitingFor < given.size() && !merge.rows.isPending(given.get(waitingFor))) {

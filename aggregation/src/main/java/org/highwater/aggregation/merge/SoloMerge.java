@@ -88,7 +88,7 @@ public final class SoloMerge {
             .setInitiator(host.name())
             .setSeed(seed)
             .addParticipants(host.name())
-            .setGroups(MergeDispatcher.groupsFor(host.workers().threads()));
+            .setGroups(MergeDispatcher.GROUPS);
     queries.forEach(query -> request.addQueries(query.number()));
     merge = new Merge(seed, request.build(), host);
     spareKeys = merge.spareKeys();

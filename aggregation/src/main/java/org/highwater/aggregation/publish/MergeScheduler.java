@@ -110,14 +110,6 @@ public final class MergeScheduler {
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
-
-    /** A second report of a switch may be what spoiled a revision, so each home gets a turn. */
-    int turn;
-
-    /** The switches of the last revision that improved nothing, and how often they were tried. */
-    @Nullable BitSet tried;
-
-    int tries;
   }
 
   private final MergeDispatcher.Host host;
@@ -475,7 +467,7 @@ public final class MergeScheduler {
     skippedEpoch = attempt.isTimely ? 0 : skippedEpoch;
     attempt.participants = mesh.view().members();
     attempt.switches = switches;
-    attempt.groupsLeft = MergeDispatcher.groupsFor(attempt.participants.size());
+    attempt.groupsLeft = MergeDispatcher.GROUPS;
     if (state.attempts.size() == MAX_MERGES) {
       end(state, state.attempts.get(0));
     }
@@ -494,7 +486,7 @@ public final class MergeScheduler {
             .setWithinMs((int) Math.max(0, withinMs));
     queries.forEach(query -> request.addQueries(query.number()));
     locations
-        .assign(epoch, attempt.participants, switches, state.turn)
+        .assign(epoch, attempt.participants, switches)
         .forEach(share -> request.addSwitches(SwitchSets.write(share)));
     Counter.builder("highwater.merges")
         .description("Merges that this coordinator started, by what set them off")
@@ -552,19 +544,10 @@ public final class MergeScheduler {
     }
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0;
-    state.switchesThatImprovedNothing =
-        inVain && !takesAnotherTurn(epoch, state, attempt) ? attempt.switches : null;
+    state.switchesThatImprovedNothing = inVain ? attempt.switches : null;
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     List.copyOf(state.attempts).forEach(each -> end(state, each));
-  }
-
-  private boolean takesAnotherTurn(long epoch, EpochState state, Attempt inVain) {
-    state.tries = inVain.switches.equals(state.tried) ? state.tries + 1 : 1;
-    state.tried = inVain.switches;
-    state.turn++;
-    return state.tries < inVain.participants.size()
-        && locations.hasSecondReport(epoch, inVain.participants);
   }
 
   /** Messages to or from that peer may have been lost. */

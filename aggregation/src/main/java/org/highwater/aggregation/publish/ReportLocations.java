@@ -170,31 +170,15 @@ public final class ReportLocations {
     return excused;
   }
 
-  /** Whether some switch has reported straight to two of these, and perhaps not the same. */
-  boolean hasSecondReport(long epoch, List<String> coordinators) {
-    BitSet seen = new BitSet();
-    for (String each : coordinators) {
-      BitSet reported = Held.of(heldBy(each, epoch)).atHome();
-      if (seen.intersects(reported)) {
-        return true;
-      }
-      seen.or(reported);
-    }
-    return false;
-  }
-
   /**
    * Gives each of these switches to exactly one of the coordinators that have it whole. That is its
    * home if possible, which has decoded it, and otherwise the holder with the least to decode.
-   *
-   * @param turn which coordinator comes first for a switch that has had several homes
    */
-  List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches, int turn) {
+  List<BitSet> assign(long epoch, List<String> coordinators, BitSet switches) {
     BitSet left = (BitSet) switches.clone();
     List<Held> all = coordinators.stream().map(each -> Held.of(heldBy(each, epoch))).toList();
     List<BitSet> shares = all.stream().map(Held::atHome).toList();
-    for (int i = 0; i < shares.size(); i++) {
-      BitSet share = shares.get((turn + i) % shares.size());
+    for (BitSet share : shares) {
       share.and(left);
       left.andNot(share);
     }

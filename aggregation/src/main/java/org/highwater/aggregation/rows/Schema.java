@@ -21,14 +21,16 @@ public final class Schema {
   private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
 
   private final Partitioner partitioner;
+  private final long couponSeed;
 
   // Decoding and scanning need these for every run. In arrays they stay in the cache.
   private final int[] v4Bytes;
   private final int[] v6Bytes;
   private final BitSet distinct = new BitSet();
 
-  Schema(Plan plan, long epoch) {
+  public Schema(Plan plan, long epoch) {
     partitioner = partitionerOf(plan, epoch);
+    couponSeed = Hashing.draw(partitioner.seed(), -1);
     indexes.defaultReturnValue(-1);
     for (PlannedQuery query : plan.activeIn(epoch)) {
       if (indexes.putIfAbsent(query.measurement().id(), measurements.size()) < 0) {
@@ -55,6 +57,11 @@ public final class Schema {
   boolean covers(Plan plan, long epoch) {
     return partitioner.equals(partitionerOf(plan, epoch))
         && plan.activeIn(epoch).stream().allMatch(query -> indexOf(query.measurement().id()) >= 0);
+  }
+
+  /** For the coins that count coupons. It is secret, and the same in every merge of the epoch. */
+  public long couponSeed() {
+    return couponSeed;
   }
 
   public Partitioner partitioner() {

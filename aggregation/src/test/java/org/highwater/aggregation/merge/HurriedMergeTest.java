@@ -127,7 +127,7 @@ class HurriedMergeTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {AnswerLog.class},
-                (proxy, method, arguments) -> catalog);
+                (proxy, method, arguments) -> method.getName().equals("latest") ? null : catalog);
     Clock clock = Clock.of(() -> nowMs);
     Workers workers = new Workers(work::add, 1, Runnable::run);
     return new MergeDispatcher.Host(

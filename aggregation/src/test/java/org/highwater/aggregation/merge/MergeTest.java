@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.IntPredicate;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.aggregation.rows.KeyHash;
+import org.highwater.aggregation.rows.Schema;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -71,10 +71,10 @@ class MergeTest {
       epoch.report(
           merge, device, random.nextInt(400), level + 40 * (random.nextInt(8) / 7), quantum);
     }
-    SplittableRandom draws = new SplittableRandom(seed);
+
     do {
       int absent = random.nextInt(2 * SWITCHES);
-      epoch.check(merge, device -> device != absent, draws);
+      epoch.check(merge, device -> device != absent);
     } while (random.nextBoolean());
   }
 
@@ -88,8 +88,7 @@ class MergeTest {
         for (int device = 0; device < SWITCHES; device++) {
           epoch.report(merge, device, 60_000, 200, 1);
         }
-        assertThat(epoch.check(merge, device -> device > 0, new SplittableRandom(5)).keys())
-            .hasSizeGreaterThan(100);
+        assertThat(epoch.check(merge, device -> device > 0).keys()).hasSizeGreaterThan(100);
       }
       assertThat(pool.usedBytes()).as("every chunk is back in the pool").isZero();
     }
@@ -108,7 +107,7 @@ class MergeTest {
 
     assertThat(answer.contributors().size()).isBetween(1, SWITCHES - 1);
     assertThat(answer.keys())
-        .containsExactlyInAnyOrderElementsOf(epoch.expected(answer.contributors(), 0).keys());
+        .containsExactlyInAnyOrderElementsOf(epoch.expected(answer.contributors()).keys());
     assertThat(pool.usedBytes()).isLessThanOrEqualTo(14 << 20);
   }
 
@@ -234,18 +233,14 @@ class MergeTest {
       return random.nextLong(random.nextBoolean() ? cut : Math.min(cut, 20));
     }
 
-    /**
-     * @param draws what the merge draws from: its secret seed, and then its id
-     */
-    Answer check(LocalMerge merge, IntPredicate contributes, SplittableRandom draws) {
+    Answer check(LocalMerge merge, IntPredicate contributes) {
       BitSet devices = new BitSet();
       catalog.enrolled().stream().filter(contributes).forEach(devices::set);
       merge.forgetAnswers();
 
       Answer found = merge.merge(DeviceSet.copyOf(devices)).get(0);
 
-      Answer expected = expected(DeviceSet.copyOf(devices), draws.nextLong());
-      draws.nextLong();
+      Answer expected = expected(DeviceSet.copyOf(devices));
       assertThat(found.contributors()).isEqualTo(expected.contributors());
       assertThat(found.traffic()).isEqualTo(expected.traffic());
       assertThat(found.epsilon()).isEqualTo(expected.epsilon());
@@ -254,7 +249,8 @@ class MergeTest {
     }
 
     /** The answer from every key's observation, with no sketch and no partitions. */
-    Answer expected(DeviceSet devices, long seed) {
+    Answer expected(DeviceSet devices) {
+      long seed = new Schema(catalog.plan(), EPOCH).couponSeed();
       ErrorSummary declared = new ErrorSummary();
       devices.stream()
           .forEach(

@@ -9,7 +9,6 @@ import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A switch is in revision 0, and whoever has its key then reports that epoch again. */
 class SecondReportTest {
@@ -45,9 +44,6 @@ class SecondReportTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-7: once the first home has restarted, every revision takes the second report",
-      withExceptions = AssertionError.class)
   void norDoesASecondReportAfterThatRestart() {
     ReportNodeFixture cluster = new ReportNodeFixture(THREE);
     reportAtTheSecondNode(cluster);
