@@ -231,6 +231,30 @@ final class AnswerBuilder {
         wanted.query().queryVersion());
   }
 
+  /** The same answer, for a proposal at this time and with this reason. */
+  static Answer proposedAt(long unixMs, Answer answer, @Nullable String reason) {
+    long closeMs = Epochs.closeMs(answer.epoch());
+    return new Answer(
+        answer.query(),
+        answer.epoch(),
+        answer.revision(),
+        answer.status(),
+        reason,
+        Math.max(unixMs, closeMs),
+        answer.revision() == 0 && unixMs > closeMs + Epochs.DEADLINE_MS,
+        answer.contributors(),
+        answer.missing(),
+        answer.total(),
+        answer.threshold(),
+        answer.epsilon(),
+        answer.delta(),
+        answer.keys(),
+        answer.traffic(),
+        answer.lists(),
+        answer.sampled(),
+        answer.version());
+  }
+
   static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
     if (!planned.query().measure().isDistinct()) {
       return new Answer.Traffic(declared.mass(), declared.busiestMass());

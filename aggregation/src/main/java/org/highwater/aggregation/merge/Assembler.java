@@ -290,9 +290,16 @@ final class Assembler {
       }
     }
     List<Answer> answers = List.of(made);
+    return merge.released.thenCompose(_ -> offer(answers));
+  }
+
+  private CompletableFuture<Integer> offer(List<Answer> made) {
+    long nowMs = merge.host.clusterTimeMs().getAsLong();
+    List<Answer> answers =
+        made.stream().map(each -> AnswerBuilder.proposedAt(nowMs, each, each.reason())).toList();
     return answers.isEmpty()
         ? CompletableFuture.completedFuture(0)
-        : merge.host.log().propose(answers, merge.catalog).thenApply(unused -> answers.size());
+        : merge.host.log().propose(answers, merge.catalog).thenApply(_ -> answers.size());
   }
 
   /** By scan, the places in {@link #questions} of those that it serves. */

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -64,6 +65,10 @@ final class Merge {
 
   private final Map<Long, Integer> envelopeKeys = new HashMap<>();
   private final long id;
+
+  /** Completes when its answers may be proposed, which is at once unless it is provisional. */
+  final CompletableFuture<Void> released = new CompletableFuture<>();
+
   private int tasksRunning;
   private volatile boolean stopped;
 
@@ -80,6 +85,9 @@ final class Merge {
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
             .sum();
+    if (!request.getProvisional()) {
+      released.complete(null);
+    }
   }
 
   List<String> participants() {
@@ -384,6 +392,7 @@ final class Merge {
   void stop() {
     if (!isStopped()) {
       stopped = true;
+      released.cancel(false);
       releaseIfIdle();
     }
   }

@@ -134,6 +134,7 @@ public final class MergeDispatcher {
       case CANDIDATES -> roles.scanner.onCandidates(group, shard, message.getCandidates());
       case COUNTS -> roles.reducer(group, shard).onParts(message.getCounts());
       case TOTALS -> roles.assembler(group).onTotals(message.getTotals());
+      case RELEASE -> roles.merge.released.complete(null);
       case END -> roles.merge.stop();
       default -> {}
     }
@@ -194,13 +195,33 @@ public final class MergeDispatcher {
     }
   }
 
-  /** Whether a merge of that epoch is under way here, all of whose participants are among these. */
+  /**
+   * Proposes the answers that the epoch's provisional merges have made here, and will make.
+   *
+   * @return whether there is such a merge
+   */
+  public boolean releaseProvisional(long epoch) {
+    List<Merge> provisional =
+        running.values().stream()
+            .map(roles -> roles.merge)
+            .filter(merge -> merge.request.getEpoch() == epoch && merge.request.getProvisional())
+            .toList();
+    // The latest has the most switches, and the log keeps what it is offered first.
+    provisional.reversed().forEach(merge -> merge.released.complete(null));
+    return !provisional.isEmpty();
+  }
+
+  /**
+   * Whether a merge is under way here that will propose the epoch's answers, with only these
+   * participants.
+   */
   public boolean isMerging(long epoch, List<String> among) {
     return running.values().stream()
         .map(roles -> roles.merge)
         .anyMatch(
             merge ->
                 merge.request.getEpoch() == epoch
+                    && merge.released.isDone()
                     && !merge.isStopped()
                     && among.containsAll(merge.participants()));
   }

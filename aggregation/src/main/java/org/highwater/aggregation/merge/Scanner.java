@@ -15,7 +15,6 @@ import org.highwater.aggregation.rows.RowBatch;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.frame.Frame;
@@ -36,9 +35,9 @@ final class Scanner {
   private record Place(long query, int partition) {}
 
   private final Merge merge;
-  private final long scanByMs;
+  private final long decodeByMs;
 
-  /** The busiest first, since time may run out for decoding them, or for scanning them. */
+  /** The busiest first, since time may run out for decoding them. */
   private final List<Contribution> given = new ArrayList<>();
 
   /** By query. Workers add to it, each before the assembler can ask about that query. */
@@ -58,7 +57,7 @@ final class Scanner {
   Scanner(Merge merge) {
     this.merge = merge;
     int withinMs = merge.request.getWithinMs();
-    scanByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
+    decodeByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
     Predicate<Contribution> mayContribute = merge.mayContribute();
     int place = merge.participants().indexOf(merge.host.name());
     SwitchSets.read(merge.request.getSwitches(place)).stream()
@@ -83,26 +82,17 @@ final class Scanner {
     while (waitingFor < given.size() && !merge.rows.isPending(given.get(waitingFor))) {
       waitingFor++;
     }
-    long scannable = Long.MAX_VALUE;
-    if (scanByMs != Long.MAX_VALUE) {
-      // However late it is, an answer with some switches is worth a heartbeat's time.
-      long leftMs = scanByMs - merge.host.clock().monotonicMs();
-      int threads = merge.host.workers().threads();
-      scannable = TimeBudget.reportsScannedIn(Math.max(leftMs, TimeBudget.HEARTBEAT_MS), threads);
-      waitingFor =
-          leftMs <= 0 || merge.rows.decodedReports() >= scannable ? given.size() : waitingFor;
-    }
-    if (waitingFor == given.size()) {
-      declare(choose(scannable));
+    if (waitingFor == given.size() || merge.host.clock().monotonicMs() >= decodeByMs) {
+      declare(choose());
     }
   }
 
   /** Those that it leaves out come in a revision. */
-  private List<Contribution> choose(long maxReports) {
+  private List<Contribution> choose() {
     List<Contribution> chosen = new ArrayList<>();
     long reports = 0;
     for (Contribution each : given) {
-      if (merge.rows.isDecoded(each) && reports + merge.rows.reports(each) <= maxReports) {
+      if (merge.rows.isDecoded(each)) {
         reports += merge.rows.reports(each);
         chosen.add(each);
       }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scan;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * First answers of one epoch over some of the switches that this coordinator holds whole, the
+ * First answers of one epoch over some of the switches that this coordinator has decoded, the
  * busiest first. It takes the steps of a {@link Merge} with a single participant, so its answers
  * are as true. But it passes no message, and it proposes nothing. An answer needs only one turn of
  * one worker, unless it has so many rows that all workers share them. Used by one thread.
@@ -59,7 +61,7 @@ public final class SoloMerge {
 
   private final Merge merge;
   private final List<Contribution> busiestFirst;
-  private final List<Contribution> toDecode;
+
   private final long maxBytes;
   private final Map<Long, Answer> answers = new HashMap<>();
   private boolean scanning;
@@ -68,19 +70,12 @@ public final class SoloMerge {
   private long spareKeys;
 
   /**
-   * Has the switches decoded that it would like to merge, which its own are already.
-   *
    * @param maxBytes of the frames that it may merge. The busiest switch may have more
-   * @param withCopies whether it may decode spare copies too
    * @param seed secret
    */
   public SoloMerge(
-      MergeDispatcher.Host host,
-      long epoch,
-      List<PlannedQuery> queries,
-      long maxBytes,
-      boolean withCopies,
-      long seed) {
+      MergeDispatcher.Host host, long epoch, List<PlannedQuery> queries, long maxBytes, long seed) {
+
     this.maxBytes = maxBytes;
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
@@ -97,12 +92,12 @@ public final class SoloMerge {
             .filter(merge.catalog.enrolled()::contains)
             .mapToObj(id -> requireNonNull(merge.rows.frames().wholeContribution(id)))
             .filter(merge.mayContribute())
-            .filter(each -> withCopies || merge.rows.frames().own().get(each.device()))
             .sorted(Contribution.BUSIEST_FIRST)
             .toList();
-    toDecode = thatFit(busiestFirst);
-    merge.rows.queueFirst(toDecode);
-    host.decoder().startTasks();
+    if (busiestFirst.stream().noneMatch(merge.rows::isDecoded)) {
+      merge.rows.queueFirst(thatFit(busiestFirst));
+      host.decoder().startTasks();
+    }
   }
 
   private List<Contribution> thatFit(List<Contribution> some) {
@@ -116,11 +111,6 @@ public final class SoloMerge {
       chosen.add(each);
     }
     return chosen;
-  }
-
-  /** Whether waiting would add no switch. */
-  public boolean isDecoded() {
-    return toDecode.stream().noneMatch(merge.rows::isPending);
   }
 
   /**
@@ -329,6 +319,22 @@ public final class SoloMerge {
             AnswerBuilder.Basis.of(List.of()),
             new ErrorSummary());
     return merge.answers.answer(question, merge.newTable(query.number()));
+  }
+
+  /** One of its answers for a proposal now, with the reason why it lacks switches. */
+  public Answer explained(Answer answer) {
+    long nowMs = merge.host.clusterTimeMs().getAsLong();
+    String why =
+        String.format(
+            Locale.ROOT,
+            "the coordinators' merge had not ended %d ms after the close, so this has only the %d"
+                + " switches that %s could merge alone; revisions add the others that have reported",
+            nowMs - Epochs.closeMs(answer.epoch()),
+            answer.contributors().size(),
+            merge.host.name());
+    String reason = answer.reason() == null ? why : answer.reason() + "; " + why;
+    return AnswerBuilder.proposedAt(
+        nowMs, answer, answer.missing().isEmpty() ? answer.reason() : reason);
   }
 
   /** What its answers are made by. */

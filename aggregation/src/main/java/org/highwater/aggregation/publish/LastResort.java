@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -29,6 +28,8 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
+ * <p>A provisional merge has nearly every switch, so its answers go ahead of all these.
+ *
  * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the
  * others seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator
  * that holds nothing or whose workers have made nothing. journal/deadline.md has the measurements.
@@ -39,6 +40,7 @@ public final class LastResort {
   private final MergeDispatcher.Host host;
   private final TimeBudget budget;
   private final PeerMesh mesh;
+  private final MergeDispatcher merges;
   private final ReportLocations locations;
   private final SplittableRandom random;
   private final Counter partial;
@@ -68,12 +70,14 @@ public final class LastResort {
       MergeDispatcher.Host host,
       TimeBudget budget,
       PeerMesh mesh,
+      MergeDispatcher merges,
       ReportLocations locations,
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
     this.budget = budget;
     this.mesh = mesh;
+    this.merges = merges;
     this.locations = locations;
     this.random = random;
     partial = proposals("some", metrics);
@@ -92,23 +96,20 @@ public final class LastResort {
    * Call it every few milliseconds.
    *
    * @param inTouch whether the log was current just before the catalog was read
-   * @param alone whether no merge is tried for the first answers, so that their time is free
    */
-  public void tick(Catalog catalog, boolean inTouch, boolean alone) {
+  public void tick(Catalog catalog, boolean inTouch) {
     boolean overloaded = mesh.isOverloaded();
     long now = host.clock().monotonicMs();
     long clusterMs = host.clusterTimeMs().getAsLong();
     follow(clusterMs, inTouch, now);
     long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
     int momentMs = budget.lastResortMs(mesh.commitAllowanceMs());
-    int usualStartMs = momentMs - TimeBudget.SOLO_MERGE_MS;
+
     // An epoch that closed in an outage has no deadline, and is better answered whole. Nor could a
     // node that was out of touch be sure to know the epoch's queries and lists.
-    if (done || owedEpoch < epoch || sinceCloseMs < budget.earliestCutoffMs()) {
-      return;
-    }
-    if (solo == null
-        && sinceCloseMs < (alone ? earlyStartMs(catalog, usualStartMs) : usualStartMs)) {
+    if (done
+        || owedEpoch < epoch
+        || (solo == null && sinceCloseMs < momentMs - TimeBudget.SOLO_MERGE_MS)) {
       return;
     }
     List<PlannedQuery> lacking =
@@ -122,28 +123,16 @@ public final class LastResort {
     }
     if (solo == null) {
       long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
-      solo = new SoloMerge(host, epoch, lacking, maxBytes, !alone, random.nextLong());
+      solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
       soloSinceMs = now;
     }
-    if (now - soloSinceMs >= TimeBudget.SOLO_DECODING_MS
-        && (sinceCloseMs >= usualStartMs || solo.isDecoded())) {
-      solo.scan();
-    }
+    solo.scan();
     // After an election, the answers of a merge that waited for the log go first.
     if (now - outOfTouchMs > budget.commitMs()) {
       long overdueMs =
-          Math.min(sinceCloseMs - momentMs, now - soloSinceMs - TimeBudget.SOLO_DECODING_MS * 2L);
+          Math.min(sinceCloseMs - momentMs, now - soloSinceMs - TimeBudget.SOLO_MERGE_MS / 3);
       propose(solo, lacking, overdueMs, clusterMs);
     }
-  }
-
-  /** The more of its own switches are whole, the less is gained by waiting. By judgement. */
-  private int earlyStartMs(Catalog catalog, int usualStartMs) {
-    double share = (double) catalog.enrolled().size() / catalog.members().size();
-    double whole = locations.ownWhole(epoch) / share;
-    return whole >= 0.9
-        ? budget.earliestCutoffMs()
-        : whole >= 0.5 ? usualStartMs - TimeBudget.SOLO_MERGE_MS : usualStartMs;
   }
 
   private void follow(long clusterMs, boolean inTouch, long now) {
@@ -174,7 +163,11 @@ public final class LastResort {
   }
 
   private void propose(SoloMerge from, List<PlannedQuery> lacking, long overdueMs, long clusterMs) {
-    if (overdueMs < (long) turn(from.catalog()) * TimeBudget.LAST_RESORT_TURN_MS) {
+    if (overdueMs < 0) {
+      return;
+    }
+    int turn = Math.max(turn(from.catalog()), merges.releaseProvisional(epoch) ? 1 : 0);
+    if (overdueMs < (long) turn * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
     // Amid stalls the others' turns take longer, and no_data must not overtake their answers.
@@ -186,7 +179,7 @@ public final class LastResort {
       boolean ready = answer != null || overdueMs >= emptyAfterMs;
       if (ready && proposed.add(query.number())) {
         (answer == null ? empty : partial).increment();
-        answers.add(explained(answer == null ? from.emptyAnswerTo(query) : answer, clusterMs));
+        answers.add(from.explained(answer == null ? from.emptyAnswerTo(query) : answer));
       }
     }
     if (answers.isEmpty()) {
@@ -216,39 +209,6 @@ public final class LastResort {
 
   private int switchesAt(String coordinator) {
     return locations.whole(epoch, List.of(coordinator)).cardinality();
-  }
-
-  private Answer explained(Answer answer, long clusterMs) {
-    long sinceCloseMs = clusterMs - Epochs.closeMs(epoch);
-    String why =
-        String.format(
-            Locale.ROOT,
-            "the coordinators' merge had not ended %d ms after the close, so this has only the %d"
-                + " switches that %s could merge alone; revisions add the others that have reported",
-            sinceCloseMs,
-            answer.contributors().size(),
-            host.name());
-    return new Answer(
-        answer.query(),
-        epoch,
-        0,
-        answer.status(),
-        answer.missing().isEmpty()
-            ? answer.reason()
-            : answer.reason() == null ? why : answer.reason() + "; " + why,
-        clusterMs,
-        sinceCloseMs > Epochs.DEADLINE_MS,
-        answer.contributors(),
-        answer.missing(),
-        answer.total(),
-        answer.threshold(),
-        answer.epsilon(),
-        answer.delta(),
-        answer.keys(),
-        answer.traffic(),
-        answer.lists(),
-        answer.sampled(),
-        answer.version());
   }
 
   private void stop() {

@@ -26,7 +26,6 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
-import org.highwater.wire.message.PeerHeartbeat;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +35,10 @@ import org.slf4j.LoggerFactory;
  * has every expected switch whole, and at the cutoff at the latest. It is merged again, as a
  * revision, when the view has more switches than its answers.
  *
+ * <p>A merge that begins at the cutoff may be too slow for the deadline. So while the last switches
+ * are awaited, a <em>provisional</em> merge makes answers over the others and holds them back. They
+ * are proposed at the cutoff if no switch has come since, and else only by the {@link LastResort}.
+ *
  * <p>There is one rule for recovery: if a participant fails or leaves the view, another merge is
  * started for the answers that are still missing. The first is left to run. It costs nothing while
  * it waits for a dead participant, and after a false suspicion it ends sooner than the second. The
@@ -43,12 +46,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
-
-  /**
-   * After an outage, switches need this long to come back before their absence means anything. It
-   * is about their longest pause between two dials.
-   */
-  private static final int RECONNECT_MS = 2_000;
 
   /**
    * After an outage, switches get this long to send what they kept of the overdue epochs. A full
@@ -68,15 +65,10 @@ public final class MergeScheduler {
    */
   private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
 
-  /**
-   * After so many epochs without a merge of first answers, one is tried. A revision can take far
-   * longer than that would, since it decodes too and is held back. Chosen by judgement.
-   */
-  private static final int MAX_SKIPPED_EPOCHS = 6;
-
   /** Why a merge was started. */
   private enum Trigger {
     COMPLETE,
+    PROVISIONAL,
     CUTOFF,
     OVERDUE,
     REVISION
@@ -88,8 +80,8 @@ public final class MergeScheduler {
     long startedMs;
     boolean isRevision;
 
-    /** Whether it is for first answers, and began before their deadline. */
-    boolean isTimely;
+    /** Whether its answers are still held back. */
+    boolean isProvisional;
 
     @SuppressWarnings("NullAway.Init")
     List<String> participants;
@@ -108,6 +100,14 @@ public final class MergeScheduler {
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
 
+    /** How many switches the view has whole, and since when. */
+    int available;
+
+    long availableSinceMs;
+
+    /** From the close, when the last provisional merge began; 0 if none has. */
+    long provisionalMs;
+
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
   }
@@ -118,26 +118,12 @@ public final class MergeScheduler {
   private final MergeDispatcher merges;
   private final ReportLocations locations;
   private final EpochWatermark watermark;
-  private final IntFunction<BitSet> keepingUp;
+  private final ExpectedSwitches expected;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
   private final Counter failures;
   private final Timer durations;
   private final NavigableMap<Long, EpochState> epochs = new TreeMap<>();
-  private final MergeTimes times;
-
-  /** The epoch that was open when the last revision began, and how long the last to end took. */
-  private long revisedInEpoch;
-
-  private long lastRevisionMs;
-
-  /** The last epoch that had no merge of first answers. A revision's time stands in for that. */
-  private long skippedEpoch;
-
-  /** How many epochs in a row, up to that one, had none. */
-  private int skippedInARow;
-
-  private long revisionEndedInEpoch;
 
   /**
    * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
@@ -160,10 +146,10 @@ public final class MergeScheduler {
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
-    this.keepingUp = keepingUp;
+    expected = new ExpectedSwitches(mesh, locations, keepingUp);
     this.random = random;
     this.metrics = metrics;
-    times = new MergeTimes(budget);
+
     failures =
         Counter.builder("highwater.merges.abandoned")
             .description("Merges that lost a connection, or that the log did not decide")
@@ -180,17 +166,12 @@ public final class MergeScheduler {
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
-    times.judge(lastClosed, mesh.commitAllowanceMs());
     if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
-      times.onUsualCutoff(
-          lastClosed,
-          () ->
-              awaited(lastClosed, catalog, available(lastClosed, mesh.view().members(), catalog)));
+      expected.onCutoff(lastClosed, catalog, () -> reported(lastClosed, catalog));
     }
     if (!isFirst()) {
       return;
     }
-    noteFirstMerges(lastClosed, now);
     if (!hasDiskForNewestEpoch()) {
       if (mesh.disks().room() != DiskRoom.NO_ANSWERS) {
         consider(watermark.firstOpenEpoch(), catalog, now);
@@ -234,75 +215,8 @@ public final class MergeScheduler {
     return room == DiskRoom.AMPLE || (room != DiskRoom.NO_ANSWERS && !hasBacklog);
   }
 
-  /** When the merge of the last closed epoch is expected to begin, if links are paced. */
-  public int pacedCutoffMs() {
-    return Math.min(budget.pacedCutoffMs(), times.cutoffMs());
-  }
-
-  /**
-   * Whether the last closed epoch's first answers are left to the last resort. In an overload, a
-   * merge that cannot be on time would only take the processors from it. A revision follows anyway.
-   */
-  public boolean leavesFirstAnswersToLastResort() {
-    return mesh.isShortOfProcessors() && times.isHopeless();
-  }
-
-  /**
-   * Whether the time until the deadline goes to making and delivering the last resort's answers.
-   * Stalls alone are no reason for that, since revisions have a deadline too.
-   */
-  public boolean suspendsOlderEpochs() {
-    long now = mesh.time().nowMs();
-    return leavesFirstAnswersToLastResort()
-        && now - Epochs.startMs(Epochs.at(now)) < Epochs.DEADLINE_MS;
-  }
-
   private boolean isFirst() {
     return mesh.isServing() && mesh.view().members().get(0).equals(host.name());
-  }
-
-  /** Adds how long the last merge took, if this node starts the merges. */
-  public void describe(PeerHeartbeat.Builder heartbeat) {
-    if (isFirst()) {
-      times.describe(heartbeat);
-    }
-  }
-
-  public void hear(PeerHeartbeat heartbeat) {
-    boolean closed = heartbeat.getMergedEpoch() < Epochs.at(mesh.time().nowMs());
-    if (heartbeat.getMergeMs() > 0 && closed && !isFirst()) {
-      times.onFirstMerge(heartbeat.getMergedEpoch(), heartbeat.getMergeMs());
-    }
-  }
-
-  private void noteFirstMerges(long lastClosed, long now) {
-    epochs
-        .tailMap(lastClosed - 1)
-        .forEach(
-            (epoch, state) ->
-                state.attempts.stream()
-                    .filter(attempt -> attempt.isTimely)
-                    .forEach(attempt -> times.onFirstMerge(epoch, now - attempt.startedMs)));
-    if (skippedEpoch == lastClosed) {
-      long expectedMs = revisionEndedInEpoch > lastClosed ? lastRevisionMs : Epochs.LENGTH_MS;
-      if (skippedInARow >= MAX_SKIPPED_EPOCHS) {
-        // The peers judge by this figure too, so all expect the next epoch's merge.
-        expectedMs = Math.min(expectedMs, budget.lastResortMs(0) - budget.earliestCutoffMs());
-      }
-      times.onFirstMerge(lastClosed, expectedMs);
-    }
-  }
-
-  /**
-   * In a shortage, whether a revision would be out of the next epoch's way, if it took as long as
-   * the last one. One may start between any two closes, so that slow revisions are still made.
-   */
-  private boolean hasTimeForRevision() {
-    long now = mesh.time().nowMs();
-    long leftMs = Epochs.closeMs(Epochs.at(now)) - now - TimeBudget.PAUSE_TOLERANCE_MS;
-    return isQuiet()
-        && (!mesh.isShortOfProcessors() || hasRoom())
-        && (!isShort() || revisedInEpoch != Epochs.at(now) || lastRevisionMs < leftMs);
   }
 
   /** Whether the links are not needed for an epoch's last reports or its first answers. */
@@ -323,8 +237,11 @@ public final class MergeScheduler {
   }
 
   private boolean isMerging(EpochState state) {
-    return state.attempts.stream()
-        .anyMatch(attempt -> mesh.view().members().containsAll(attempt.participants));
+    return state.attempts.stream().anyMatch(attempt -> !attempt.isProvisional && isInView(attempt));
+  }
+
+  private boolean isInView(Attempt attempt) {
+    return mesh.view().members().containsAll(attempt.participants);
   }
 
   private long sinceCloseMs(long epoch) {
@@ -342,10 +259,7 @@ public final class MergeScheduler {
     List<PlannedQuery> unanswered =
         active.stream().filter(query -> EpochWatermark.lacks(host.log(), query, epoch)).toList();
     if (!unanswered.isEmpty()) {
-      Trigger trigger = triggerOfFirstAnswers(epoch, catalog, available);
-      if (trigger != null) {
-        start(epoch, state, trigger, unanswered, available, now);
-      }
+      considerFirstAnswers(epoch, state, catalog, unanswered, available, now);
       return;
     }
     List<PlannedQuery> revisable =
@@ -357,12 +271,61 @@ public final class MergeScheduler {
     if (!revisable.isEmpty()
         && now - state.revisableSinceMs >= REVISION_DELAY_MS
         && mesh.disks().room().takesRevisions()
-        && hasTimeForRevision()) {
-      revisedInEpoch = Epochs.at(mesh.time().nowMs());
+        && isQuiet()
+        && (!isShort() || hasRoom())) {
       start(epoch, state, Trigger.REVISION, revisable, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  private void considerFirstAnswers(
+      long epoch,
+      EpochState state,
+      Catalog catalog,
+      List<PlannedQuery> unanswered,
+      BitSet available,
+      long now) {
+    if (available.cardinality() != state.available) {
+      state.available = available.cardinality();
+      state.availableSinceMs = now;
+    }
+    Attempt ahead =
+        state.attempts.stream()
+            .filter(each -> each.switches.equals(available) && isInView(each))
+            .findAny()
+            .orElse(null);
+    Trigger trigger = triggerOfFirstAnswers(epoch, catalog, available);
+    if (trigger != null && ahead != null) {
+      ahead.isProvisional = false;
+      count(trigger);
+      tellAllOrAbandon(ahead, MergeMessage.newBuilder().setRelease(true));
+    } else if (trigger != null) {
+      start(epoch, state, trigger, unanswered, available, now);
+    } else if (ahead == null && isProvisionalMergeDue(epoch, state, now)) {
+      state.provisionalMs = sinceCloseMs(epoch);
+      start(epoch, state, Trigger.PROVISIONAL, unanswered, available, now);
+    }
+  }
+
+  /** Once when the seals have stopped coming, and once when only a failover can delay them. */
+  private boolean isProvisionalMergeDue(long epoch, EpochState state, long now) {
+    long sinceCloseMs = sinceCloseMs(epoch);
+    if (state.available == 0
+        || sinceCloseMs < budget.earliestCutoffMs()
+        || sinceCloseMs >= Math.min(budget.cutoffMs(), mesh.sinceOutageMs())) {
+      return false;
+    }
+    return sinceCloseMs >= budget.busyDeliveryMs()
+        ? state.provisionalMs < budget.busyDeliveryMs()
+        : state.provisionalMs == 0 && now - state.availableSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS;
+  }
+
+  /** An epoch whose answers have every switch is no longer held, so both sources are needed. */
+  private BitSet reported(long epoch, Catalog catalog) {
+    BitSet reported = locations.whole(epoch, mesh.view().members());
+    reported.or(watermark.contributors(catalog, epoch));
+    return reported;
   }
 
   /** The switches that the view has whole, less those that are retired and in no answer. */
@@ -380,15 +343,9 @@ public final class MergeScheduler {
 
   /** Returns null if it is not time yet. */
   private @Nullable Trigger triggerOfFirstAnswers(long epoch, Catalog catalog, BitSet available) {
-    if (leavesFirstAnswersToLastResort() && sinceCloseMs(epoch) < Epochs.DEADLINE_MS) {
-      if (skippedEpoch != epoch) {
-        skippedInARow = skippedEpoch == epoch - 1 ? skippedInARow + 1 : 1;
-        skippedEpoch = epoch;
-      }
-      return null;
-    }
+
     long steadyMs = mesh.sinceOutageMs();
-    BitSet awaited = awaited(epoch, catalog, available);
+    BitSet awaited = expected.awaited(epoch, catalog, available);
     if (awaited.isEmpty() && !available.isEmpty()) {
       return Trigger.COMPLETE;
     }
@@ -396,37 +353,21 @@ public final class MergeScheduler {
       return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
     }
     int cutoffMs = cutoffMs(epoch, catalog, awaited);
-    // Beginning sooner gains nothing with fewer switches than the last resort would have.
-    if (available.cardinality() * (mesh.view().members().size() - 1L) >= awaited.cardinality()) {
-      cutoffMs = Math.min(cutoffMs, times.cutoffMs(awaited));
-    }
+
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
   }
 
-  private BitSet awaited(long epoch, Catalog catalog, BitSet available) {
-    // Just after an outage nobody has been heard from, which does not mean that nobody is there.
-    BitSet awaited = catalog.enrolled().toBitSet();
-    if (mesh.sinceOutageMs() >= RECONNECT_MS) {
-      awaited.and(keepingUp.apply(TimeBudget.EXPIRY_MS));
-    }
-    awaited.andNot(locations.excused(epoch));
-    awaited.andNot(available);
-    return awaited;
-  }
-
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
-    int coordinators = catalog.members().size();
-    int working = mesh.view().members().size();
-    // This node holds its share of the fleet's frames, with the spare copies.
-    long bytes = locations.bytesHeldHere(epoch) * coordinators / mesh.holders();
-    long bytesPerCore = bytes / ((long) working * host.workers().threads());
     if (mesh.areLinksPaced()) {
-      return Math.min(budget.pacedCutoffMs(), budget.cutoffMs(bytesPerCore));
+      return budget.pacedCutoffMs();
     }
-    int lost = coordinators - working;
-    return lost > 0 && awaited.intersects(keepingUp.apply(TimeBudget.PAUSE_TOLERANCE_MS))
-        ? budget.extendedCutoffMs(bytesPerCore, lost < mesh.holders() - 1)
-        : budget.cutoffMs(bytesPerCore);
+    if (expected.areAlwaysLate(awaited, epoch, catalog)) {
+      return budget.earliestCutoffMs();
+    }
+    int lost = catalog.members().size() - mesh.view().members().size();
+    return lost > 0 && expected.isAnySending(awaited)
+        ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
+        : budget.cutoffMs();
   }
 
   /** Whether this node has yet to make a revision of the epoch, for which the reports are in. */
@@ -463,19 +404,17 @@ public final class MergeScheduler {
     attempt.id = random.nextLong();
     attempt.startedMs = now;
     attempt.isRevision = trigger == Trigger.REVISION;
-    attempt.isTimely = !attempt.isRevision && sinceCloseMs(epoch) < Epochs.DEADLINE_MS;
-    skippedEpoch = attempt.isTimely ? 0 : skippedEpoch;
+    attempt.isProvisional = trigger == Trigger.PROVISIONAL;
     attempt.participants = mesh.view().members();
     attempt.switches = switches;
     attempt.groupsLeft = MergeDispatcher.GROUPS;
-    if (state.attempts.size() == MAX_MERGES) {
-      end(state, state.attempts.get(0));
+    List<Attempt> earlier = state.attempts.stream().filter(each -> !each.isProvisional).toList();
+    if (earlier.size() >= MAX_MERGES) {
+      end(state, earlier.get(0));
     }
     state.attempts.add(attempt);
     state.revisableSinceMs = Long.MAX_VALUE;
-    // Where no deadline holds, or it is out of reach, a whole answer matters more than a quick one.
-    boolean hasDeadline = !attempt.isRevision && mesh.sinceOutageMs() >= sinceCloseMs(epoch);
-    long withinMs = hasDeadline ? budget.lastScanMs() - sinceCloseMs(epoch) : 0;
+
     MergeRequest.Builder request =
         MergeRequest.newBuilder()
             .setEpoch(epoch)
@@ -483,16 +422,13 @@ public final class MergeScheduler {
             .setSeed(random.nextLong())
             .addAllParticipants(attempt.participants)
             .setGroups(attempt.groupsLeft)
-            .setWithinMs((int) Math.max(0, withinMs));
+            .setProvisional(attempt.isProvisional)
+            .setWithinMs(attempt.isRevision ? 0 : timeToDecodeMs(epoch));
     queries.forEach(query -> request.addQueries(query.number()));
     locations
         .assign(epoch, attempt.participants, switches)
         .forEach(share -> request.addSwitches(SwitchSets.write(share)));
-    Counter.builder("highwater.merges")
-        .description("Merges that this coordinator started, by what set them off")
-        .tag("trigger", trigger.name().toLowerCase(Locale.ROOT))
-        .register(metrics)
-        .increment();
+    count(trigger);
     LOG.debug(
         "Merging epoch {} ({}) {} ms after its close: {} switches on {}",
         epoch,
@@ -500,7 +436,27 @@ public final class MergeScheduler {
         sinceCloseMs(epoch),
         switches.cardinality(),
         attempt.participants);
-    if (!tellAll(attempt, MergeMessage.newBuilder().setRequest(request))) {
+    tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRequest(request));
+  }
+
+  /** 0 where no deadline holds, or it is out of reach: a whole answer then matters more. */
+  private int timeToDecodeMs(long epoch) {
+    long leftMs = budget.lastResortMs(0) - sinceCloseMs(epoch);
+    return leftMs <= 0 || mesh.sinceOutageMs() < sinceCloseMs(epoch)
+        ? 0
+        : (int) Math.max(TimeBudget.PAUSE_TOLERANCE_MS, leftMs - TimeBudget.SOLO_MERGE_MS);
+  }
+
+  private void count(Trigger trigger) {
+    Counter.builder("highwater.merges")
+        .description("Merges that this coordinator started, by what set them off")
+        .tag("trigger", trigger.name().toLowerCase(Locale.ROOT))
+        .register(metrics)
+        .increment();
+  }
+
+  private void tellAllOrAbandon(Attempt attempt, MergeMessage.Builder step) {
+    if (!tellAll(attempt, step)) {
       abandon(each -> each == attempt);
     }
   }
@@ -538,10 +494,7 @@ public final class MergeScheduler {
     long now = host.clock().monotonicMs();
     LOG.debug("Merged epoch {} in {} ms", epoch, now - attempt.startedMs);
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
-    if (attempt.isRevision) {
-      lastRevisionMs = now - attempt.startedMs;
-      revisionEndedInEpoch = Epochs.at(mesh.time().nowMs());
-    }
+
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0;
     state.switchesThatImprovedNothing = inVain ? attempt.switches : null;

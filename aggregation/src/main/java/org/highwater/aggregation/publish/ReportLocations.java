@@ -143,23 +143,6 @@ public final class ReportLocations {
     return whole;
   }
 
-  /** Of the epoch's frames at this coordinator, spare copies included. */
-  long bytesHeldHere(long epoch) {
-    EpochReports held = store.epochs().get(epoch);
-    return held == null ? 0 : held.bytes();
-  }
-
-  /** How many of the switches that have sent the epoch's frames straight here are whole. */
-  int ownWhole(long epoch) {
-    EpochReports held = store.epochs().get(epoch);
-    if (held == null) {
-      return 0;
-    }
-    BitSet both = (BitSet) held.own().clone();
-    both.and(held.whole());
-    return both.cardinality();
-  }
-
   /** The switches that are known never to contribute to the epoch. */
   BitSet excused(long epoch) {
     BitSet excused = new BitSet();

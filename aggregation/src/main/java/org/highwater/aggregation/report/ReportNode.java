@@ -71,6 +71,7 @@ public final class ReportNode {
   private final AnswerLog log;
   private final Clock clock;
   private final Executor owner;
+  private final int pacedCutoffMs;
   private final Tuner tuner = new Tuner();
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
@@ -99,6 +100,7 @@ public final class ReportNode {
     this.log = log;
     clock = on.clock();
     owner = on.owner();
+    pacedCutoffMs = on.budget().pacedCutoffMs();
     workers = new Workers(on.workers(), on.workerThreads(), owner);
     store = new ReportStore(on.pool(), this::currentEpoch, metrics);
     saved = new SavedReports(store, on.disk(), this::isDiskFree, this::isDueForDisk);
@@ -136,7 +138,8 @@ public final class ReportNode {
             fleet::keepingUpWithin,
             on.random().split(),
             metrics);
-    lastResort = new LastResort(host, on.budget(), mesh, locations, on.random().split(), metrics);
+    lastResort =
+        new LastResort(host, on.budget(), mesh, merges, locations, on.random().split(), metrics);
     heartbeatMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
     ingestMs = heartbeatMs;
     clocksMs = heartbeatMs;
@@ -193,7 +196,7 @@ public final class ReportNode {
         ingest.onCaughtUp();
       }
       adviseLog();
-      workers.limitOlderEpochs(workersForOlderEpochs());
+      workers.limitOlderEpochs(mesh.isBehindSwitches() ? 1 : Integer.MAX_VALUE);
       sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan());
@@ -201,7 +204,7 @@ public final class ReportNode {
       if (now >= closesFromMs && log.takesAnswers()) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
-        lastResort.tick(catalog, canPublish, scheduler.leavesFirstAnswersToLastResort());
+        lastResort.tick(catalog, canPublish);
       }
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
@@ -209,16 +212,8 @@ public final class ReportNode {
       ingest.tick(
           watermark.isClosing(time.nowMs())
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
-          scheduler.pacedCutoffMs());
+          pacedCutoffMs);
     }
-  }
-
-  private int workersForOlderEpochs() {
-    if (scheduler.suspendsOlderEpochs()) {
-      return 0;
-    }
-    boolean closing = watermark.isClosing(time.nowMs());
-    return mesh.isBehindSwitches() || closing ? 1 : Integer.MAX_VALUE;
   }
 
   private void adviseLog() {
@@ -228,8 +223,7 @@ public final class ReportNode {
     }
     long now = time.nowMs();
     boolean urgent =
-        watermark.isClosing(now)
-            && now - Epochs.startMs(Epochs.at(now)) >= scheduler.pacedCutoffMs();
+        watermark.isClosing(now) && now - Epochs.startMs(Epochs.at(now)) >= pacedCutoffMs;
     log.setPatience(mesh.patienceWithLeaderMs(lastLeader, urgent));
     if (mesh.isBlamed()) {
       log.yieldLead();
@@ -314,7 +308,7 @@ public final class ReportNode {
     long now = time.nowMs();
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
-    scheduler.describe(heartbeat);
+
     heartbeat.setFirstNeededEpoch(watermark.firstNeededEpoch());
     heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
     List<StatsMessage> batch =
@@ -367,7 +361,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       watermark.hear(peer, heartbeat.getFirstNeededEpoch(), currentEpoch());
       fleet.hear(peer, heartbeat);
-      scheduler.hear(heartbeat);
+
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));
       if (heartbeat.hasProgress()) {

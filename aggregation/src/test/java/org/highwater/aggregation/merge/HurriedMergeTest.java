@@ -63,13 +63,6 @@ class HurriedMergeTest {
   }
 
   @Test
-  void withTimeToScanTwoItTakesTheTwoBusiest() {
-    startMerge(50);
-
-    assertThat(contributors()).isEqualTo("1-2");
-  }
-
-  @Test
   void withTimeForAllItTakesAll() {
     startMerge(1_000);
 

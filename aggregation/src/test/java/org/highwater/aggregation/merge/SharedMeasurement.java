@@ -113,7 +113,7 @@ final class SharedMeasurement {
             clock,
             clock::unixMs,
             new MergeDispatcher.Meters(metrics));
-    SoloMerge solo = new SoloMerge(host, EPOCH, queries, Long.MAX_VALUE, true, 1);
+    SoloMerge solo = new SoloMerge(host, EPOCH, queries, Long.MAX_VALUE, 1);
     solo.scan();
     return queries.stream().map(solo::answerTo).toList();
   }

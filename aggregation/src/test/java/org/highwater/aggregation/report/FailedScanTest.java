@@ -11,7 +11,7 @@ import org.highwater.wire.message.Part;
 import org.highwater.wire.message.PeerMessage;
 import org.junit.jupiter.api.Test;
 
-/** Counts that cannot be read stand for any fault in the first scan of each of two groups. */
+/** Counts that cannot be read stand for any fault in the first scan of a group that has two. */
 class FailedScanTest {
   @Test
   void onlyTheQueriesOfThoseScansAreDegraded() {
@@ -27,7 +27,7 @@ class FailedScanTest {
     assertThat(cluster.answers)
         .extracting(Answer::status)
         .containsExactly(
-            Answer.Status.DEGRADED, Answer.Status.DEGRADED, Answer.Status.OK, Answer.Status.OK);
+            Answer.Status.DEGRADED, Answer.Status.OK, Answer.Status.OK, Answer.Status.OK);
     assertThat(cluster.answers.get(0).keys()).isEmpty();
     assertThat(cluster.answers.get(0).epsilon()).isInfinite();
   }

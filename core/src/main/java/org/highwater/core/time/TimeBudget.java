@@ -88,12 +88,9 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /**
    * Before the {@linkplain #lastResortMs last resort}, each coordinator has this long to merge the
-   * switches that it holds. Its work is sized for a third of what is left after decoding.
+   * switches that it holds. Its work is sized for a third of that.
    */
   public static final int SOLO_MERGE_MS = 450;
-
-  /** The first part of that, in which it decodes spare copies. */
-  public static final int SOLO_DECODING_MS = 90;
 
   /** At the last resort, the leader's proposal is this far ahead of the next that may be needed. */
   public static final int LAST_RESORT_TURN_MS = 2 * HEARTBEAT_MS;
@@ -119,8 +116,8 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   private static final double SCAN_NANOS = 22;
 
   /**
-   * One core's time for a byte of frames, from a merge's request to its last proposal, when the
-   * coordinators also take in a storm on shared virtual processors: see journal/cutoff.md.
+   * One core's time to merge the rows of a byte of frames, when the coordinators also take in a
+   * storm on shared virtual processors: see journal/cutoff.md.
    */
   private static final double LOADED_MERGE_NANOS_PER_BYTE = 30;
 
@@ -162,42 +159,14 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return Math.min(deliveryMs(), Epochs.DEADLINE_MS - afterCutoffMs);
   }
 
-  /**
-   * The cutoff of one epoch. If a single merge of it would miss the deadline from the usual cutoff,
-   * it comes earlier, but never before a healthy switch that kept its home has reported.
-   *
-   * @param bytesPerCore the epoch's frames, divided over the cores of the view
-   */
-  public int cutoffMs(long bytesPerCore) {
-    return Math.min(cutoffMs(), Math.max(deliveryWithoutFailoverMs(), lastStartMs(bytesPerCore)));
-  }
-
-  /**
-   * The cutoff from which a merge that takes so long, with its commit, has proposed its answers
-   * before the last resort is prepared. It is never before a quiet switch can have reported.
-   */
-  public int cutoffOfSlowMergeMs(long mergeMs, int allowanceMs) {
-    long latestMs = lastResortMs(allowanceMs) - SOLO_MERGE_MS + commitMs() - mergeMs;
-    return (int) Math.max(earliestCutoffMs(), latestMs);
-  }
-
   /** From the close: a switch with little to send has reported by then. */
   public int earliestCutoffMs() {
     return quietDeliveryMs() + PAUSE_TOLERANCE_MS;
   }
 
-  /** Whether a merge that takes so long, with its commit, can propose before the last resort. */
-  public boolean canMergeInTime(long mergeMs, int allowanceMs) {
-    return earliestCutoffMs() + mergeMs <= lastResortMs(allowanceMs) + commitMs() + allowanceMs;
-  }
-
-  /**
-   * From the close: how long a merge that takes so long can wait for the switches that kept their
-   * homes, and still be decided a pause ahead of the last resort.
-   */
-  public int waitForBusySwitchesMs(long mergeMs) {
-    long latestMs = lastResortMs(0) - PAUSE_TOLERANCE_MS - mergeMs;
-    return (int) Math.min(quietDeliveryMs() + UPLINK_WINDOW_MS, latestMs);
+  /** From the close: a switch with a full uplink has sent everything, if it kept its home. */
+  public int busyDeliveryMs() {
+    return quietDeliveryMs() + UPLINK_WINDOW_MS;
   }
 
   /** On paced links a merge and a commit are slow, so both begin sooner. */
@@ -208,29 +177,20 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /**
    * How long an epoch may wait for switches that are still sending, after a coordinator was lost.
-   * The usual cutoff keeps time for two merges at the full capacity. A smaller epoch needs less,
-   * and a view that has lost all the coordinators that it can spare needs only one. That time goes
-   * to switches whose uplinks are full, and that have to send frames again after a failover.
+   * The usual cutoff keeps time for two merges at the full capacity. A view that has lost all the
+   * coordinators that it can spare needs only one, and any other must still leave time for an
+   * election. The rest goes to switches whose uplinks are full, and that have to send frames again
+   * after a failover.
    */
-  public int extendedCutoffMs(long bytesPerCore, boolean anotherFailureTolerated) {
-    int recoveryMs = Math.max(electionMs(), suspicionMs() + loadedMergeMs(bytesPerCore));
-    // The deadline matters more than the last switches, so this allows for twice the work.
-    int latestMs = lastStartMs(2 * bytesPerCore) - (anotherFailureTolerated ? recoveryMs : 0);
+  public int extendedCutoffMs(boolean anotherFailureTolerated) {
+    int recoveryMs =
+        anotherFailureTolerated ? Math.max(electionMs(), suspicionMs() + messagesMs()) : 0;
     int withoutSecondMergeMs = cutoffMs() + suspicionMs() + messagesMs();
-    return Math.max(cutoffMs(bytesPerCore), Math.min(latestMs, withoutSecondMergeMs));
-  }
-
-  /** From the close: a merge that starts later misses the deadline, even if nothing fails. */
-  int lastStartMs(long bytesPerCore) {
-    return Epochs.DEADLINE_MS - commitMs() - loadedMergeMs(bytesPerCore);
-  }
-
-  int loadedMergeMs(long bytesPerCore) {
-    return messagesMs() + (int) (bytesPerCore * LOADED_MERGE_NANOS_PER_BYTE / 1e6);
+    return Math.max(cutoffMs(), Math.min(lastScanMs() - recoveryMs, withoutSecondMergeMs));
   }
 
   /** From the close: scans that end later than this make the answers miss the deadline. */
-  public int lastScanMs() {
+  int lastScanMs() {
     return Epochs.DEADLINE_MS - commitMs() - messagesMs();
   }
 
@@ -246,7 +206,7 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /** The most bytes of frames that a coordinator with so many cores merges alone. */
   public static long soloMergeBytes(int cores) {
-    double workMs = (SOLO_MERGE_MS - SOLO_DECODING_MS) / 3.0;
+    double workMs = SOLO_MERGE_MS / 3.0;
     return (long) (workMs * 1e6 * cores / LOADED_MERGE_NANOS_PER_BYTE);
   }
 

@@ -83,38 +83,31 @@ class TimeBudgetTest {
   }
 
   @Property
-  void anEpochsOwnCutoffLeavesTimeForItsMerges(
-      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs,
-      @ForAll @IntRange(max = 100_000_000) int bytesPerCore) {
+  void anExtendedCutoffLeavesTimeForItsMerges(
+      @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
-    int cutoffMs = budget.cutoffMs(bytesPerCore);
-    int lastStartMs = budget.lastStartMs(bytesPerCore);
+    int cutoffMs = budget.cutoffMs();
+    int secondMergeMs =
+        budget.suspicionMs() + Epochs.DEADLINE_MS - budget.commitMs() - budget.lastScanMs();
 
-    assertThat(cutoffMs).isLessThanOrEqualTo(budget.cutoffMs());
-    assertThat(cutoffMs)
-        .as("one merge fits, unless not even a switch that kept its home would be in it")
-        .isLessThanOrEqualTo(Math.max(lastStartMs, budget.deliveryWithoutFailoverMs()))
-        .isGreaterThanOrEqualTo(Math.min(budget.cutoffMs(), budget.deliveryWithoutFailoverMs()));
-    assertThat(budget.extendedCutoffMs(bytesPerCore, false))
-        .isBetween(cutoffMs, Math.max(cutoffMs, lastStartMs));
-    int secondMergeMs = budget.suspicionMs() + budget.loadedMergeMs(bytesPerCore);
-    assertThat(budget.extendedCutoffMs(bytesPerCore, true))
+    assertThat(budget.extendedCutoffMs(false)).isBetween(cutoffMs, budget.lastScanMs());
+    assertThat(budget.extendedCutoffMs(true))
         .as("while another failure is tolerated, a second merge fits after an extension")
-        .isBetween(cutoffMs, Math.max(cutoffMs, lastStartMs - secondMergeMs));
+        .isBetween(cutoffMs, Math.max(cutoffMs, budget.lastScanMs() - secondMergeMs));
   }
 
   @Example
   void aFullUplinkCanSendAWholeWindowAgainOnceNoFailureIsLeftToTolerate() {
-    assertThat(TimeBudget.DEFAULT.extendedCutoffMs(1_000_000, false))
+    assertThat(TimeBudget.DEFAULT.extendedCutoffMs(false))
         .isGreaterThanOrEqualTo(TimeBudget.SEAL_MS + 2 * TimeBudget.UPLINK_WINDOW_MS);
   }
 
   @Example
-  void theLargestEpochStillWaitsForThePacersLastRoundTrips() {
+  void anEpochOnPacedLinksStillWaitsForThePacersLastRoundTrips() {
     int roundTripMs = TimeBudget.DEFAULT.roundTripMs();
     int sentMs = TimeBudget.CLOCK_ERROR_MS + TimeBudget.SEAL_MS + TimeBudget.UPLINK_WINDOW_MS;
 
-    assertThat(TimeBudget.DEFAULT.cutoffMs(1_000_000_000))
+    assertThat(TimeBudget.DEFAULT.pacedCutoffMs())
         .isGreaterThanOrEqualTo(sentMs + 2 * roundTripMs + roundTripMs / 2);
   }
 
