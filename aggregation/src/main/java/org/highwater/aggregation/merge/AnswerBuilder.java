@@ -36,6 +36,14 @@ final class AnswerBuilder {
   private static final int PARALLEL_INTERVALS = 200;
 
   /**
+   * A degraded sum lists no key that was observed below this part of its threshold. Once the
+   * declared error is near the threshold, the best cutoff falls to 1, and every key of the network
+   * would be counted. The stated epsilon is computed from the cutoff that is used, so it stays
+   * true, and it rises by about this part.
+   */
+  private static final double FLOOR_PART = 0.25;
+
+  /**
    * One answer that is wanted.
    *
    * @param previous the contributors of the revision before; null for revision 0
@@ -297,6 +305,11 @@ final class AnswerBuilder {
     }
     long cutoff = margin.cutoff(bound, range, query.epsilon());
     double epsilon = margin.epsilonAt(bound, range, cutoff);
+    long floor = (long) Math.min(ListingCutoff.EXACT_BELOW, FLOOR_PART * threshold);
+    if (!query.measure().isDistinct() && epsilon > query.epsilon() && cutoff < floor) {
+      cutoff = floor;
+      epsilon = margin.epsilonAt(bound, range, cutoff);
+    }
     return new Question(
         wanted,
         basis,

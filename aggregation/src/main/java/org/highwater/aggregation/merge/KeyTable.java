@@ -102,11 +102,16 @@ final class KeyTable {
 
   /** The key's number, which is the size before the call if the key is new. */
   int number(long hash, boolean v6, long[] key, int from, int words) {
+    return number(hash, v6, key[from], key, from, words);
+  }
+
+  /** The same, with {@code first} in place of the key's first word in the array. */
+  int number(long hash, boolean v6, long first, long[] key, int from, int words) {
     long tag = (hash & ~1L) | (v6 ? 1 : 0);
     int cell = home(tag);
     for (; cells[cell] != 0; cell = (cell + 1) & (cells.length - 1)) {
       int at = (cells[cell] - 1) * stride;
-      long difference = (entries[at] ^ tag) | (entries[at + 1] ^ key[from]);
+      long difference = (entries[at] ^ tag) | (entries[at + 1] ^ first);
       for (int word = 1; word < words; word++) {
         difference |= entries[at + 1 + word] ^ key[from + word];
       }
@@ -114,8 +119,13 @@ final class KeyTable {
         return cells[cell] - 1;
       }
     }
+    return insert(cell, tag, first, key, from, words);
+  }
+
+  private int insert(int cell, long tag, long first, long[] key, int from, int words) {
     entries[size * stride] = tag;
-    System.arraycopy(key, from, entries, size * stride + 1, words);
+    entries[size * stride + 1] = first;
+    System.arraycopy(key, from + 1, entries, size * stride + 2, words - 1);
     cells[cell] = ++size;
     if (size == sums.length) {
       grow();

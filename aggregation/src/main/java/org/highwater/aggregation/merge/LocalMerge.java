@@ -46,6 +46,8 @@ public final class LocalMerge implements AutoCloseable {
   private final Map<Long, Answer> latest = new ConcurrentHashMap<>();
   private final Map<MergeMessage.StepCase, Long> sentBytes =
       new EnumMap<>(MergeMessage.StepCase.class);
+  private final List<Workers> allWorkers = new ArrayList<>();
+  private volatile int sinceCloseMs;
   private int groupsLeft;
   private long keysOnDisk = Long.MAX_VALUE;
 
@@ -75,13 +77,14 @@ public final class LocalMerge implements AutoCloseable {
     this.epoch = epoch;
     this.catalog = catalog;
     random = new SplittableRandom(seed);
-    Clock clock = Clock.of(() -> Epochs.closeMs(epoch));
+    Clock clock = Clock.of(() -> Epochs.closeMs(epoch) + sinceCloseMs);
     for (int i = 0; i < participantCount; i++) {
       ReportStore store = new ReportStore(pool, () -> epoch, metrics);
       store.setFirstEpoch(epoch);
       Workers own = new Workers(workers, threads, events::add);
       Decoder decoder = new Decoder(store, pool, own, clock::unixMs, metrics);
       stores.add(store);
+      allWorkers.add(own);
       decoders.add(decoder);
       participants.add(
           new MergeDispatcher(
@@ -106,6 +109,28 @@ public final class LocalMerge implements AutoCloseable {
   /** Sets {@link AnswerLog#keysOnDisk} for later merges. */
   void setKeysOnDisk(long keys) {
     keysOnDisk = keys;
+  }
+
+  /**
+   * Decodes the frames so far, as a coordinator does when they arrive. A merge does not need it.
+   */
+  public void decode() {
+    workAt(0);
+  }
+
+  /** Also sorts their rows, as a coordinator does ahead of a merge. That changes no answer. */
+  public void sortAhead() {
+    decode();
+    workAt(Epochs.DEADLINE_MS);
+  }
+
+  private void workAt(int ms) {
+    sinceCloseMs = ms;
+    decoders.forEach(decoder -> decoder.tick(catalog.plan(), _ -> true));
+    while (!allWorkers.stream().allMatch(Workers::isIdle)) {
+      nextEvent().run();
+    }
+    sinceCloseMs = 0;
   }
 
   /** Merges every enrolled switch that is whole. */
@@ -193,7 +218,7 @@ public final class LocalMerge implements AutoCloseable {
   @Override
   public void close() {
     stores.forEach(store -> store.close(epoch));
-    decoders.forEach(decoder -> decoder.tick(catalog.plan()));
+    decoders.forEach(decoder -> decoder.tick(catalog.plan(), _ -> false));
   }
 
   /** Keeps each query's latest answer. */

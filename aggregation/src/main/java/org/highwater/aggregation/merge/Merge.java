@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.highwater.aggregation.rows.EpochRows;
+import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.DividedTask;
@@ -233,6 +234,10 @@ final class Merge {
     return rows.schema().layout(rows.schema().indexOf(query.measurement().id()));
   }
 
+  RowScan scanOf(PlannedQuery query, Senders senders) {
+    return new RowScan(rows, query.measurement(), senders, request.getSeed());
+  }
+
   KeyTable newTable(long query) {
     return new KeyTable(layoutOf(requireNonNull(queries.get(query))), request.getSeed());
   }
@@ -399,7 +404,7 @@ final class Merge {
 
   private void releaseIfIdle() {
     if (tasksRunning == 0) {
-      rows.release();
+      rows.endMerge();
     }
   }
 

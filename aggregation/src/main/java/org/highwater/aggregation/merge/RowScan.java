@@ -1,23 +1,24 @@
 package org.highwater.aggregation.merge;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
-import org.highwater.aggregation.rows.RowBatch;
-import org.highwater.aggregation.rows.Runs;
+import org.highwater.aggregation.rows.Buckets;
+import org.highwater.aggregation.rows.EpochRows;
+import org.highwater.aggregation.rows.MeasurementRows;
+import org.highwater.aggregation.rows.RowFormat;
+import org.highwater.aggregation.rows.RowReader;
 import org.highwater.aggregation.rows.Schema;
+import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Scan;
 import org.jspecify.annotations.Nullable;
@@ -25,262 +26,201 @@ import org.jspecify.annotations.Nullable;
 /**
  * The three readings of one measurement's rows, over one set of contributors: their declarations,
  * the sketch, and the counts of the candidate keys. Immutable, so several threads may each read a
- * partition. The cost does not depend on which switches are left out.
+ * partition.
  *
  * <p>All of one key's rows are in one partition, and a flood can give one key most of an epoch's.
- * So a large partition is read in pieces: by batches for its sketch, and by switches for its
- * counts.
+ * So a large partition of a distinct count is counted in pieces, each for some of the switches.
  */
 final class RowScan {
-  /** Stands in {@link #devices} for a contribution that is left out. */
-  static final int LEFT_OUT = -1;
-
-  /** One task sketches about so many words at most, which takes some 10 ms. */
-  private static final int TASK_WORDS = 1 << 22;
-
   /**
-   * A partition's sketch, and how its rows are best divided for counting.
-   *
-   * @param slices the contribution with which each task begins, and that at which the last ends
+   * Each piece passes over all the candidates' rows, so more than one for each worker would only
+   * add work.
    */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Sketched(Sketch sketch, int[] slices) {}
+  private static final int MAX_PIECES = 16;
 
-  /** The sketch of some batches, and their rows by contribution. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Piece(Sketch sketch, int[] rows) {}
+  private final MeasurementRows rows;
+  private final KeyLayout layout;
+  private final Senders senders;
 
-  private final Schema schema;
-  private final int index;
-  private final long seed;
+  /** Picks partitions and buckets. Switches can know it. */
+  private final long bucketSeed;
+
+  /** Picks the cells of tables, in which chosen collisions would take quadratic time. */
+  private final long secretSeed;
 
   /** Null for a sum. */
   private final @Nullable PairSampling sampling;
 
-  /** By the index of a contribution, its switch. */
-  private final int[] devices;
+  private final ErrorSummary declared = new ErrorSummary();
 
-  /** By the same index, the rate in its seal. An answer's list of sampled switches goes by that. */
-  private final int[] samplingRates;
-
-  RowScan(Schema schema, Measurement measurement, int[] devices, int[] samplingRates, long seed) {
-    this.samplingRates = samplingRates;
-    index = schema.indexOf(measurement.id());
-    this.schema = schema;
+  /** Reads the declarations. */
+  RowScan(EpochRows epoch, Measurement measurement, Senders senders, long secretSeed) {
+    Schema schema = epoch.schema();
+    rows = epoch.of(measurement);
+    layout = schema.layout(schema.indexOf(measurement.id()));
+    bucketSeed = schema.partitioner().seed();
     sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
-    this.devices = devices;
-    this.seed = seed;
+    this.senders = senders;
+    this.secretSeed = secretSeed;
+    rows.declared().read(this::declare);
   }
 
-  private RowScan(RowScan all, int[] devices) {
-    index = all.index;
-    schema = all.schema;
-    sampling = all.sampling;
-    seed = all.seed;
-    samplingRates = all.samplingRates;
-    this.devices = devices;
-  }
-
-  /** The same readings of those contributors that pass the test. */
-  RowScan only(IntPredicate kept) {
-    return new RowScan(
-        this,
-        Arrays.stream(devices)
-            .map(id -> id != LEFT_OUT && kept.test(id) ? id : LEFT_OUT)
-            .toArray());
-  }
-
-  int words(RowBatch batch) {
-    return batch.words(index);
-  }
-
-  ErrorSummary declared(List<RowBatch> batches) {
-    ErrorSummary declared = new ErrorSummary();
-    Runs runs = new Runs(schema, index, 0, 1);
-    for (RowBatch batch : batches) {
-      for (runs.openDeclarations(batch); runs.next(); ) {
-        int device = deviceOf(runs);
-        if (device != LEFT_OUT) {
-          declared.raiseLevel(runs.level(), device);
-          Summary summary = runs.summary();
-          if (summary != null) {
-            declared.add(summary, device, samplingRates[runs.contribution()]);
-          }
-        }
+  private void declare(int sender, int level, @Nullable Summary summary) {
+    int device = senders.device(sender);
+    if (device != Senders.LEFT_OUT) {
+      declared.raiseLevel(level, device);
+      if (summary != null) {
+        declared.add(summary, device, senders.samplingRate(sender));
       }
     }
+  }
+
+  long words() {
+    return rows.words();
+  }
+
+  Senders senders() {
+    return senders;
+  }
+
+  /** Not to be changed. */
+  ErrorSummary declared() {
     return declared;
   }
 
-  private int deviceOf(Runs runs) {
-    return runs.contribution() < devices.length ? devices[runs.contribution()] : LEFT_OUT;
+  /** Values from this up are not counted. No amount of a sum reaches it. */
+  private long cutOf(Scan scan) {
+    return sampling == null ? Long.MAX_VALUE : sampling.cut(scan.getLevel());
   }
 
-  /** Adds each sum's amount, or 1 for each coupon below the cut, to its key's bucket. */
-  DividedTask<Sketched> sketch(List<RowBatch> batches, Scan scan, int partition) {
-    List<Supplier<Piece>> pieces = new ArrayList<>();
-    Runs runs = new Runs(schema, index, partition, scan.getPartitions());
-    int first = 0;
-    do {
-      int end = first;
-      for (long words = 0; end < batches.size() && words < TASK_WORDS; end++) {
-        runs.openRows(batches.get(end));
-        words += runs.wordsLeft();
-      }
-      List<RowBatch> some = batches.subList(first, end);
-      pieces.add(() -> sketchPiece(some, scan, partition));
-      first = end;
-    } while (first < batches.size());
-    return DividedTask.of(pieces, RowScan::join);
-  }
-
-  private Piece sketchPiece(List<RowBatch> batches, Scan scan, int partition) {
+  /** Adds at least each sum's amount, or 1 for each coupon below the cut, to its key's bucket. */
+  ByteString sketch(Scan scan, int partition) {
+    Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
     Sketch sketch = new Sketch(scan.getBuckets(), scan.getCutoff());
-    // A switch has few rows for one key of a sum, so those need no dividing.
-    int[] rows = new int[sampling == null ? 0 : devices.length];
-    Runs runs = new Runs(schema, index, partition, scan.getPartitions());
-    for (RowBatch batch : batches) {
-      for (runs.openRows(batch); runs.next(); ) {
-        if (deviceOf(runs) != LEFT_OUT && sampling == null) {
-          sketchSums(runs, sketch);
-        } else if (deviceOf(runs) != LEFT_OUT) {
-          sketchCoupons(runs, sketch, requireNonNull(sampling).cut(scan.getLevel()));
-          rows[runs.contribution()] += (runs.to - runs.from) / (runs.keyWords() + 1);
-        }
-      }
-    }
-    return new Piece(sketch, rows);
-  }
-
-  private static Sketched join(List<Piece> pieces) {
-    Piece all = pieces.get(0);
-    for (Piece more : pieces.subList(1, pieces.size())) {
-      all.sketch().add(more.sketch());
-      Arrays.setAll(all.rows(), at -> all.rows()[at] + more.rows()[at]);
-    }
-    IntArrayList slices = IntArrayList.of(0);
-    long inSlice = 0;
-    for (int contribution = 0; contribution < all.rows().length; contribution++) {
-      if (inSlice > 0 && inSlice + all.rows()[contribution] > CouponSets.TASK_COUPONS) {
-        slices.add(contribution);
-        inSlice = 0;
-      }
-      inSlice += all.rows()[contribution];
-    }
-    slices.add(Integer.MAX_VALUE);
-    return new Sketched(all.sketch(), slices.toIntArray());
-  }
-
-  private void sketchSums(Runs runs, Sketch sketch) {
-    long[] words = runs.words;
-    int keyWords = runs.keyWords();
-    for (int at = runs.from, to = runs.to; at < to; at += keyWords + 1) {
-      sketch.add(
-          Runs.hashAt(seed, words, at, keyWords),
-          sketch.fractionOf(Runs.valueAt(words, at, keyWords)));
-    }
-  }
-
-  private void sketchCoupons(Runs runs, Sketch sketch, long cut) {
-    long[] words = runs.words;
-    int keyWords = runs.keyWords();
+    long cut = cutOf(scan);
     int one = sketch.fractionOf(1);
-    for (int at = runs.from, to = runs.to; at < to; at += keyWords + 1) {
-      int below = (int) ((Runs.valueAt(words, at, keyWords) - cut) >> 63);
-      sketch.add(Runs.hashAt(seed, words, at, keyWords), one & below);
-    }
+    rows.sketch(
+        buckets,
+        scan.getLevel(),
+        declared.mass(),
+        (bucket, total) -> sketch.add(bucket, sketch.fractionOf(total)),
+        new RowReader() {
+          @Override
+          protected void read(RowFormat format, long[] words, int length) {
+            for (int row = 0, count = length / format.stride; row < count; row++) {
+              int at = row * format.stride;
+              int fraction = sampling == null ? sketch.fractionOf(format.value(words, at)) : one;
+              sketch.add(
+                  buckets.of(format.hash(bucketSeed, words, at)),
+                  fraction & -senders.counts(format, words, at, cut));
+            }
+          }
+        });
+    return sketch.toBytes();
   }
 
   /**
    * Writes what a partition holds for the keys of the candidate buckets: each key's sum, or for a
    * distinct count its {@link CouponSets set of coupons}.
-   *
-   * @param slices from the partition's {@link #sketch}
    */
-  DividedTask<List<ByteString>> count(
-      List<RowBatch> batches, Scan scan, int partition, long[] candidates, int[] slices) {
-    if (Arrays.stream(candidates).allMatch(word -> word == 0)) {
+  DividedTask<List<ByteString>> count(Scan scan, int partition, long[] candidates) {
+    BitSet chosen = BitSet.valueOf(candidates);
+    if (chosen.isEmpty()) {
       return DividedTask.done(List.of());
     }
+    Buckets buckets = new Buckets(partition, scan.getPartitions(), scan.getBuckets());
+    int count =
+        sampling == null
+            ? 1
+            : Math.clamp(
+                Math.ceilDiv(rows.wordsOf(buckets), CouponSets.TASK_COUPONS), 1, MAX_PIECES);
     List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
-    for (int slice = 1; slice < slices.length; slice++) {
-      Runs runs =
-          new Runs(schema, index, partition, scan.getPartitions())
-              .ofContributions(slices[slice - 1], slices[slice]);
-      pieces.add(() -> countPiece(batches, runs, new Counter(scan, candidates)));
+    for (int each = 0; each < count; each++) {
+      int piece = each;
+      pieces.add(
+          () -> {
+            Counter counter =
+                new Counter(buckets, candidates, cutOf(scan), senders.share(piece, count));
+            rows.readBuckets(buckets, chosen, counter);
+            return counter.write().sinks.stream().map(ByteSink::toByteString).toList();
+          });
     }
     return DividedTask.of(pieces, counts -> counts.stream().flatMap(List::stream).toList());
   }
 
-  private List<ByteString> countPiece(List<RowBatch> batches, Runs runs, Counter counter) {
-    for (RowBatch batch : batches) {
-      for (runs.openRows(batch); runs.next(); ) {
-        if (deviceOf(runs) != LEFT_OUT) {
-          counter.add(runs);
-        }
-      }
-    }
-    return counter.write().sinks.stream().map(ByteSink::toByteString).toList();
-  }
-
   /** The candidate keys of one partition, and what has been counted for them. */
-  private final class Counter {
-    private final KeyTable keys = new KeyTable(schema.layout(index), seed);
+  private final class Counter extends RowReader {
+    private final KeyTable keys = new KeyTable(layout, secretSeed);
     private final CouponSets coupons = CouponSets.ofThread();
-    private final long[] narrowKey = new long[1];
 
-    /** Where the present run's candidate rows begin. */
-    private final int[] found = new int[Runs.MAX_WORDS];
+    /** Where the present batch's candidate rows begin. */
+    private final char[] found = new char[BATCH_WORDS];
 
+    private final Buckets buckets;
     private final long[] candidates;
-    private final int bucketShift;
-
-    /** No amount reaches the largest number. */
     private final long cut;
+    private final Senders counted;
 
-    Counter(Scan scan, long[] candidates) {
+    Counter(Buckets buckets, long[] candidates, long cut, Senders counted) {
+      this.buckets = buckets;
       this.candidates = candidates;
-      bucketShift = Sketch.bucketShift(scan.getBuckets());
-      cut = sampling == null ? Long.MAX_VALUE : sampling.cut(scan.getLevel());
+      this.cut = cut;
+      this.counted = counted;
     }
 
-    void add(Runs runs) {
-      long[] words = runs.words;
-      int keyWords = runs.keyWords();
-      boolean v6 = runs.shape() == Runs.V6;
-      int device = deviceOf(runs);
-      int stratum = Stratum.numberOf(samplingRates[runs.contribution()]);
-      for (int i = 0, size = select(runs, keyWords); i < size; i++) {
-        int at = found[i];
-        long hash = Runs.hashAt(seed, words, at, keyWords);
-        narrowKey[0] = words[at] >>> 32;
-        int key =
-            keyWords == 0
-                ? keys.number(hash, false, narrowKey, 0, 1)
-                : keys.number(hash, v6, words, at, keyWords);
-        long value = Runs.valueAt(words, at, keyWords);
-        if (sampling == null) {
-          keys.add(key, value);
-          if (stratum > 0) {
-            keys.attribute(key, stratum, value);
-          }
-        } else {
-          coupons.add(key, CouponCount.tagged(sampling, value, device));
-        }
+    @Override
+    protected void read(RowFormat format, long[] words, int length) {
+      int size = select(format, words, length);
+      if (sampling == null) {
+        addSums(format, words, size);
+      } else {
+        addCoupons(sampling, format, words, size);
       }
     }
 
     /** Without a branch, since whether a row is a candidate cannot be predicted. */
-    private int select(Runs runs, int keyWords) {
-      long[] words = runs.words;
+    private int select(RowFormat format, long[] words, int length) {
       int size = 0;
-      for (int at = runs.from, to = runs.to; at < to; at += keyWords + 1) {
-        int bucket = (int) (Runs.hashAt(seed, words, at, keyWords) >>> bucketShift);
-        long below = (Runs.valueAt(words, at, keyWords) - cut) >>> 63;
-        found[size] = at;
-        size += (int) (candidates[bucket >>> 6] >>> bucket & below);
+      for (int row = 0, count = length / format.stride; row < count; row++) {
+        int at = row * format.stride;
+        int bucket = buckets.of(format.hash(bucketSeed, words, at));
+        found[size] = (char) at;
+        size +=
+            (int) (candidates[bucket >>> 6] >>> bucket) & counted.counts(format, words, at, cut);
       }
       return size;
+    }
+
+    private int numberOf(RowFormat format, long[] words, int at) {
+      return keys.number(
+          format.hash(secretSeed, words, at),
+          format.v6,
+          format.firstKeyWord(words, at),
+          words,
+          at,
+          format.keyWords);
+    }
+
+    private void addSums(RowFormat format, long[] words, int size) {
+      for (int i = 0; i < size; i++) {
+        int key = numberOf(format, words, found[i]);
+        long amount = format.value(words, found[i]);
+        int samplingRate = counted.samplingRate(format.sender(words, found[i]));
+        keys.add(key, amount);
+        if (samplingRate > 1) {
+          keys.attribute(key, Stratum.numberOf(samplingRate), amount);
+        }
+      }
+    }
+
+    private void addCoupons(PairSampling of, RowFormat format, long[] words, int size) {
+      for (int i = 0; i < size; i++) {
+        int at = found[i];
+        coupons.add(
+            numberOf(format, words, at),
+            CouponCount.tagged(
+                of, format.value(words, at), counted.device(format.sender(words, at))));
+      }
     }
 
     MessageSplitter write() {

@@ -4,14 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import org.highwater.aggregation.rows.RowBatch;
+import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.plan.PlannedQuery;
@@ -24,7 +23,6 @@ import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A participant's reading of the switches that a merge has given it. It fixes once which of them it
@@ -32,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  * answer wholly or not at all.
  */
 final class Scanner {
-  private record Place(long query, int partition) {}
 
   private final Merge merge;
   private final long decodeByMs;
@@ -46,13 +43,9 @@ final class Scanner {
   /** By group. */
   private final Map<Integer, Scans> requests = new HashMap<>();
 
-  /** By query and partition, how its sketch found that the rows are best divided for counting. */
-  private final Map<Place, int[]> slices = new ConcurrentHashMap<>();
-
   private int waitingFor;
 
-  /** Null until the switches are fixed. */
-  private @Nullable List<RowBatch> batches;
+  private boolean declared;
 
   Scanner(Merge merge) {
     this.merge = merge;
@@ -76,7 +69,7 @@ final class Scanner {
 
   /** Declares as soon as its switches are decoded, or no time is left to decode more. */
   void poll() {
-    if (batches != null || merge.isStopped()) {
+    if (declared || merge.isStopped()) {
       return;
     }
     while (waitingFor < given.size() && !merge.rows.isPending(given.get(waitingFor))) {
@@ -103,24 +96,20 @@ final class Scanner {
   }
 
   private void declare(List<Contribution> chosen) {
-    batches = merge.rows.batches();
-    Map<Integer, Integer> indexes = new HashMap<>();
-    List<Contributor> contributors = new ArrayList<>();
+    declared = true;
+    Senders senders = new Senders(merge.rows, chosen);
+    List<Contributor> contributors = chosen.stream().map(Contributor::of).toList();
     ByteSink seals = new ByteSink();
-    for (Contribution each : chosen) {
-      indexes.put(each.device(), each.index());
-      contributors.add(new Contributor(each.device(), requireNonNull(each.seal())));
-      Frame.writeSeal(seals.varint(each.device()), each.seal());
-    }
+    contributors.forEach(each -> Frame.writeSeal(seals.varint(each.device()), each.seal()));
     ByteString allSeals = seals.toByteString();
-    long words = batches.stream().mapToLong(RowBatch::words).sum();
+    long words = merge.rows.words();
     for (int each = 0; each < merge.request.getGroups(); each++) {
       int group = each;
       List<PlannedQuery> queries =
           merge.queries.values().stream().filter(query -> merge.groupOf(query) == group).toList();
       merge.run(
           () ->
-              declarations(queries, contributors, indexes)
+              declarations(queries, contributors, senders)
                   .setSeals(allSeals)
                   .setWords(words)
                   .setPremises(merge.premises)
@@ -133,11 +122,7 @@ final class Scanner {
   }
 
   private Declarations.Builder declarations(
-      List<PlannedQuery> queries, List<Contributor> contributors, Map<Integer, Integer> indexes) {
-    int slots = 1 + indexes.values().stream().mapToInt(index -> index).max().orElse(-1);
-    int[] rates = new int[slots];
-    contributors.forEach(
-        each -> rates[requireNonNull(indexes.get(each.device()))] = each.seal().samplingRate());
+      List<PlannedQuery> queries, List<Contributor> contributors, Senders all) {
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
     merge
         .answers
@@ -145,44 +130,35 @@ final class Scanner {
         .forEach(
             (eligible, alike) -> {
               BitSet ids = new BitSet();
-              int[] devices = new int[slots];
-              Arrays.fill(devices, RowScan.LEFT_OUT);
-              for (Contributor each : eligible) {
-                ids.set(each.device());
-                devices[requireNonNull(indexes.get(each.device()))] = each.device();
-              }
+              eligible.forEach(each -> ids.set(each.device()));
+              Senders senders = all.only(ids::get);
               int set = message.getContributorsCount();
               message.addContributors(SwitchSets.write(ids));
-              Map<Long, Declaration.Builder> byMeasurement = new HashMap<>();
+              Map<Long, RowScan> byMeasurement = new HashMap<>();
               for (PlannedQuery query : alike) {
                 RowScan rows =
-                    new RowScan(
-                        merge.rows.schema(),
-                        query.measurement(),
-                        devices,
-                        rates,
-                        merge.request.getSeed());
+                    byMeasurement.computeIfAbsent(
+                        query.measurement().id(), _ -> merge.scanOf(query, senders));
                 scans.put(query.number(), rows);
                 message.addDeclarations(
-                    byMeasurement
-                        .computeIfAbsent(query.measurement().id(), id -> declaration(rows))
+                    Declaration.newBuilder()
                         .setQuery(query.number())
-                        .setContributors(set));
+                        .setContributors(set)
+                        .setDeclared(rows.declared().toBytes())
+                        .setWords(rows.words()));
               }
             });
     return message;
   }
 
-  private Declaration.Builder declaration(RowScan rows) {
-    return Declaration.newBuilder()
-        .setDeclared(rows.declared(requireNonNull(batches)).toBytes())
-        .setWords(batches.stream().mapToLong(rows::words).sum());
-  }
-
   private RowScan rowsOf(Scan scan) {
     RowScan rows = requireNonNull(scans.get(scan.getQuery()));
     BitSet excluded = SwitchSets.read(scan.getExcluded());
-    return excluded.isEmpty() ? rows : rows.only(id -> !excluded.get(id));
+    return excluded.isEmpty()
+        ? rows
+        : merge.scanOf(
+            requireNonNull(merge.queries.get(scan.getQuery())),
+            rows.senders().only(id -> !excluded.get(id)));
   }
 
   /** Sketches each shard of a group for its reducer. */
@@ -205,20 +181,12 @@ final class Scanner {
       Scan scan = request.getScans(index);
       int partition = partitionIn(request, scan, shard);
       if (partition < scan.getPartitions()) {
-        parts.add(merge.partsOf(index, () -> sketch(scan, partition)));
+        parts.add(
+            merge.partsOf(
+                index, () -> DividedTask.done(List.of(rowsOf(scan).sketch(scan, partition)))));
       }
     }
     return parts;
-  }
-
-  private DividedTask<List<ByteString>> sketch(Scan scan, int partition) {
-    return rowsOf(scan)
-        .sketch(requireNonNull(batches), scan, partition)
-        .then(
-            sketched -> {
-              slices.put(new Place(scan.getQuery(), partition), sketched.slices());
-              return List.of(sketched.sketch().toBytes());
-            });
   }
 
   /** Counts one shard's candidate keys for its reducer. */
@@ -246,9 +214,7 @@ final class Scanner {
   }
 
   private DividedTask<List<ByteString>> count(Scan scan, int partition, ByteString candidates) {
-    int[] divided = requireNonNull(slices.get(new Place(scan.getQuery(), partition)));
-    return rowsOf(scan)
-        .count(requireNonNull(batches), scan, partition, Sketch.bitsOf(candidates), divided);
+    return rowsOf(scan).count(scan, partition, Sketch.bitsOf(candidates));
   }
 
   /** Which of the scan's partitions the shard has; beyond the last if it has none. */

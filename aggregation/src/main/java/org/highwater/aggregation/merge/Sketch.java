@@ -30,7 +30,7 @@ final class Sketch {
   private static final int FULL = 255 * 256;
 
   private final char[] buckets;
-  private final int bucketShift;
+
   private final long cutoff;
 
   /** Amounts are shifted right by this, which brings the cutoff below 2^24. */
@@ -44,7 +44,7 @@ final class Sketch {
    */
   Sketch(int size, long cutoff) {
     buckets = new char[size];
-    bucketShift = bucketShift(size);
+
     this.cutoff = Math.max(1, cutoff);
     amountShift = Math.max(0, Long.SIZE - Long.numberOfLeadingZeros(this.cutoff) - 24);
     scale = ((long) FULL << 32) / (this.cutoff >>> amountShift) + 1;
@@ -62,27 +62,14 @@ final class Sketch {
     return Integer.highestOneBit(2 * bounded - 1);
   }
 
-  /** A hash shifted right by this is its bucket. */
-  static int bucketShift(int size) {
-    return Long.numberOfLeadingZeros(size) + 1;
-  }
-
   /** An amount as a fraction of the cutoff, rounded up, for {@link #add}. */
   int fractionOf(long amount) {
     long shifted = (Math.min(amount, cutoff) + (1L << amountShift) - 1) >>> amountShift;
     return (int) ((shifted * scale + 0xffff_ffffL) >>> 32);
   }
 
-  void add(long hash, int fraction) {
-    int bucket = (int) (hash >>> bucketShift);
+  void add(int bucket, int fraction) {
     buckets[bucket] = (char) Math.min(FULL, buckets[bucket] + fraction);
-  }
-
-  /** Adds one of the same size and cutoff. */
-  void add(Sketch other) {
-    for (int i = 0; i < buckets.length; i++) {
-      buckets[i] = (char) Math.min(FULL, buckets[i] + other.buckets[i]);
-    }
   }
 
   /** A byte for each bucket, in which 255 is the cutoff. */

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +14,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.highwater.aggregation.rows.RowBatch;
+import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.aggregation.work.DividedTask;
@@ -126,16 +125,11 @@ public final class SoloMerge {
       return;
     }
     scanning = true;
-    List<RowBatch> batches = merge.rows.batches();
-    Map<Integer, Integer> indexes = new HashMap<>();
-    List<Contributor> contributors = new ArrayList<>();
-    for (Contribution each : chosen) {
-      indexes.put(each.device(), each.index());
-      contributors.add(new Contributor(each.device(), requireNonNull(each.seal())));
-    }
+    Senders senders = new Senders(merge.rows, chosen);
+    List<Contributor> contributors = chosen.stream().map(Contributor::of).toList();
     for (List<PlannedQuery> group :
         merge.queries.values().stream().collect(Collectors.groupingBy(merge::groupOf)).values()) {
-      merge.run(() -> answersTo(group, contributors, indexes, batches), this::take);
+      merge.run(() -> answersTo(group, contributors, senders), this::take);
     }
   }
 
@@ -166,19 +160,7 @@ public final class SoloMerge {
   }
 
   private Outcome answersTo(
-      List<PlannedQuery> queries,
-      List<Contributor> contributors,
-      Map<Integer, Integer> indexes,
-      List<RowBatch> batches) {
-    int slots = 1 + indexes.values().stream().mapToInt(index -> index).max().orElseThrow();
-    int[] devices = new int[slots];
-    int[] rates = new int[slots];
-    Arrays.fill(devices, RowScan.LEFT_OUT);
-    for (Contributor each : contributors) {
-      int index = requireNonNull(indexes.get(each.device()));
-      devices[index] = each.device();
-      rates[index] = each.seal().samplingRate();
-    }
+      List<PlannedQuery> queries, List<Contributor> contributors, Senders senders) {
     List<Outcome> outcomes = new ArrayList<>();
     merge
         .answers
@@ -189,17 +171,10 @@ public final class SoloMerge {
                   alike.stream()
                       .collect(Collectors.groupingBy(query -> query.measurement().id()))
                       .values()) {
-                Supplier<RowScan> all =
-                    () ->
-                        new RowScan(
-                            merge.rows.schema(),
-                            ofMeasurement.get(0).measurement(),
-                            devices,
-                            rates,
-                            merge.request.getSeed());
+
                 outcomes.add(
                     attempt(
-                        () -> answersTo(ofMeasurement, eligible, all.get(), batches),
+                        () -> answersOfMeasurement(ofMeasurement, eligible, senders),
                         Outcome.NOTHING));
               }
             });
@@ -207,10 +182,11 @@ public final class SoloMerge {
   }
 
   /** All the queries have one measurement, and could have the same contributors. */
-  private Outcome answersTo(
-      List<PlannedQuery> queries, List<Contributor> eligible, RowScan all, List<RowBatch> batches) {
+  private Outcome answersOfMeasurement(
+      List<PlannedQuery> queries, List<Contributor> eligible, Senders all) {
     AnswerBuilder.Basis basis = AnswerBuilder.Basis.of(eligible);
-    ErrorSummary declared = all.only(basis.devices()::contains).declared(batches);
+    ErrorSummary declared =
+        merge.scanOf(queries.getFirst(), all.only(basis.devices()::contains)).declared();
     Map<DeviceSet, List<AnswerBuilder.Question>> byContributors = new LinkedHashMap<>();
     for (PlannedQuery query : queries) {
       AnswerBuilder.Question question =
@@ -232,7 +208,8 @@ public final class SoloMerge {
     List<Outcome> outcomes = new ArrayList<>();
     byContributors.forEach(
         (devices, questions) ->
-            outcomes.add(scan(questions, all.only(devices::contains), batches)));
+            outcomes.add(
+                scan(questions, merge.scanOf(queries.getFirst(), all.only(devices::contains)))));
     return Outcome.of(outcomes);
   }
 
@@ -262,12 +239,11 @@ public final class SoloMerge {
     }
   }
 
-  private Outcome scan(
-      List<AnswerBuilder.Question> questions, RowScan rows, List<RowBatch> batches) {
+  private Outcome scan(List<AnswerBuilder.Question> questions, RowScan rows) {
     long query = questions.get(0).wanted().query().number();
     ErrorSummary declared = questions.get(0).declared();
     KeyTable keys = merge.newTable(query);
-    long words = batches.stream().mapToLong(rows::words).sum();
+    long words = rows.words();
     if (words == 0 || questions.stream().noneMatch(AnswerBuilder.Question::needsKeys)) {
       return answersFrom(questions, keys);
     }
@@ -296,13 +272,9 @@ public final class SoloMerge {
                 new Reducer(merge, 0, 0)
                     .totals(scan, counts.stream().map(ByteString::toByteArray).toList()),
                 answer);
-    return Outcome.after(
-        rows.sketch(batches, scan, 0),
-        sketched -> {
-          byte[] sketch = sketched.sketch().toBytes().toByteArray();
-          long[] candidates = Sketch.bitsOf(Sketch.candidates(List.of(sketch), scan.getBuckets()));
-          return Outcome.after(rows.count(batches, scan, 0, candidates, sketched.slices()), reduce);
-        });
+    byte[] sketch = rows.sketch(scan, 0).toByteArray();
+    long[] candidates = Sketch.bitsOf(Sketch.candidates(List.of(sketch), scan.getBuckets()));
+    return Outcome.after(rows.count(scan, 0, candidates), reduce);
   }
 
   /** Null unless it has been made, and has some contributor. */

@@ -8,6 +8,7 @@ import java.util.concurrent.Executor;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
+import org.highwater.aggregation.publish.AwaitedReports;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.MergeScheduler;
@@ -81,6 +82,7 @@ public final class ReportNode {
   private final ClusterTime time;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
+  private final AwaitedReports awaited;
   private final ReportLocations locations;
   private final Ingest ingest;
   private final Decoder decoder;
@@ -110,6 +112,7 @@ public final class ReportNode {
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
     time = mesh.time();
     watermark = new EpochWatermark(log, store);
+    awaited = new AwaitedReports(log);
     locations = new ReportLocations(store);
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
@@ -197,9 +200,13 @@ public final class ReportNode {
       }
       adviseLog();
       workers.limitOlderEpochs(mesh.isBehindSwitches() ? 1 : Integer.MAX_VALUE);
-      sendHeartbeatIfDue(now, !mesh.view().members().equals(viewBefore));
+      boolean viewChanged = !mesh.view().members().equals(viewBefore);
+      if (viewChanged) {
+        takeOverLostSwitches();
+      }
+      sendHeartbeatIfDue(now, viewChanged);
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
-      decoder.tick(catalog.plan());
+      decoder.tick(catalog.plan(), awaited::awaitsReports);
       merges.tick();
       if (now >= closesFromMs && log.takesAnswers()) {
         scheduler.tick(catalog);
@@ -214,6 +221,17 @@ public final class ReportNode {
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
           pacedCutoffMs);
     }
+  }
+
+  /** Their spare copies are decoded while the switches are still finding their new homes. */
+  private void takeOverLostSwitches() {
+    long current = currentEpoch();
+    long first = current - (watermark.isClosing(time.nowMs()) ? 1 : 0);
+    store
+        .epochs()
+        .subMap(first, true, current, true)
+        .values()
+        .forEach(held -> held.inherit(mesh::inherits));
   }
 
   private void adviseLog() {
@@ -300,8 +318,7 @@ public final class ReportNode {
   }
 
   private boolean isDueForDisk(long epoch) {
-    return epoch < currentEpoch()
-        && catalog.plan().queries().stream().anyMatch(query -> query.isActiveIn(epoch));
+    return epoch < currentEpoch() && awaited.awaitsReports(epoch);
   }
 
   private void addGossip(PeerHeartbeat.Builder heartbeat) {
@@ -335,6 +352,8 @@ public final class ReportNode {
         currentEpoch(),
         epoch -> locations.whole(epoch, mesh.view().members()),
         epoch -> scheduler.owesRevision(epoch, catalog));
+    awaited.refresh(
+        catalog, store.epochs(), currentEpoch(), fleet.keepingUpWithin(TimeBudget.EXPIRY_MS));
     locations.forgetBefore(watermark.windowStart());
     fleet.refresh(catalog, watermark.windowStart());
   }

@@ -72,7 +72,7 @@ public final class ReportPath implements AutoCloseable {
     peerThreads = sockets("peers", Math.min(4, cores / 2), Thread.MAX_PRIORITY);
     workers =
         Executors.newFixedThreadPool(workerThreads(), new DefaultThreadFactory("merge", true));
-    ChunkPool pool = new ChunkPool(Runtime.getRuntime().maxMemory() / 2);
+    ChunkPool pool = ChunkPool.offHeap(Runtime.getRuntime().maxMemory() / 2);
     MergeWarmUp.run(pool, workers, workerThreads(), clock);
     SslContext tls = settings.credentials().clientContext();
     Connection.Dialer dialer =

@@ -4,9 +4,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.EpochReports;
@@ -18,16 +20,30 @@ import org.highwater.core.time.TimeBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides which frames are decoded when. A coordinator's own switches' frames are decoded as they
- * arrive, so that little is left for the close. Spare copies are decoded only when their switch
- * moves here or a merge asks for them. Used by one thread.
+ * Decides which frames are decoded when, and when rows are sorted. A coordinator's own switches'
+ * frames are decoded as they arrive, and their rows are sorted just before the close, so that
+ * little is left for afterwards. Spare copies are decoded only when their switch is taken over or a
+ * merge asks for them. Used by one thread.
  */
 public final class Decoder {
   /**
-   * About 10 ms of work. Each batch costs a scan a few cache misses for every measurement, however
-   * small it is, so frames wait for a full one unless they will soon be needed.
+   * About 10 ms of work. Each task costs a few cache misses for every measurement, however small it
+   * is, so frames wait for a full one unless they will soon be needed.
    */
   private static final int FULL_BATCH_BYTES = 1 << 20;
+
+  /**
+   * Before the close, by when the switches' early reports are in and there is time to sort them.
+   */
+  private static final int SORT_AHEAD_MS = 320;
+
+  /** So long before a close and after it, the workers are left to the closing reports. */
+  private static final int SORT_UNTIL_MS = 80;
+
+  private static final int SORT_AGAIN_MS = 400;
+
+  /** Tasks in the pool for each worker, so that none idles while the owning thread is busy. */
+  private static final int TASKS_PER_WORKER = 3;
 
   private static final class Cached {
     final EpochRows rows;
@@ -76,14 +92,16 @@ public final class Decoder {
     onProgress = listener;
   }
 
-  /** The epoch's rows, for a merge, which must release them. */
+  /** The epoch's rows, for a merge, which must end with {@link EpochRows#endMerge}. */
   public EpochRows acquire(long epoch, Plan plan) {
     EpochReports held = store.epochs().get(epoch);
     if (held == null) {
-      return new EpochRows(new EpochReports(epoch, pool), new Schema(plan, epoch), pool);
+      EpochRows none = new EpochRows(new EpochReports(epoch, pool), new Schema(plan, epoch), pool);
+      none.beginMerge();
+      return none;
     }
     EpochRows rows = rowsOf(held, plan);
-    rows.retain();
+    rows.beginMerge();
     return rows;
   }
 
@@ -105,29 +123,70 @@ public final class Decoder {
     return cached.rows;
   }
 
-  /** Queues the frames that have arrived, and frees what is no longer needed. */
-  public void tick(Plan plan) {
-    long current = Epochs.at(clusterTimeMs.getAsLong());
+  /**
+   * Queues the frames that have arrived, sorts rows if it is time, and frees what is no longer
+   * needed.
+   *
+   * @param awaitsReports whether an epoch is likely to be merged, or merged again
+   */
+  public void tick(Plan plan, LongPredicate awaitsReports) {
+    long now = clusterTimeMs.getAsLong();
+    long current = Epochs.at(now);
     for (EpochReports held : store.epochs().subMap(current - 1, true, current, true).values()) {
-      rowsOf(held, plan).queueOwnFrames();
+      EpochRows rows = rowsOf(held, plan);
+      rows.queueOwnFrames();
+      if (isTimeToSort(now - Epochs.closeMs(held.epoch()))
+          && rows.queuedBytes() < FULL_BATCH_BYTES
+          && awaitsReports.test(held.epoch())) {
+        sort(rows, now);
+      }
     }
-    // Rows are kept for an epoch after their last use, since revisions tend to come in a row.
-    long keepFrom = pool.isLow() ? current : current - 1;
-    int before = cache.size();
-    cache.values().removeIf(cached -> dropIfUnused(cached, keepFrom));
-    if (pool.isLow() && cache.size() == before) {
-      store.evictOldest();
-    }
-    live.removeIf(rows -> rows.references() == 0);
+    free(current, awaitsReports);
     startTasks();
   }
 
-  private boolean dropIfUnused(Cached cached, long keepFrom) {
-    boolean unused = cached.usedInEpoch < keepFrom || !isHeld(cached);
-    if (unused) {
-      cached.rows.release();
+  private static boolean isTimeToSort(long sinceCloseMs) {
+    return sinceCloseMs >= SORT_AGAIN_MS
+        || (sinceCloseMs >= -SORT_AHEAD_MS && sinceCloseMs < -SORT_UNTIL_MS);
+  }
+
+  private void sort(EpochRows rows, long now) {
+    for (Runnable task : rows.takeSortTasks()) {
+      rows.retain();
+      workers.submit(
+          Workers.Priority.OPEN_EPOCH,
+          0,
+          () -> {
+            task.run();
+            return true;
+          },
+          _ -> rows.release());
     }
-    return unused;
+  }
+
+  /**
+   * Rows that a revision is likely to need are kept while there is room, so that it decodes only
+   * what it adds.
+   */
+  private void free(long current, LongPredicate awaitsReports) {
+    boolean freed = false;
+    for (Iterator<Cached> oldestFirst = cache.values().iterator(); oldestFirst.hasNext(); ) {
+      Cached cached = oldestFirst.next();
+      long epoch = cached.rows.frames().epoch();
+      boolean unused =
+          pool.isLow()
+              ? epoch < current - 1
+              : cached.usedInEpoch < current && (pool.isHalfFull() || !awaitsReports.test(epoch));
+      if (unused || !isHeld(cached)) {
+        oldestFirst.remove();
+        cached.rows.release();
+        freed = true;
+      }
+    }
+    if (pool.isLow() && !freed) {
+      store.evictOldest();
+    }
+    live.removeIf(rows -> rows.references() == 0);
   }
 
   private boolean isHeld(Cached cached) {
@@ -141,7 +200,7 @@ public final class Decoder {
     for (EpochRows rows : live) {
       long untilCloseMs = Epochs.closeMs(rows.frames().epoch()) - now;
       boolean neededSoon =
-          untilCloseMs <= TimeBudget.PAUSE_TOLERANCE_MS
+          untilCloseMs <= SORT_AHEAD_MS + TimeBudget.HEARTBEAT_MS
               && now - rows.lastTaskMs >= TimeBudget.HEARTBEAT_MS;
       long minBytes = neededSoon || rows.isAwaited() ? 1 : FULL_BATCH_BYTES;
       long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
@@ -157,7 +216,9 @@ public final class Decoder {
 
   private boolean hasWorkerFor(Workers.Priority priority) {
     int ahead = tasksRunning - (priority == Workers.Priority.OLDER_EPOCHS ? 0 : olderTasksRunning);
-    return ahead < workers.threadsFor(priority);
+    return ahead
+        < (priority == Workers.Priority.OLDER_EPOCHS ? 1 : TASKS_PER_WORKER)
+            * workers.threadsFor(priority);
   }
 
   private void start(EpochRows rows, EpochRows.@Nullable Task task, long now) {

@@ -6,11 +6,14 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.highwater.aggregation.store.Arena;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.StoredFrame;
+import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +22,17 @@ import org.jspecify.annotations.Nullable;
  * decoded into it at most once. Used by one thread, which runs {@link Task}s on others.
  */
 public final class EpochRows {
-  /** A task ends a batch at this size, since a writer's buffer is outside the pool. */
-  private static final int MAX_BATCH_WORDS = 3 << 19;
+  /** Sorting fewer new words than this would cost a partition more than it spares a merge. */
+  private static final int MIN_SORTED_WORDS = 1 << 9;
+
+  /** A task sorts about so many words, which takes a millisecond or two. */
+  private static final int SORT_TASK_WORDS = 1 << 18;
 
   /** How far one contribution has been decoded. */
   private static final class Progress {
+    /** What its rows are marked with; -1 until a task has taken a frame. */
+    int sender = -1;
+
     int framesTaken;
     int tasksRunning;
     int reports;
@@ -33,50 +42,44 @@ public final class EpochRows {
   /** Some frames of one contribution, and what a task made of them. */
   private static final class Input {
     final Contribution from;
+    final int sender;
     final List<StoredFrame> frames;
     final SwitchQuota quota;
     int reports;
     boolean damaged;
 
-    Input(Contribution from, List<StoredFrame> frames, SwitchQuota quota) {
+    Input(Contribution from, int sender, List<StoredFrame> frames, SwitchQuota quota) {
       this.from = from;
+      this.sender = sender;
       this.frames = frames;
       this.quota = quota;
     }
   }
 
-  /**
-   * Decodes some frames, as a rule into one batch. It touches nothing that the owning thread
-   * changes.
-   */
+  /** Decodes some frames. It touches nothing that the owning thread changes. */
   final class Task {
     private final List<Input> inputs = new ArrayList<>();
 
-    /** Returns null if the pool has no room. */
-    @Nullable List<RowBatch> run() {
-      List<RowBatch> made = new ArrayList<>();
-      RowWriter writer = new RowWriter(schema);
+    /** Returns false if the pool has no room. */
+    boolean run() {
+      RowWriter writer = new RowWriter(schema, measurements);
       for (Input input : inputs) {
         try {
           for (StoredFrame frame : input.frames) {
-            if (writer.words() > MAX_BATCH_WORDS) {
-              made.add(writer.finish(arena));
-              writer = new RowWriter(schema);
-            }
+
             decode(frame, input, writer);
           }
         } catch (BadFrameException e) {
           input.damaged = true;
         }
       }
-      made.add(writer.finish(arena));
-      return made.contains(null) ? null : made;
+      return writer.finish();
     }
 
     private void decode(StoredFrame frame, Input input, RowWriter writer) {
-      int wordsBefore = writer.words();
+      long wordsBefore = writer.words();
       long stepsBefore = writer.steps();
-      int added = writer.add(input.from.index(), frame.message());
+      int added = writer.add(input.sender, frame.message());
       input.reports += added;
       input.quota.take(added, writer.words() - wordsBefore, writer.steps() - stepsBefore);
     }
@@ -87,7 +90,7 @@ public final class EpochRows {
   private final ChunkPool pool;
   private final Arena arena;
   private final Map<Integer, SwitchQuota> quotas = new HashMap<>();
-  private final List<RowBatch> batches = new ArrayList<>();
+  private final List<MeasurementRows> measurements;
   private final List<Progress> progress = new ArrayList<>();
 
   /** Contributions that may have frames to decode. One can be here several times. */
@@ -98,9 +101,14 @@ public final class EpochRows {
 
   private boolean awaited;
   private long queuedBytes;
-  private int ownFramesQueued;
-  private int adoptedQueued;
+  private int framesQueued;
+  private int senders;
   private long decodedReports;
+  private long sortedReports;
+
+  /** How many merges have acquired it. Sorting gives way to them. */
+  private final AtomicInteger merges = new AtomicInteger();
+
   private int references = 1;
 
   EpochRows(EpochReports reports, Schema schema, ChunkPool pool) {
@@ -108,6 +116,14 @@ public final class EpochRows {
     this.schema = schema;
     this.pool = pool;
     arena = new Arena(pool);
+    Pages pages = new Pages(arena);
+    measurements =
+        IntStream.range(0, schema.size())
+            .mapToObj(
+                index ->
+                    new MeasurementRows(
+                        schema.measurement(index), schema.partitioner().seed(), pages))
+            .toList();
     reports.arena().retain();
   }
 
@@ -116,7 +132,18 @@ public final class EpochRows {
     references++;
   }
 
-  public void release() {
+  /** Keeps them for a merge, until {@link #endMerge}. */
+  void beginMerge() {
+    retain();
+    merges.incrementAndGet();
+  }
+
+  public void endMerge() {
+    merges.decrementAndGet();
+    release();
+  }
+
+  void release() {
     if (--references == 0) {
       arena.release();
       reports.arena().release();
@@ -129,15 +156,10 @@ public final class EpochRows {
 
   /** Queues what this coordinator's own switches have sent since the last call. */
   void queueOwnFrames() {
-    List<StoredFrame> own = reports.ownFrames();
-    for (; ownFramesQueued < own.size(); ownFramesQueued++) {
-      queue.add(own.get(ownFramesQueued).from());
-      queuedBytes += own.get(ownFramesQueued).length();
-    }
-    for (; adoptedQueued < reports.adopted().size(); adoptedQueued++) {
-      Contribution moved = reports.adopted().get(adoptedQueued);
-      queue.add(moved);
-      queuedBytes += moved.frames().stream().mapToInt(StoredFrame::length).sum();
+    List<StoredFrame> own = reports.framesToDecode();
+    for (; framesQueued < own.size(); framesQueued++) {
+      queue.add(own.get(framesQueued).from());
+      queuedBytes += own.get(framesQueued).length();
     }
   }
 
@@ -180,7 +202,8 @@ public final class EpochRows {
       if (done.framesTaken < frames.size() && !from.isDamaged()) {
         List<StoredFrame> fresh = List.copyOf(frames.subList(done.framesTaken, frames.size()));
         SwitchQuota quota = quotas.computeIfAbsent(from.quotaNumber(), id -> new SwitchQuota(pool));
-        task.inputs.add(new Input(from, fresh, quota));
+        done.sender = done.sender < 0 ? senders++ : done.sender;
+        task.inputs.add(new Input(from, done.sender, fresh, quota));
         done.framesTaken = frames.size();
         done.tasksRunning++;
         taken += fresh.stream().mapToInt(StoredFrame::length).sum();
@@ -192,26 +215,54 @@ public final class EpochRows {
   }
 
   /**
-   * @param made null if the task failed
+   * @param kept false if the task failed, or had no room
    * @return how many contributions it found damaged
    */
-  int finish(Task task, List<RowBatch> made) {
+  int finish(Task task, boolean kept) {
     int damaged = 0;
     for (Input input : task.inputs) {
       Progress done = progressOf(input.from);
       done.tasksRunning--;
       done.reports += input.reports;
-      done.lostForLackOfRoom |= made == null;
+      done.lostForLackOfRoom |= !kept;
       decodedReports += input.reports;
       if (input.damaged && !input.from.isDamaged()) {
         reports.markDamaged(input.from);
         damaged++;
       }
     }
-    if (made != null) {
-      batches.addAll(made);
-    }
+
     return damaged;
+  }
+
+  /**
+   * Returns tasks that sort the rows which are new, if those are at least a fifth of all and no
+   * merge is under way. Once a merge has begun, the tasks do nothing: it reads unsorted rows in
+   * less time.
+   */
+  List<Runnable> takeSortTasks() {
+    if (merges.get() > 0 || 5 * (decodedReports - sortedReports) <= decodedReports) {
+      return List.of();
+    }
+    sortedReports = decodedReports;
+    List<List<Partition>> tasks = new ArrayList<>();
+    long inTask = SORT_TASK_WORDS;
+    for (MeasurementRows measurement : measurements) {
+      for (Partition partition : measurement.partitionsOf(new Buckets(0, 1, 1))) {
+        if (partition.unsortedWords() >= MIN_SORTED_WORDS) {
+          if (inTask >= SORT_TASK_WORDS) {
+            tasks.add(new ArrayList<>());
+            inTask = 0;
+          }
+          tasks.getLast().add(partition);
+          inTask += partition.unsortedWords();
+        }
+      }
+    }
+    return tasks.stream()
+        .<Runnable>map(
+            some -> () -> some.stream().takeWhile(_ -> merges.get() == 0).forEach(Partition::sort))
+        .toList();
   }
 
   private Progress progressOf(Contribution contribution) {
@@ -228,7 +279,7 @@ public final class EpochRows {
         && (done.tasksRunning > 0 || done.framesTaken < contribution.frames().size());
   }
 
-  /** Whether it is whole, and every one of its reports is in {@link #batches}. */
+  /** Whether it is whole, and every one of its reports is in the rows. */
   public boolean isDecoded(Contribution contribution) {
     return contribution.isWhole()
         && !isPending(contribution)
@@ -240,14 +291,19 @@ public final class EpochRows {
     return progressOf(contribution).reports;
   }
 
-  /** The same, over all contributions. */
-  public long decodedReports() {
-    return decodedReports;
+  /** The number that marks the rows of a contribution that is decoded. */
+  int senderOf(Contribution contribution) {
+    return progressOf(contribution).sender;
   }
 
-  /** The batches so far. Later ones do not change the list, so other threads may read it. */
-  public List<RowBatch> batches() {
-    return List.copyOf(batches);
+  /** The rows so far of a measurement of the schema. Any thread may call it. */
+  public MeasurementRows of(Measurement measurement) {
+    return measurements.get(schema.indexOf(measurement.id()));
+  }
+
+  /** The size of all rows so far. */
+  public long words() {
+    return measurements.stream().mapToLong(MeasurementRows::words).sum();
   }
 
   public Schema schema() {

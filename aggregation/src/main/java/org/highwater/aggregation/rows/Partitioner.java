@@ -5,9 +5,6 @@ package org.highwater.aggregation.rows;
  * on its own, by one thread and within that core's cache. This is radix partitioning, as in hash
  * joins (Manegold, Boncz and Kersten, 2002).
  *
- * <p>A partition is named by the top bits of the hash, so partitions nest: one of 8 is four of 32.
- * Each batch of rows and each merge can therefore choose its own number of them.
- *
  * @param seed the same on every coordinator
  */
 public record Partitioner(long seed) {
@@ -16,11 +13,6 @@ public record Partitioner(long seed) {
    * a coordinator's 8 cores several. More would only shorten the runs.
    */
   public static final int MAX_PARTITIONS = 64;
-
-  /** Of {@code partitions}, a power of two, the one of the row that begins at {@code at}. */
-  int of(long[] words, int at, int keyWords, int partitions) {
-    return (int) (((Runs.hashAt(seed, words, at, keyWords) >>> 32) * partitions) >>> 32);
-  }
 
   /** The largest power of two from 1 to {@link #MAX_PARTITIONS} that is at most so many, or 1. */
   public static int atMost(long partitions) {

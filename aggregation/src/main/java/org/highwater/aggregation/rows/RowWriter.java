@@ -1,13 +1,7 @@
 package org.highwater.aggregation.rows;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import org.highwater.aggregation.store.Arena;
-import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSource;
@@ -17,54 +11,49 @@ import org.highwater.wire.frame.Summary;
 import org.highwater.wire.frame.UnpackedPairs;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Decodes frames into one {@link RowBatch}. Runs are first written in the order of the frames, to a
- * buffer that each thread keeps, and then copied to pooled chunks by measurement and partition.
- */
+/** Decodes frames into the rows of their measurements. Used by one thread, for one task. */
 final class RowWriter {
-  /** Enough for a usual batch. A buffer that had to grow beyond this is not kept. */
-  private static final int BUFFER_WORDS = 1 << 19;
+  /** A buffer is emptied at this size, while it is still in the core's cache. */
+  private static final int FULL_WORDS = 1 << 14;
 
-  /** A run takes about as long to start as eight rows to read, so partitions leave it that long. */
-  private static final int MIN_RUN_WORDS = 8;
+  /** A thread does not keep buffers that have grown beyond this in all, which is 16 MB. */
+  private static final int MAX_KEPT_WORDS = 1 << 21;
 
-  private static final ThreadLocal<long[]> BUFFER =
-      ThreadLocal.withInitial(() -> new long[2 * Runs.MAX_WORDS]);
+  /** A measurement has a buffer for each shape, and this one for its declarations. */
+  private static final int DECLARATIONS = RowFormat.SHAPES;
 
-  private static final ThreadLocal<long[]> PARTITIONED = ThreadLocal.withInitial(() -> new long[0]);
+  private static final int BUFFERS_EACH = DECLARATIONS + 1;
+  private static final ThreadLocal<List<RowBuffer>> BUFFERS =
+      ThreadLocal.withInitial(ArrayList::new);
 
   private final Schema schema;
+  private final List<MeasurementRows> measurements;
+  private final List<RowBuffer> buffers = BUFFERS.get();
   private final Block block = new Block();
+  private int sender;
+  private long words;
+  private long steps;
+  private boolean hadRoom = true;
 
   /**
-   * For each finished run: twice its measurement's index, plus 1 unless it is a declaration; and
-   * where its header is in the buffer.
+   * @param measurements by their index in the schema
    */
-  private final IntArrayList runLists = new IntArrayList();
-
-  private final IntArrayList runStarts = new IntArrayList();
-  private long[] buffer = BUFFER.get();
-  private int size;
-  private long steps;
-
-  private int contribution;
-  private int list;
-  private int shape;
-
-  /** Of the open run; -1 if there is none. */
-  private int runStart = -1;
-
-  RowWriter(Schema schema) {
+  RowWriter(Schema schema, List<MeasurementRows> measurements) {
     this.schema = schema;
+    this.measurements = measurements;
+    // If this task throws, the next one must not find its rows.
+    BUFFERS.remove();
+    while (buffers.size() < BUFFERS_EACH * schema.size()) {
+      buffers.add(new RowBuffer());
+    }
   }
 
   /**
    * Returns how many reports the frame had. If it throws, some of them may have been written, so
    * the contribution must be left out of every answer.
    */
-  int add(int ofContribution, byte[] message) {
-    contribution = ofContribution;
-    runStart = -1;
+  int add(int ofSender, byte[] message) {
+    sender = ofSender;
     int reports = 0;
     Frame frame = Frame.fromSwitch(message);
     UnpackedPairs pairs = frame.pairs();
@@ -86,9 +75,12 @@ final class RowWriter {
     return reports;
   }
 
-  /** How much has been written. */
-  int words() {
-    return size;
+  /**
+   * How much has been written, by no more than switches reckon with in {@link
+   * Budgets#wordsOfReport}. The rows really take up to twice that.
+   */
+  long words() {
+    return words;
   }
 
   /**
@@ -102,23 +94,42 @@ final class RowWriter {
     if (!schema.isDistinct(index)) {
       throw new BadFrameException("pairs for the sum " + pairs.id(place));
     }
-    list = 2 * index + 1;
-    int v4Bytes = schema.keyBytes(index, false);
-    int v6Bytes = schema.keyBytes(index, true);
-    for (int pair = pairs.first(place), end = pairs.first(place + 1); pair < end; pair++) {
-      boolean v6 = pairs.isV6(pair);
-      int keyBytes = pairs.keyBytes(pair);
-      if (keyBytes != (v6 ? v6Bytes : v4Bytes)) {
+    int end = pairs.first(place + 1);
+    for (int pair = pairs.first(place); pair < end; ) {
+      RowFormat format = schema.usualFormat(index, pairs.isV6(pair));
+      if (pairs.keyBytes(pair) != format.keyBytes) {
         throw new BadFrameException("a key that measurement " + pairs.id(place) + " cannot have");
       }
-      int at = addRow(v6, keyBytes, pairs.keyWord(pair, 0), pairs.coupon(pair));
-      for (int word = 1; Long.BYTES * word < keyBytes; word++) {
-        buffer[at + word] = pairs.keyWord(pair, word);
-      }
+      int first = pair;
+      pair =
+          format.fit(pairs.coupon(pair), sender)
+              ? addLikePairs(index, format, pairs, pair, end)
+              : addLikePairs(index, schema.format(index, format.widerShape()), pairs, pair, end);
+      words += (long) format.stride * (pair - first);
     }
-    endRun(0);
     declare(index, pairs.level(place), null);
-    return pairs.first(place + 1) - pairs.first(place);
+    return end - pairs.first(place);
+  }
+
+  /** Adds pairs for as long as they suit the format, and returns the next. */
+  private int addLikePairs(int index, RowFormat format, UnpackedPairs pairs, int first, int end) {
+    RowBuffer buffer = bufferWithRoom(index, format.shape);
+    long[] rows = buffer.reserve((end - first) * format.stride);
+    int at = buffer.size;
+    int pair = first;
+    do {
+      format.write(rows, at, pairs.keyWord(pair, 0), pairs.coupon(pair), sender);
+      for (int word = 1; word < format.keyWords; word++) {
+        rows[at + word] = pairs.keyWord(pair, word);
+      }
+      at += format.stride;
+      pair++;
+    } while (pair < end
+        && pairs.isV6(pair) == format.v6
+        && pairs.keyBytes(pair) == format.keyBytes
+        && format.fit(pairs.coupon(pair), sender));
+    buffer.size = at;
+    return pair;
   }
 
   private int addBlock(int index) {
@@ -141,229 +152,105 @@ final class RowWriter {
   }
 
   private int addSums(int index) {
-    list = 2 * index + 1;
-    ByteSource source = block.reports();
-    byte[] bytes = source.array();
     int report = 0;
-    for (; report < block.v4Reports() || source.remaining() > 0; report++) {
-      boolean v6 = report >= block.v4Reports();
-      int keyBytes = schema.keyBytes(index, v6);
-      if (keyBytes == Schema.NO_SUCH_KEY) {
+    while (report < block.v4Reports()) {
+      report = addSums(index, schema.usualFormat(index, false), report, block.v4Reports());
+    }
+    while (block.reports().remaining() > 0) {
+      RowFormat format = schema.usualFormat(index, true);
+      if (format.keyBytes == Schema.NO_SUCH_KEY) {
         throw new BadFrameException("IPv6 reports for a key without addresses");
       }
-      int keyAt = source.skip(keyBytes);
-      long count = block.count(report);
-      long amount = count * block.scale();
-      // One that wrapped around would take from what other switches reported for the key.
-      if ((Math.multiplyHigh(count, block.scale()) | (amount >>> 62)) != 0) {
-        throw new BadFrameException("a report of 2^62 or more");
-      }
-      long first = ByteSource.fixedAt(bytes, keyAt, Math.min(Long.BYTES, keyBytes));
-      int at = addRow(v6, keyBytes, first, amount);
-      for (int done = Long.BYTES; done < keyBytes; done += Long.BYTES) {
-        buffer[at + done / Long.BYTES] =
-            ByteSource.fixedAt(bytes, keyAt + done, Math.min(Long.BYTES, keyBytes - done));
-      }
+      report = addSums(index, format, report, Integer.MAX_VALUE);
     }
-    endRun(0);
     return report;
   }
 
-  /** Returns where the row begins. The caller writes any words of the key after its first. */
-  private int addRow(boolean v6, int keyBytes, long firstWord, long value) {
-    int keyWords = Schema.keyWords(keyBytes);
-    int wanted = v6 ? Runs.V6 : keyBytes <= 4 && value >>> 32 == 0 ? Runs.NARROW : Runs.V4;
-    if (runStart < 0 || wanted != shape || size - runStart + keyWords >= Runs.MAX_WORDS) {
-      endRun(0);
-      beginRun(wanted);
-    }
-    int at = size;
-    if (wanted == Runs.NARROW) {
-      buffer[size++] = (firstWord << 32) | value;
-    } else {
-      buffer[at] = firstWord;
-      buffer[at + keyWords] = value;
-      size += keyWords + 1;
-    }
-    return at;
+  /** Adds at least one report of a family, and returns the next. */
+  private int addSums(int index, RowFormat format, int first, int end) {
+    ByteSource source = block.reports();
+    byte[] bytes = source.array();
+    int keyBytes = format.keyBytes;
+    long scale = block.scale();
+    int most =
+        Math.min(
+            Math.min(end - first, source.remaining() / Math.max(1, keyBytes) + 1),
+            FULL_WORDS / format.stride);
+    RowFormat wider = schema.format(index, format.widerShape());
+    RowBuffer usual = bufferWithRoom(index, format.shape);
+    RowBuffer large = bufferWithRoom(index, wider.shape);
+    int report = first;
+    do {
+      int keyAt = source.skip(keyBytes);
+      long count = block.count(report++);
+      long amount = count * scale;
+      // One that wrapped around would take from what other switches reported for the key.
+      if ((Math.multiplyHigh(count, scale) | (amount >>> 62)) != 0) {
+        throw new BadFrameException("a report of 2^62 or more");
+      }
+      boolean fits = format.fit(amount, sender);
+      RowFormat own = fits ? format : wider;
+      RowBuffer buffer = fits ? usual : large;
+      long[] rows = buffer.reserve(own.stride);
+      int at = buffer.size;
+      own.write(
+          rows,
+          at,
+          ByteSource.fixedAt(bytes, keyAt, Math.min(Long.BYTES, keyBytes)),
+          amount,
+          sender);
+      for (int done = Long.BYTES; done < keyBytes; done += Long.BYTES) {
+        rows[at + done / Long.BYTES] =
+            ByteSource.fixedAt(bytes, keyAt + done, Math.min(Long.BYTES, keyBytes - done));
+      }
+      buffer.size = at + own.stride;
+    } while (report - first < most && (!format.v6 || source.remaining() > 0));
+    words += (long) format.stride * (report - first);
+    return report;
   }
 
   private void declare(int index, int level, @Nullable Summary summary) {
     if (level > 0 || summary != null) {
-      list = 2 * index;
-      beginRun(Runs.DECLARATION);
-      if (summary != null) {
-        Runs.write(summary, buffer, size);
-        size += Runs.SUMMARY_WORDS;
-      }
-      endRun(level);
+      RowBuffer buffer = bufferWithRoom(index, DECLARATIONS);
+      int written =
+          DeclaredErrors.write(
+              buffer.reserve(DeclaredErrors.MAX_WORDS), buffer.size, sender, level, summary);
+      buffer.size += written;
+      words += written;
     }
   }
 
-  private void beginRun(int ofShape) {
-    if (buffer.length - size <= Runs.MAX_WORDS) {
-      buffer = Arrays.copyOf(buffer, 2 * buffer.length);
-      if (buffer.length <= BUFFER_WORDS) {
-        BUFFER.set(buffer);
-      }
+  private RowBuffer bufferWithRoom(int index, int shape) {
+    RowBuffer buffer = buffers.get(index * BUFFERS_EACH + shape);
+    if (buffer.size >= FULL_WORDS) {
+      flush(buffer, index, shape);
     }
-    shape = ofShape;
-    runStart = size++;
+    return buffer;
   }
 
-  private void endRun(int level) {
-    if (runStart >= 0) {
-      buffer[runStart] = Runs.header(contribution, shape, level, size - runStart - 1);
-      runLists.add(list);
-      runStarts.add(runStart);
-      runStart = -1;
-    }
+  private void flush(RowBuffer buffer, int index, int shape) {
+    MeasurementRows to = measurements.get(index);
+    hadRoom =
+        hadRoom
+            && (shape == DECLARATIONS
+                ? to.declared().append(buffer.words, buffer.size)
+                : to.append(schema.format(index, shape), buffer.words, buffer.size));
+    buffer.size = 0;
   }
 
-  /** Returns null if the pool has no room for it. */
-  @Nullable RowBatch finish(Arena arena) {
-    // Links the runs of each measurement's declarations, and of its rows, into a list.
-    int[] first = new int[2 * schema.size()];
-    int[] next = new int[runStarts.size()];
-    Arrays.fill(first, -1);
-    for (int run = next.length - 1; run >= 0; run--) {
-      next[run] = first[runLists.getInt(run)];
-      first[runLists.getInt(run)] = run;
-    }
-    Output output = new Output(arena);
-    int[] firstSections = new int[schema.size() + 1];
-    IntArrayList starts = new IntArrayList();
-    for (int each = 0; each < first.length; each++) {
-      starts.clear();
-      int words = 0;
-      for (int run = first[each]; run >= 0; run = next[run]) {
-        starts.add(runStarts.getInt(run));
-        words += Runs.wordsAfter(buffer[runStarts.getInt(run)]);
+  /** Hands over the last rows. Returns false if the pool had no room for some of the task's. */
+  boolean finish() {
+    long kept = 0;
+    for (int each = 0; each < buffers.size(); each++) {
+      RowBuffer buffer = buffers.get(each);
+      if (buffer.size > 0) {
+        flush(buffer, each / BUFFERS_EACH, each % BUFFERS_EACH);
       }
-      int partitions = each % 2 == 0 ? 1 : partitionsFor(words, starts.size());
-      if (partitions > 1) {
-        partition(each / 2, starts, words, partitions, output);
-      } else {
-        for (int run = 0; run < starts.size(); run++) {
-          int at = starts.getInt(run);
-          output.addRun(buffer[at], buffer, at + 1);
-        }
-        output.endSection();
-      }
-      firstSections[each / 2 + 1] = output.starts.size() - 1;
+      kept += buffer.words.length;
     }
-    return output.full
-        ? null
-        : new RowBatch(
-            output.chunks.toArray(long[][]::new), output.starts.toIntArray(), firstSections);
-  }
-
-  /** Rounds up where a merge rounds down, so that a merge seldom wants more than a batch has. */
-  private int partitionsFor(int words, int runs) {
-    long byShare = 2L * Partitioner.MAX_PARTITIONS * words / Math.max(1, size);
-    return Partitioner.atMost(Math.min(byShare, words / Math.max(1, runs) / MIN_RUN_WORDS));
-  }
-
-  /** Sorts each run's rows by partition, and then copies each partition's part of every run. */
-  private void partition(
-      int measurement, IntArrayList starts, int words, int partitions, Output output) {
-    long[] sorted = PARTITIONED.get().length < words ? new long[buffer.length] : PARTITIONED.get();
-    if (sorted.length <= BUFFER_WORDS) {
-      PARTITIONED.set(sorted);
+    if (kept <= MAX_KEPT_WORDS) {
+      BUFFERS.set(buffers);
     }
-    // Run r's rows of partition p will begin at bounds[r * partitions + p].
-    int[] bounds = new int[starts.size() * partitions + 1];
-    byte[] ofRow = new byte[Runs.MAX_WORDS];
-    for (int run = 0; run < starts.size(); run++) {
-      sortRun(measurement, starts.getInt(run), partitions, ofRow, sorted, bounds, run * partitions);
-    }
-    for (int partition = 0; partition < partitions; partition++) {
-      for (int run = 0, at = partition; run < starts.size(); run++, at += partitions) {
-        if (bounds[at + 1] > bounds[at]) {
-          long header = Runs.withWords(buffer[starts.getInt(run)], bounds[at + 1] - bounds[at]);
-          output.addRun(header, sorted, bounds[at]);
-        }
-      }
-      output.endSection();
-    }
-  }
-
-  /** A counting sort. It keeps the order within a partition, where a key's rows are together. */
-  private void sortRun(
-      int measurement,
-      int start,
-      int partitions,
-      byte[] ofRow,
-      long[] sorted,
-      int[] bounds,
-      int firstBound) {
-    long[] words = buffer;
-    int length = Runs.wordsAfter(words[start]);
-    int keyWords = schema.keyWords(measurement, Runs.shapeOf(words[start]));
-    Partitioner partitioner = schema.partitioner();
-    int ends = firstBound + 1;
-    for (int at = 0; at < length; at += keyWords + 1) {
-      ofRow[at] = (byte) partitioner.of(words, start + 1 + at, keyWords, partitions);
-      bounds[ends + ofRow[at]] += keyWords + 1;
-    }
-    // Each partition's end starts at its beginning, and moves up as its rows are copied.
-    for (int partition = 0, position = bounds[firstBound]; partition < partitions; partition++) {
-      int partitionWords = bounds[ends + partition];
-      bounds[ends + partition] = position;
-      position += partitionWords;
-    }
-    for (int at = 0; at < length; at += keyWords + 1) {
-      int to = bounds[ends + ofRow[at]];
-      bounds[ends + ofRow[at]] = to + keyWords + 1;
-      sorted[to] = words[start + 1 + at];
-      for (int word = 1; word <= keyWords; word++) {
-        sorted[to + word] = words[start + 1 + at + word];
-      }
-    }
-  }
-
-  /** The chunks and sections of a batch that is being written. */
-  private static final class Output {
-    final List<long[]> chunks = new ArrayList<>();
-    final IntArrayList starts = IntArrayList.of(0);
-
-    /** Whether the pool has refused a chunk, after which nothing is written. */
-    boolean full;
-
-    private final Arena arena;
-    private long @Nullable [] chunk;
-    private int used = ChunkPool.CHUNK_WORDS;
-
-    Output(Arena arena) {
-      this.arena = arena;
-    }
-
-    void addRun(long header, long[] words, int from) {
-      int length = Runs.wordsAfter(header);
-      if (used + length < ChunkPool.CHUNK_WORDS || nextChunk()) {
-        requireNonNull(chunk)[used] = header;
-        System.arraycopy(words, from, chunk, used + 1, length);
-        used += 1 + length;
-      }
-    }
-
-    private boolean nextChunk() {
-      if (used < ChunkPool.CHUNK_WORDS) {
-        requireNonNull(chunk)[used] =
-            Runs.header(0, Runs.PADDING, 0, ChunkPool.CHUNK_WORDS - used - 1);
-        used = ChunkPool.CHUNK_WORDS;
-      }
-      chunk = full ? null : arena.takeWords();
-      full = chunk == null;
-      if (!full) {
-        chunks.add(chunk);
-        used = 0;
-      }
-      return !full;
-    }
-
-    void endSection() {
-      starts.add((chunks.size() - 1) * ChunkPool.CHUNK_WORDS + used);
-    }
+    return hadRoom;
   }
 }

@@ -3,7 +3,10 @@ package org.highwater.aggregation.rows;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.plan.Measurement;
@@ -23,9 +26,9 @@ public final class Schema {
   private final Partitioner partitioner;
   private final long couponSeed;
 
-  // Decoding and scanning need these for every run. In arrays they stay in the cache.
-  private final int[] v4Bytes;
-  private final int[] v6Bytes;
+  /** By measurement, and then by shape. Like keys share theirs, so that they stay in the cache. */
+  private final List<List<RowFormat>> formats = new ArrayList<>();
+
   private final BitSet distinct = new BitSet();
 
   public Schema(Plan plan, long epoch) {
@@ -38,12 +41,19 @@ public final class Schema {
         layouts.add(new KeyLayout(query.measurement().key()));
       }
     }
-    v4Bytes = layouts.stream().mapToInt(layout -> layout.bytes(false)).toArray();
-    v6Bytes =
-        layouts.stream()
-            .mapToInt(key -> (key.headerMask & Header.V6) == 0 ? NO_SUCH_KEY : key.bytes(true))
-            .toArray();
+    Map<List<Integer>, List<RowFormat>> byKeyBytes = new HashMap<>();
     for (int index = 0; index < measurements.size(); index++) {
+      KeyLayout key = layouts.get(index);
+      int v4Bytes = key.bytes(false);
+      int v6Bytes = (key.headerMask & Header.V6) == 0 ? NO_SUCH_KEY : key.bytes(true);
+      formats.add(
+          byKeyBytes.computeIfAbsent(
+              List.of(v4Bytes, v6Bytes),
+              _ ->
+                  IntStream.range(0, RowFormat.SHAPES)
+                      .mapToObj(
+                          shape -> new RowFormat(shape, RowFormat.isV6(shape) ? v6Bytes : v4Bytes))
+                      .toList()));
       distinct.set(index, measurements.get(index).measure().isDistinct());
     }
   }
@@ -68,13 +78,14 @@ public final class Schema {
     return partitioner;
   }
 
-  /** The words of a row's key. A narrow row's has none of its own. */
-  int keyWords(int measurement, int shape) {
-    return shape == Runs.NARROW ? 0 : keyWords(keyBytes(measurement, shape == Runs.V6));
+  RowFormat format(int measurement, int shape) {
+    return formats.get(measurement).get(shape);
   }
 
-  int keyBytes(int measurement, boolean v6) {
-    return v6 ? v6Bytes[measurement] : v4Bytes[measurement];
+  /** The shortest that a key of this family can have. */
+  RowFormat usualFormat(int measurement, boolean v6) {
+    RowFormat format = format(measurement, v6 ? RowFormat.V6 : RowFormat.V4);
+    return !v6 && format.keyBytes <= Integer.BYTES ? format(measurement, RowFormat.NARROW) : format;
   }
 
   boolean isDistinct(int measurement) {

@@ -24,7 +24,7 @@ final class SwitchQuota {
   }
 
   /** Throws once the quota is used up. */
-  synchronized void take(int reports, int words, long steps) {
+  synchronized void take(int reports, long words, long steps) {
     stepsLeft -= steps;
     reportsLeft -= reports;
     wordsLeft -= words;

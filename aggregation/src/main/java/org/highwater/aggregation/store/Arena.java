@@ -1,5 +1,6 @@
 package org.highwater.aggregation.store;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Arena {
   private final ChunkPool pool;
-  private final List<Object> chunks = new ArrayList<>();
+  private final List<ByteBuffer> chunks = new ArrayList<>();
   private int references = 1;
 
   public Arena(ChunkPool pool) {
@@ -19,18 +20,12 @@ public final class Arena {
   }
 
   /** Returns null if the pool is at its limit. */
-  public byte @Nullable [] takeBytes() {
-    return keep(pool.takeBytes());
-  }
-
-  /** Returns null if the pool is at its limit. */
-  public long @Nullable [] takeWords() {
-    return keep(pool.takeWords());
-  }
-
-  private synchronized <T> @Nullable T keep(@Nullable T chunk) {
+  public @Nullable ByteBuffer take() {
+    ByteBuffer chunk = pool.take();
     if (chunk != null) {
-      chunks.add(chunk);
+      synchronized (this) {
+        chunks.add(chunk);
+      }
     }
     return chunk;
   }
@@ -44,7 +39,7 @@ public final class Arena {
 
   public synchronized void release() {
     if (--references == 0) {
-      chunks.forEach(pool::giveBack);
+      pool.giveBack(chunks);
       chunks.clear();
     }
   }

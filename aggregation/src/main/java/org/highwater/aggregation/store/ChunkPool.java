@@ -1,75 +1,68 @@
 package org.highwater.aggregation.store;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All the memory that holds reports: chunks of bytes for frames, and chunks of words for decoded
- * rows. It never allocates more than its limit. Chunks are used again, so the garbage collector's
- * work does not grow with the traffic. Safe for any thread.
+ * All the memory that holds reports, as frames and as decoded rows, in chunks that are used again.
+ * It never allocates more than its limit. Safe for any thread.
  */
 public final class ChunkPool {
-  /** Twice the largest frame, and too small to be a humongous object for the G1 collector. */
+  /** Twice the largest frame. */
   public static final int CHUNK_BYTES = 128 << 10;
 
-  public static final int CHUNK_WORDS = CHUNK_BYTES / Long.BYTES;
-
   private final long maxChunks;
-  private final Deque<byte[]> freeBytes = new ArrayDeque<>();
-  private final Deque<long[]> freeWords = new ArrayDeque<>();
+  private final IntFunction<ByteBuffer> allocator;
+  private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private long usedChunks;
 
+  /** On the heap, for a pool that does not last as long as its process. */
   public ChunkPool(long limitBytes) {
+    this(limitBytes, ByteBuffer::allocate);
+  }
+
+  private ChunkPool(long limitBytes, IntFunction<ByteBuffer> allocator) {
     maxChunks = limitBytes / CHUNK_BYTES;
+    this.allocator = allocator;
+  }
+
+  /**
+   * Outside the heap. A storm makes a pool grow by gigabytes within an epoch, and the garbage
+   * collector would stop every thread to copy them, just when there is no time for that.
+   */
+  public static ChunkPool offHeap(long limitBytes) {
+    return new ChunkPool(limitBytes, ByteBuffer::allocateDirect);
   }
 
   /** Returns null at the limit. The chunk's content is whatever its last user left. */
-  byte @Nullable [] takeBytes() {
-    byte[] chunk;
+  @Nullable ByteBuffer take() {
+    ByteBuffer chunk;
     synchronized (this) {
-      if (!reserve(freeBytes, freeWords)) {
+      if (usedChunks == maxChunks) {
         return null;
       }
-      chunk = freeBytes.poll();
+      usedChunks++;
+      chunk = free.poll();
     }
-    return chunk == null ? new byte[CHUNK_BYTES] : chunk;
+    return chunk == null ? allocator.apply(CHUNK_BYTES).order(ByteOrder.nativeOrder()) : chunk;
   }
 
-  /** Returns null at the limit. The chunk's content is whatever its last user left. */
-  long @Nullable [] takeWords() {
-    long[] chunk;
-    synchronized (this) {
-      if (!reserve(freeWords, freeBytes)) {
-        return null;
-      }
-      chunk = freeWords.poll();
-    }
-    return chunk == null ? new long[CHUNK_WORDS] : chunk;
+  synchronized void giveBack(List<ByteBuffer> chunks) {
+    usedChunks -= chunks.size();
+    chunks.forEach(free::push);
   }
 
-  /** A new chunk at the limit takes the place of a free one of the other kind. */
-  private boolean reserve(Deque<?> ofThisKind, Deque<?> ofOtherKind) {
-    if (usedChunks == maxChunks) {
-      return false;
-    }
-    if (ofThisKind.isEmpty() && usedChunks + ofOtherKind.size() == maxChunks) {
-      ofOtherKind.poll();
-    }
-    usedChunks++;
-    return true;
+  /** Whether over half is used, so that the rows which are kept only for revisions should go. */
+  public synchronized boolean isHalfFull() {
+    return 2 * usedChunks > maxChunks;
   }
 
-  synchronized void giveBack(Object chunk) {
-    usedChunks--;
-    if (chunk instanceof byte[] bytes) {
-      freeBytes.push(bytes);
-    } else {
-      freeWords.push((long[]) chunk);
-    }
-  }
-
-  /** Whether less than a quarter is left, so that what is kept only for revisions should go. */
+  /** Whether less than a quarter is left, so that even the frames kept for revisions should go. */
   public synchronized boolean isLow() {
     return 4 * usedChunks > 3 * maxChunks;
   }

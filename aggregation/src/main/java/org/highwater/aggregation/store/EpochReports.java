@@ -3,10 +3,12 @@ package org.highwater.aggregation.store;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.highwater.core.plan.Budgets;
 import org.highwater.wire.frame.FrameHead;
 import org.jspecify.annotations.Nullable;
@@ -41,12 +43,12 @@ public final class EpochReports {
   private final List<Contribution> contributions = new ArrayList<>();
   private final List<StoredFrame> ownFrames = new ArrayList<>();
   private final List<StoredFrame> spareFrames = new ArrayList<>();
-  private final List<Contribution> adopted = new ArrayList<>();
+  private final List<StoredFrame> framesToDecode = new ArrayList<>();
   private final List<Contribution> sealedWithGaps = new ArrayList<>();
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
   private final BitSet excused = new BitSet();
-  private byte[] chunk = {};
+  private ByteBuffer chunk = ByteBuffer.allocate(0);
   private int chunkUsed;
   private long bytes;
   private int version;
@@ -78,15 +80,15 @@ public final class EpochReports {
     if (!from.lacks(head)) {
       return Outcome.REPEATED;
     }
-    if (chunk.length - chunkUsed < message.length) {
-      byte[] next = arena.takeBytes();
+    if (chunk.capacity() - chunkUsed < message.length) {
+      ByteBuffer next = arena.take();
       if (next == null) {
         return Outcome.NO_ROOM;
       }
       chunk = next;
       chunkUsed = 0;
     }
-    System.arraycopy(message, 0, chunk, chunkUsed, message.length);
+    chunk.put(chunkUsed, message);
     StoredFrame frame = new StoredFrame(from, certificate, chunk, chunkUsed, message.length);
     chunkUsed += message.length;
     bytes += message.length;
@@ -98,8 +100,11 @@ public final class EpochReports {
       List<Contribution> ofDevice = runs.get(device);
       Collections.swap(ofDevice, 0, ofDevice.indexOf(from));
     }
+    if (own.get(device)) {
+      framesToDecode.add(frame);
+    }
     if (fromSwitch) {
-      own.set(device);
+      takeOver(device);
       ownFrames.add(frame);
       if (head.seal() != null && from.gapEnd() > 0) {
         sealedWithGaps.add(from);
@@ -150,17 +155,35 @@ public final class EpochReports {
    * again.
    */
   public void adopt(int device) {
-    Contribution held = wholeContribution(device);
-    if (held != null && !own.get(device)) {
-      own.set(device);
-      adopted.add(held);
-      version++;
+    if (whole.get(device)) {
+      takeOver(device);
     }
   }
 
-  /** In the order of {@link #adopt}. Not a copy. */
-  public List<Contribution> adopted() {
-    return adopted;
+  /**
+   * Takes over the switches of a lost coordinator, without waiting for them to move here.
+   *
+   * @param inherited whether this coordinator is the next home of a switch
+   */
+  public void inherit(IntPredicate inherited) {
+    for (Contribution run : contributions) {
+      if (!own.get(run.device()) && inherited.test(run.device())) {
+        takeOver(run.device());
+      }
+    }
+  }
+
+  private void takeOver(int device) {
+    if (!own.get(device)) {
+      own.set(device);
+      runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
+      version += whole.get(device) ? 1 : 0;
+    }
+  }
+
+  /** All frames of the {@link #own} switches, however they came. It only grows. Not a copy. */
+  public List<StoredFrame> framesToDecode() {
+    return framesToDecode;
   }
 
   /** Those whose switches sent the seal here without all the rest, in that order. Not a copy. */
@@ -225,8 +248,8 @@ public final class EpochReports {
   }
 
   /**
-   * The switches that have sent frames straight to this coordinator, or have moved to it. Not a
-   * copy.
+   * The switches that have sent frames straight to this coordinator, or that it has taken over. Not
+   * a copy.
    */
   public BitSet own() {
     return own;

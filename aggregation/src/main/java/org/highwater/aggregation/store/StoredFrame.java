@@ -1,17 +1,16 @@
 package org.highwater.aggregation.store;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /** Where a frame is held, byte for byte as its switch sent it. */
 public final class StoredFrame {
   private final Contribution from;
   private final long certificate;
-  private final byte[] chunk;
+  private final ByteBuffer chunk;
   private final int offset;
   private final int length;
 
-  StoredFrame(Contribution from, long certificate, byte[] chunk, int offset, int length) {
+  StoredFrame(Contribution from, long certificate, ByteBuffer chunk, int offset, int length) {
     this.from = from;
     this.certificate = certificate;
     this.chunk = chunk;
@@ -34,11 +33,13 @@ public final class StoredFrame {
 
   /** Not a copy, and not to be written. Valid as long as {@link #message} is. */
   public ByteBuffer buffer() {
-    return ByteBuffer.wrap(chunk, offset, length);
+    return chunk.slice(offset, length);
   }
 
   /** A copy. Valid only while the epoch is held, or its {@link Arena} is retained. */
   public byte[] message() {
-    return Arrays.copyOfRange(chunk, offset, offset + length);
+    byte[] message = new byte[length];
+    chunk.get(offset, message);
+    return message;
   }
 }

@@ -73,6 +73,11 @@ public final class Workers {
     return threads;
   }
 
+  /** Whether every task has ended, and its result has been handed back. */
+  public boolean isIdle() {
+    return submitted == ended;
+  }
+
   /** How many threads such tasks may use now. */
   public int threadsFor(Priority priority) {
     return priority == Priority.OLDER_EPOCHS ? Math.min(olderLimit, threads) : threads;

@@ -16,20 +16,20 @@ class SketchTest {
       long power = 1L << random.nextInt(61);
       long cutoff =
           Math.max(1, power + (trial % 2 == 0 ? random.nextLong(power) : random.nextInt(-1, 2)));
-      long hash = random.nextLong();
+      int bucket = random.nextInt(Long.SIZE);
       List<byte[]> sketches = new ArrayList<>();
       for (long left = cutoff; left > 0; ) {
         Sketch sketch = new Sketch(Long.SIZE, cutoff);
         for (int reports = 1 + random.nextInt(4); reports > 0 && left > 0; reports--) {
           long amount = random.nextInt(3) == 0 ? left : 1 + random.nextLong(left);
-          sketch.add(hash, sketch.fractionOf(amount));
+          sketch.add(bucket, sketch.fractionOf(amount));
           left -= amount;
         }
         sketches.add(sketch.toBytes().toByteArray());
       }
       assertThat(Sketch.bitsOf(Sketch.candidates(sketches, Long.SIZE)))
           .as("cutoff %d", cutoff)
-          .containsExactly(1L << (hash >>> Sketch.bucketShift(Long.SIZE)));
+          .containsExactly(1L << bucket);
     }
   }
 }

@@ -1,0 +1,78 @@
+package org.highwater.aggregation.rows;
+
+import org.highwater.core.bound.PairSampling;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of a count-min sketch of a partition's sorted rows, filled before the merge has a cutoff
+ * to scale it by. It has every sender's rows, so it bounds those of any set of contributors from
+ * above, and a switch that never seals need not be taken out of it.
+ */
+public final class BucketTotals {
+  /** Totals stop here. No cutoff is as high, and no amount is. */
+  private static final long MAX_TOTAL = 1L << 62;
+
+  /** Takes the totals of a merge's buckets. */
+  public interface Sink {
+    void add(int bucket, long amount);
+  }
+
+  final Buckets buckets;
+
+  /** Of a distinct count, the sampling level whose coupons are counted. */
+  final int level;
+
+  private final long[] totals;
+  private final long seed;
+
+  /** Coupons below this count; 0 for a sum. */
+  private final long cut;
+
+  BucketTotals(Buckets buckets, long seed, @Nullable PairSampling sampling, int level) {
+    this.buckets = buckets;
+    this.seed = seed;
+    this.level = level;
+    cut = sampling == null ? 0 : sampling.cut(level);
+    totals = new long[buckets.count()];
+  }
+
+  void add(long hash, long value) {
+    int bucket = buckets.of(hash);
+    totals[bucket] =
+        Math.min(MAX_TOTAL, totals[bucket] + (cut == 0 ? value : (value - cut) >>> 63));
+  }
+
+  /** Adds the rows that it is handed. */
+  RowReader reader() {
+    return new RowReader() {
+      @Override
+      protected void read(RowFormat format, long[] words, int length) {
+        for (int at = 0; at < length; at += format.stride) {
+          add(format.hash(seed, words, at), format.value(words, at));
+        }
+      }
+    };
+  }
+
+  double mass() {
+    double mass = 0;
+    for (long total : totals) {
+      mass += (double) total;
+    }
+    return mass;
+  }
+
+  /** Passes on those that lie in the wanted buckets, which must be no narrower than its own. */
+  void addTo(Buckets wanted, Sink sink) {
+    int end = buckets.floor(wanted.start(wanted.count()));
+    long perBucket = 1L << (wanted.widthBits() - buckets.widthBits());
+    for (int own = buckets.floor(wanted.start(0)); own < end; ) {
+      int bucket = wanted.floor(buckets.start(own));
+      long total = 0;
+      for (long stop = Math.min(end, own + perBucket); own < stop; own++) {
+        total += Math.min(totals[own], MAX_TOTAL - total);
+      }
+      sink.add(bucket, total);
+    }
+  }
+}

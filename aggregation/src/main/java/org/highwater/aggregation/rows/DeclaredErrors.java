@@ -1,0 +1,103 @@
+package org.highwater.aggregation.rows;
+
+import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each sender has declared for one measurement: the sampling level of each pack of pairs, and
+ * the {@link Summary} of its last block. Safe for any thread.
+ *
+ * <pre>
+ * one word     the sender, 1 bit if a summary follows, the level and start level, and the two threshold codes
+ * [3 words]    mass, slack and variance
+ * </pre>
+ */
+public final class DeclaredErrors {
+  static final int MAX_WORDS = 4;
+
+  private static final long HAS_SUMMARY = 1L << RowFormat.SENDER_BITS;
+  private static final int LEVEL_SHIFT = 26;
+  private static final int START_LEVEL_SHIFT = 37;
+  private static final int LEVEL_MASK = (1 << 11) - 1;
+  private static final int RECORD_CODE_SHIFT = 48;
+  private static final int EVICTION_CODE_SHIFT = 56;
+  private static final int BATCH_WORDS = 512;
+
+  /** Takes declarations. */
+  public interface Reader {
+    void read(int sender, int level, @Nullable Summary summary);
+  }
+
+  private final Lane lane;
+  private int highestLevel;
+
+  DeclaredErrors(Pages pages) {
+    lane = new Lane(pages, 1);
+  }
+
+  /** Returns how many words it took. */
+  static int write(long[] words, int at, int sender, int level, @Nullable Summary summary) {
+    words[at] = sender | (long) level << LEVEL_SHIFT;
+    if (summary == null) {
+      return 1;
+    }
+    words[at] |=
+        HAS_SUMMARY
+            | (long) summary.startLevel() << START_LEVEL_SHIFT
+            | (long) summary.recordThresholdCode() << RECORD_CODE_SHIFT
+            | (long) summary.evictionThresholdCode() << EVICTION_CODE_SHIFT;
+    words[at + 1] = summary.mass();
+    words[at + 2] = summary.slack();
+    words[at + 3] = Double.doubleToRawLongBits(summary.variance());
+    return MAX_WORDS;
+  }
+
+  private static int lengthOf(long first) {
+    return (first & HAS_SUMMARY) == 0 ? 1 : MAX_WORDS;
+  }
+
+  private static int levelOf(long first) {
+    return (int) (first >>> LEVEL_SHIFT) & LEVEL_MASK;
+  }
+
+  /** Adds what {@link #write} wrote. Returns false if the pool has no room. */
+  synchronized boolean append(long[] words, int length) {
+    for (int at = 0; at < length; at += lengthOf(words[at])) {
+      highestLevel = Math.max(highestLevel, levelOf(words[at]));
+    }
+    return lane.append(words, 0, length);
+  }
+
+  /** Of any sender so far. */
+  synchronized int highestLevel() {
+    return highestLevel;
+  }
+
+  public synchronized void read(Reader reader) {
+    long[] words = new long[Math.min(BATCH_WORDS, lane.words())];
+    for (int position = 0; position < lane.words(); ) {
+      int length = Math.min(words.length, lane.words() - position);
+      lane.read(position, words, 0, length);
+      int at = 0;
+      for (; at < length && at + lengthOf(words[at]) <= length; at += lengthOf(words[at])) {
+        long first = words[at];
+        int sender = (int) (first & (HAS_SUMMARY - 1));
+        if ((first & HAS_SUMMARY) == 0) {
+          reader.read(sender, levelOf(first), null);
+        } else {
+          reader.read(
+              sender,
+              levelOf(first),
+              new Summary(
+                  words[at + 1],
+                  words[at + 2],
+                  Double.longBitsToDouble(words[at + 3]),
+                  (int) (first >>> RECORD_CODE_SHIFT) & 0xff,
+                  (int) (first >>> EVICTION_CODE_SHIFT),
+                  (int) (first >>> START_LEVEL_SHIFT) & LEVEL_MASK));
+        }
+      }
+      position += at;
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.highwater.aggregation.rows;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.Measurement;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that one coordinator has decoded of one measurement in one epoch. Safe for any thread.
+ *
+ * <p>Nobody knows in advance how large it will be. So its rows go to one {@link Partition} until
+ * that is full, then to 8 new ones, and then to 64. None is ever moved to another partition.
+ */
+public final class MeasurementRows {
+  private static final int FULL_PARTITION_WORDS = HashSort.MAX_WORDS / 2;
+  private static final int GROWTH = 8;
+
+  /** Totals are not used if switches that were left out have swollen them by more than this. */
+  private static final double MAX_EXCESS = 1.5;
+
+  final Pages pages;
+  final long seed;
+
+  /** Null for a sum. */
+  final @Nullable PairSampling sampling;
+
+  private final DeclaredErrors declared;
+
+  /** The oldest first. Only the last takes rows. */
+  private final List<List<Partition>> generations = new CopyOnWriteArrayList<>();
+
+  private long words;
+  private long rows;
+
+  MeasurementRows(Measurement measurement, long seed, Pages pages) {
+    this.pages = pages;
+    this.seed = seed;
+    sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
+    declared = new DeclaredErrors(pages);
+  }
+
+  /** Adds at most {@link HashSort#MAX_WORDS}. Returns false if the pool had no room for some. */
+  boolean append(RowFormat format, long[] added, int length) {
+    List<Partition> open = partitionsFor(format, length);
+    if (open.size() == 1) {
+      return open.getFirst().append(format, added, 0, length);
+    }
+    HashSort sorter = HashSort.ofThread();
+    int[] starts = sorter.sort(format, seed, added, length, new Buckets(0, 1, open.size()), null);
+    boolean kept = true;
+    for (int index = 0; index < open.size() && kept; index++) {
+      int own = starts[index + 1] - starts[index];
+      kept = own == 0 || open.get(index).append(format, sorter.output, starts[index], own);
+    }
+    return kept;
+  }
+
+  private synchronized List<Partition> partitionsFor(RowFormat format, int length) {
+    int present = generations.isEmpty() ? 0 : generations.getLast().size();
+    if (present < Partitioner.MAX_PARTITIONS && words >= (long) present * FULL_PARTITION_WORDS) {
+      int next = Math.max(1, present * GROWTH);
+      generations.add(
+          IntStream.range(0, next).mapToObj(index -> new Partition(this, index, next)).toList());
+    }
+    words += length;
+    rows += length / format.stride;
+    return generations.getLast();
+  }
+
+  public DeclaredErrors declared() {
+    return declared;
+  }
+
+  /** The size of its rows, which is no less than their number. */
+  public synchronized long words() {
+    return words;
+  }
+
+  synchronized long rows() {
+    return rows;
+  }
+
+  int level() {
+    return declared.highestLevel();
+  }
+
+  /** Those that share any key with this one of a merge. */
+  List<Partition> partitionsOf(Buckets wanted) {
+    List<Partition> found = new ArrayList<>();
+    for (List<Partition> generation : generations) {
+      int first = wanted.partition() * generation.size() / wanted.partitions();
+      found.addAll(
+          generation.subList(first, first + Math.max(1, generation.size() / wanted.partitions())));
+    }
+    return found;
+  }
+
+  /** About how many words one partition of a merge has. */
+  public long wordsOf(Buckets wanted) {
+    return partitionsOf(wanted).stream().mapToLong(each -> each.wordsIn(wanted)).sum();
+  }
+
+  /**
+   * Hands over one partition for a sketch. Each row either goes to the reader, or is in a total:
+   * with its amount, or with 1 if its coupon may be below the level's cut.
+   *
+   * @param mass what the merge's contributors declared here for the whole measurement
+   */
+  public void sketch(
+      Buckets wanted, int level, long mass, BucketTotals.Sink totals, RowReader reader) {
+    double sortedMass =
+        partitionsOf(new Buckets(0, 1, 1)).stream().mapToDouble(Partition::sortedMass).sum();
+    boolean swollen = sortedMass > MAX_EXCESS * mass;
+    partitionsOf(wanted)
+        .forEach(each -> each.sketch(wanted, level, swollen ? null : totals, reader));
+  }
+
+  /** Reads every row of the chosen buckets once, and some other rows of their partition. */
+  public void readBuckets(Buckets wanted, BitSet chosen, RowReader reader) {
+    partitionsOf(wanted).forEach(each -> each.readBuckets(wanted, chosen, reader));
+  }
+}

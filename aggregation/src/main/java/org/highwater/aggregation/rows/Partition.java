@@ -1,0 +1,157 @@
+package org.highwater.aggregation.rows;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.highwater.core.bound.PairSampling;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of one range of a measurement's key hashes. Rows are appended as they are decoded.
+ * {@link #sort} orders those so far by bucket and adds them up, so that a later sketch reads only
+ * their totals, and a later count only the buckets that it wants. Whether and when that happens
+ * changes the cost of a merge, and never its result. Safe for any thread.
+ */
+final class Partition {
+  /** A measurement has a total for about so many rows. A merge's buckets are seldom narrower. */
+  private static final int ROWS_PER_TOTAL = 8;
+
+  /** Totals that were counted so many sampling levels too low are too high by two fifths. */
+  private static final int STALE_LEVELS = PairSampling.LEVELS_PER_HALVING / 2;
+
+  private final MeasurementRows owner;
+  private final Buckets range;
+  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final @Nullable SortedLane[] byShape = new SortedLane[RowFormat.SHAPES];
+  private final List<SortedLane> lanes = new ArrayList<>();
+
+  /** Of the sorted rows; null if there are none. */
+  private @Nullable BucketTotals totals;
+
+  private volatile double sortedMass;
+  private final AtomicLong words = new AtomicLong();
+  private volatile long sortedWords;
+
+  Partition(MeasurementRows owner, int index, int partitions) {
+    this.owner = owner;
+    range = new Buckets(index, partitions, 1);
+  }
+
+  /** Returns false if the pool has no room. */
+  boolean append(RowFormat format, long[] rows, int from, int length) {
+    lock.writeLock().lock();
+    try {
+      SortedLane lane = byShape[format.shape];
+      if (lane == null) {
+        lane = new SortedLane(format, owner.pages);
+        byShape[format.shape] = lane;
+        lanes.add(lane);
+      }
+      words.addAndGet(length);
+      return lane.append(rows, from, length);
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
+  long unsortedWords() {
+    return words.get() - sortedWords;
+  }
+
+  /** About how many of its words lie in a partition of a merge that overlaps it. */
+  long wordsIn(Buckets wanted) {
+    return words.get() / Math.max(1, wanted.partitions() / range.partitions());
+  }
+
+  /** What its totals add up to. */
+  double sortedMass() {
+    return sortedMass;
+  }
+
+  void sort() {
+    if (unsortedWords() > 0) {
+      locked(lock.writeLock(), this::sortLocked);
+    }
+  }
+
+  private void sortLocked() {
+    if (unsortedWords() == 0) {
+      return;
+    }
+    long fine =
+        Math.min(
+            owner.rows() / ROWS_PER_TOTAL / range.partitions(),
+            HashSort.MAX_WORDS / ROWS_PER_TOTAL);
+    Buckets buckets = range.withCount(Integer.highestOneBit((int) Math.max(1, 2 * fine - 1)));
+    int level = owner.level();
+    if (totals == null
+        || level - totals.level > STALE_LEVELS / 2
+        || buckets.count() > 2 * totals.buckets.count()) {
+      totals = new BucketTotals(buckets, owner.seed, owner.sampling, level);
+      for (SortedLane lane : lanes) {
+        lane.readSorted(range, totals.reader());
+      }
+    }
+    for (SortedLane lane : lanes) {
+      lane.sort(owner.seed, totals);
+    }
+    sortedMass = totals.mass();
+    sortedWords = words.get();
+  }
+
+  /**
+   * @param ahead takes the totals in place of the sorted rows, if they suit; null if they do not
+   */
+  void sketch(Buckets wanted, int level, BucketTotals.@Nullable Sink ahead, RowReader reader) {
+    read(
+        wanted,
+        reader,
+        () -> {
+          if (ahead != null
+              && totals != null
+              && totals.buckets.widthBits() <= wanted.widthBits()
+              && totals.level <= level
+              && level - totals.level <= STALE_LEVELS) {
+            totals.addTo(wanted, ahead);
+          } else {
+            lanes.forEach(lane -> lane.readSorted(wanted, reader));
+          }
+        });
+  }
+
+  void readBuckets(Buckets wanted, BitSet chosen, RowReader reader) {
+    read(wanted, reader, () -> lanes.forEach(lane -> lane.readSorted(wanted, chosen, reader)));
+  }
+
+  /**
+   * A merge with narrower partitions finds its own rows by sorting. It can pass over any that come
+   * after that, since its contributors were decoded before it began to read.
+   */
+  private void read(Buckets wanted, RowReader reader, Runnable readSorted) {
+    boolean isShared = wanted.partitions() > range.partitions();
+    if (isShared) {
+      sort();
+    }
+    locked(
+        lock.readLock(),
+        () -> {
+          readSorted.run();
+          if (!isShared) {
+            lanes.forEach(lane -> lane.readUnsorted(reader));
+          }
+        });
+  }
+
+  private static void locked(Lock lock, Runnable action) {
+    lock.lock();
+    try {
+      action.run();
+    } finally {
+      lock.unlock();
+    }
+  }
+}

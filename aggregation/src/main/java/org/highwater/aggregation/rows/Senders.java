@@ -1,0 +1,71 @@
+package org.highwater.aggregation.rows;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.highwater.aggregation.store.Contribution;
+
+/** The contributions that a merge counts, by the number that marks their rows. Immutable. */
+public final class Senders {
+  /** Stands for the switch of a contribution that is not counted. */
+  public static final int LEFT_OUT = -1;
+
+  /** The last is always left out, and stands for all that were decoded later. */
+  private final int[] devices;
+
+  private final int[] samplingRates;
+
+  /**
+   * @param counted whole and decoded
+   */
+  public Senders(EpochRows rows, List<Contribution> counted) {
+    devices = new int[2 + counted.stream().mapToInt(rows::senderOf).max().orElse(-1)];
+    samplingRates = new int[devices.length];
+    Arrays.fill(devices, LEFT_OUT);
+    for (Contribution each : counted) {
+      devices[rows.senderOf(each)] = each.device();
+      samplingRates[rows.senderOf(each)] = requireNonNull(each.seal()).samplingRate();
+    }
+  }
+
+  private Senders(Senders all, IntPredicate keepsSender) {
+    devices = new int[all.devices.length];
+    Arrays.setAll(
+        devices,
+        sender ->
+            all.devices[sender] != LEFT_OUT && keepsSender.test(sender)
+                ? all.devices[sender]
+                : LEFT_OUT);
+    samplingRates = all.samplingRates;
+  }
+
+  /** Those whose switch passes the test. */
+  public Senders only(IntPredicate keepsDevice) {
+    return new Senders(this, sender -> keepsDevice.test(devices[sender]));
+  }
+
+  /** One of so many disjoint shares, which together are all. */
+  public Senders share(int index, int shares) {
+    return shares == 1 ? this : new Senders(this, sender -> sender % shares == index);
+  }
+
+  /** The sender's switch, or {@link #LEFT_OUT}. */
+  public int device(int sender) {
+    return devices[Math.min(sender, devices.length - 1)];
+  }
+
+  /** The rate in the seal of a sender that is counted. */
+  public int samplingRate(int sender) {
+    return samplingRates[sender];
+  }
+
+  /**
+   * 1 if a row's sender is counted and its value is below the cut, and else 0. It has no branch.
+   */
+  public int counts(RowFormat format, long[] words, int at, long cut) {
+    return (int) ((format.value(words, at) - cut) >>> 63)
+        & (~device(format.sender(words, at)) >>> 31);
+  }
+}
