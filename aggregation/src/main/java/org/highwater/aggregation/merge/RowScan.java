@@ -104,15 +104,13 @@ final class RowScan {
         scan.getLevel(),
         declared.mass(),
         (bucket, total) -> sketch.add(bucket, sketch.fractionOf(total)),
-        new RowReader() {
+        new RowReader(bucketSeed) {
           @Override
-          protected void read(RowFormat format, long[] words, int length) {
-            for (int row = 0, count = length / format.stride; row < count; row++) {
-              int at = row * format.stride;
+          protected void read(RowFormat format, long[] words, int[] positions, int count) {
+            for (int row = 0, at = 0; row < count; row++, at += format.stride) {
               int fraction = sampling == null ? sketch.fractionOf(format.value(words, at)) : one;
               sketch.add(
-                  buckets.of(format.hash(bucketSeed, words, at)),
-                  fraction & -senders.counts(format, words, at, cut));
+                  buckets.of(positions[row]), fraction & -senders.counts(format, words, at, cut));
             }
           }
         });
@@ -162,6 +160,7 @@ final class RowScan {
     private final Senders counted;
 
     Counter(Buckets buckets, long[] candidates, long cut, Senders counted) {
+      super(bucketSeed);
       this.buckets = buckets;
       this.candidates = candidates;
       this.cut = cut;
@@ -169,8 +168,8 @@ final class RowScan {
     }
 
     @Override
-    protected void read(RowFormat format, long[] words, int length) {
-      int size = select(format, words, length);
+    protected void read(RowFormat format, long[] words, int[] positions, int count) {
+      int size = keepCounted(format, words, select(positions, count));
       if (sampling == null) {
         addSums(format, words, size);
       } else {
@@ -179,14 +178,23 @@ final class RowScan {
     }
 
     /** Without a branch, since whether a row is a candidate cannot be predicted. */
-    private int select(RowFormat format, long[] words, int length) {
+    private int select(int[] positions, int count) {
       int size = 0;
-      for (int row = 0, count = length / format.stride; row < count; row++) {
-        int at = row * format.stride;
-        int bucket = buckets.of(format.hash(bucketSeed, words, at));
+      for (int row = 0; row < count; row++) {
+        int bucket = buckets.of(positions[row]);
+        found[size] = (char) row;
+        size += (int) (candidates[bucket >>> 6] >>> bucket) & 1;
+      }
+      return size;
+    }
+
+    /** Turns the numbers of the selected rows into the beginnings of those that count. */
+    private int keepCounted(RowFormat format, long[] words, int selected) {
+      int size = 0;
+      for (int i = 0; i < selected; i++) {
+        int at = found[i] * format.stride;
         found[size] = (char) at;
-        size +=
-            (int) (candidates[bucket >>> 6] >>> bucket) & counted.counts(format, words, at, cut);
+        size += counted.counts(format, words, at, cut);
       }
       return size;
     }
@@ -214,10 +222,16 @@ final class RowScan {
     }
 
     private void addCoupons(PairSampling of, RowFormat format, long[] words, int size) {
-      for (int i = 0; i < size; i++) {
+      long lastWord = 0;
+      for (int i = 0, key = -1; i < size; i++) {
         int at = found[i];
+        // A heavy key's rows lie together.
+        if (format.firstKeyWord(words, at) != lastWord || key < 0 || format.keyWords > 1) {
+          lastWord = format.firstKeyWord(words, at);
+          key = numberOf(format, words, at);
+        }
         coupons.add(
-            numberOf(format, words, at),
+            key,
             CouponCount.tagged(
                 of, format.value(words, at), counted.device(format.sender(words, at))));
       }

@@ -36,20 +36,25 @@ public final class BucketTotals {
     totals = new long[buckets.count()];
   }
 
-  void add(long hash, long value) {
-    int bucket = buckets.of(hash);
-    totals[bucket] =
-        Math.min(MAX_TOTAL, totals[bucket] + (cut == 0 ? value : (value - cut) >>> 63));
+  void add(RowFormat format, long[] words, int[] positions, int rows) {
+    if (cut == 0) {
+      for (int row = 0, at = 0; row < rows; row++, at += format.stride) {
+        int bucket = buckets.of(positions[row]);
+        totals[bucket] = Math.min(MAX_TOTAL, totals[bucket] + format.value(words, at));
+      }
+    } else {
+      for (int row = 0, at = 0; row < rows; row++, at += format.stride) {
+        totals[buckets.of(positions[row])] += (format.value(words, at) - cut) >>> 63;
+      }
+    }
   }
 
   /** Adds the rows that it is handed. */
   RowReader reader() {
-    return new RowReader() {
+    return new RowReader(seed) {
       @Override
-      protected void read(RowFormat format, long[] words, int length) {
-        for (int at = 0; at < length; at += format.stride) {
-          add(format.hash(seed, words, at), format.value(words, at));
-        }
+      protected void read(RowFormat format, long[] words, int[] positions, int rows) {
+        add(format, words, positions, rows);
       }
     };
   }

@@ -10,8 +10,8 @@ package org.highwater.aggregation.rows;
  */
 public record Buckets(int partition, int partitions, int count) {
   /** Of a key of this partition. */
-  public int of(long hash) {
-    return (int) (hash >>> Integer.SIZE >>> widthBits()) & (count - 1);
+  public int of(int position) {
+    return (position >>> widthBits()) & (count - 1);
   }
 
   /** A bucket spans 2 to the power of so many positions. */

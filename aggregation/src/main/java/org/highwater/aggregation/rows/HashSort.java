@@ -17,6 +17,8 @@ final class HashSort {
 
   private final int[] bucketOfRow = new int[MAX_WORDS];
 
+  private final Positions hasher = new Positions();
+
   private HashSort() {}
 
   static HashSort ofThread() {
@@ -38,15 +40,11 @@ final class HashSort {
     int stride = format.stride;
     int count = length / stride;
     int[] starts = new int[buckets.count() + 1];
-    for (int row = 0; row < count; row++) {
-      long hash = format.hash(seed, rows, row * stride);
-      int bucket = buckets.of(hash);
-      bucketOfRow[row] = bucket;
-      starts[bucket] += stride;
-      if (totals != null) {
-        totals.add(hash, format.value(rows, row * stride));
-      }
+    hasher.find(format, seed, rows, count, bucketOfRow);
+    if (totals != null) {
+      totals.add(format, rows, bucketOfRow, count);
     }
+    measure(buckets, count, stride, starts);
     for (int bucket = 0; bucket < buckets.count(); bucket++) {
       starts[bucket + 1] += starts[bucket];
     }
@@ -57,6 +55,15 @@ final class HashSort {
       default -> scatter(rows, count, stride, starts);
     }
     return starts;
+  }
+
+  /** Turns each row's position into its bucket, and adds up the words of each bucket. */
+  private void measure(Buckets buckets, int count, int stride, int[] words) {
+    for (int row = 0; row < count; row++) {
+      int bucket = buckets.of(bucketOfRow[row]);
+      bucketOfRow[row] = bucket;
+      words[bucket] += stride;
+    }
   }
 
   private void scatterOneWord(long[] rows, int count, int[] ends) {

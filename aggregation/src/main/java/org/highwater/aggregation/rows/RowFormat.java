@@ -39,7 +39,7 @@ public final class RowFormat {
   final int shape;
   final int keyBytes;
 
-  private final int keyShift;
+  final int keyShift;
   private final int valueAt;
   private final int valueShift;
   private final long valueMask;

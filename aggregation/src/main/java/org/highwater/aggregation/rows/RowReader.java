@@ -8,21 +8,38 @@ public abstract class RowReader {
   /** No batch is longer. */
   protected static final int BATCH_WORDS = 1 << 10;
 
-  private static final ThreadLocal<long[]> BATCH =
-      ThreadLocal.withInitial(() -> new long[BATCH_WORDS]);
+  /** What each thread keeps for its readers. */
+  private static final class Scratch {
+    final long[] words = new long[BATCH_WORDS];
+    final int[] positions = new int[BATCH_WORDS];
+    final Positions hasher = new Positions();
+  }
 
-  private final long[] batch = BATCH.get();
+  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+
+  private final Scratch scratch = SCRATCH.get();
+  private final long seed;
   private int size;
 
-  /** Takes the rows in the array's first so many words. It must not use another reader. */
-  protected abstract void read(RowFormat format, long[] words, int length);
+  /**
+   * @param seed that of the {@link Partitioner}
+   */
+  protected RowReader(long seed) {
+    this.seed = seed;
+  }
+
+  /**
+   * Takes the array's first so many rows, with their keys' positions. It must not use another
+   * reader.
+   */
+  protected abstract void read(RowFormat format, long[] words, int[] positions, int rows);
 
   /** Adds the rows between two positions. {@link #flush} must follow before any other format. */
   final void gather(RowFormat format, Lane lane, int from, int to) {
     int full = BATCH_WORDS - BATCH_WORDS % format.stride;
     for (int at = from; at < to; ) {
       int part = Math.min(to - at, full - size);
-      lane.read(at, batch, size, part);
+      lane.read(at, scratch.words, size, part);
       at += part;
       size += part;
       if (size == full) {
@@ -33,7 +50,8 @@ public abstract class RowReader {
 
   final void flush(RowFormat format) {
     if (size > 0) {
-      read(format, batch, size);
+      scratch.hasher.find(format, seed, scratch.words, size / format.stride, scratch.positions);
+      read(format, scratch.words, scratch.positions, size / format.stride);
       size = 0;
     }
   }

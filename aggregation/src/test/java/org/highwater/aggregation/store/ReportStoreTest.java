@@ -76,7 +76,8 @@ class ReportStoreTest {
     held.adopt(7);
     held.adopt(8);
 
-    assertThat(held.framesToDecode().stream().map(StoredFrame::from).distinct()).containsExactly(held.wholeContribution(7));
+    assertThat(held.framesToDecode().stream().map(StoredFrame::from).distinct())
+        .containsExactly(held.wholeContribution(7));
     assertThat(held.own().stream()).containsExactly(7);
     assertThat(held.ownFrames()).as("it is not copied to the other holders again").isEmpty();
   }
