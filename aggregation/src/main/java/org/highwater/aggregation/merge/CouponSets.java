@@ -18,13 +18,14 @@ import org.highwater.wire.message.Scan;
  * collects them from its rows and {@linkplain #write writes} them. The reducer {@linkplain #count
  * counts} those of all scanners.
  *
- * <p>A written set has the key, the number of coupons, its first coupon, the distance to its last,
- * the length of the rest, and the coupons in rising order, as their {@link CouponCoding} writes
- * them.
+ * <p>A written set has the key, the number of coupons, the distance from its first coupon to its
+ * last, the length of the rest, and the differences between the coupons in rising order, as
+ * varints. The lowest bit of a difference says that the number of switches that sent the coupon
+ * follows, which is otherwise 1.
  *
  * <p>It takes 20 bytes for each coupon, in arrays that each thread keeps from one use to the next.
- * A use seldom has more than {@link #TASK_COUPONS}: scanners divide a large partition by switch,
- * and the reducer divides a large key by the range of its coupons.
+ * No use has much more than {@link #TASK_COUPONS}: scanners divide a large partition by switch, and
+ * the reducer divides a large key by the range of its coupons.
  */
 final class CouponSets {
   /** One task sorts about so many at most, which takes some 20 ms. */
@@ -39,23 +40,28 @@ final class CouponSets {
   private static final int MAX_KEPT = 2 * TASK_COUPONS;
 
   /** Where a set is written, and its first and last coupon. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  record Written(byte[] part, int from, int to, int size, long first, long last) {}
+  private record Written(byte[] part, int from, int to, int size, long first, long last) {}
 
   /** What some of a key's coupons add to its observation. */
   private record Counted(int key, long count) {}
 
+  /** Up to this many, an insertion sort is the quickest; the JDK's own limit is similar. */
+  private static final int FEW = 32;
+
   private static final ThreadLocal<CouponSets> OF_THREAD = ThreadLocal.withInitial(CouponSets::new);
 
   /** For each coupon as it was added, the number of its key. */
-  private int[] keyNumbers = new int[0];
+  private int[] keyNumbers = new int[FEW];
 
   /** As added. Once they are grouped by key, it holds the one key's that is being sorted. */
-  private long[] coupons = new long[0];
+  private long[] coupons = new long[FEW];
 
-  private long[] byKey = new long[0];
-
+  private long[] byKey = new long[FEW];
+  private int[] bucketEnds = new int[0];
   private int size;
+
+  /** All 0 between two counts. */
+  private final byte[] switchesByCoupon = new byte[(int) PairSampling.COMPACT.cut(0)];
 
   private CouponSets() {}
 
@@ -82,27 +88,36 @@ final class CouponSets {
   /** Writes each key's sets. All that a switch sent for a key must have been added, or none. */
   MessageSplitter write(KeyTable keys, PairSampling sampling) {
     MessageSplitter sets = new MessageSplitter();
-    CouponCoding coding = CouponCoding.of(sampling);
     int[] ends = groupByKey(keys.size());
     for (int key = 0, start = 0; key < keys.size(); start = ends[key++]) {
-      int different = coding.combine(sampling, byKey, start, ends[key], coupons);
+      sort(start, ends[key]);
+      int different = CouponCount.oncePerSwitch(sampling, coupons, ends[key] - start);
       for (int from = 0; from < different; from += MAX_SET) {
         int to = Math.min(different, from + MAX_SET);
         ByteSink sink = sets.next();
         keys.set(key, to - from);
         keys.writeSum(key, sink);
-        writeSet(coding, sampling, from, to, sink);
+        writeSet(sampling, from, to, sink);
       }
     }
     return sets;
   }
 
-  private void writeSet(
-      CouponCoding coding, PairSampling sampling, int from, int to, ByteSink sink) {
-    long first = CouponCount.couponOf(sampling, coupons[from]);
-    sink.varint(first).varint(CouponCount.couponOf(sampling, coupons[to - 1]) - first);
+  private void writeSet(PairSampling sampling, int from, int to, ByteSink sink) {
+    sink.varint(
+        CouponCount.couponOf(sampling, coupons[to - 1])
+            - CouponCount.couponOf(sampling, coupons[from]));
     int setAt = sink.fixed(0, LENGTH_BYTES).size();
-    coding.write(sampling, coupons, from, to, sink);
+    long last = 0;
+    for (int i = from; i < to; i++) {
+      long coupon = CouponCount.couponOf(sampling, coupons[i]);
+      int switches = CouponCount.switchesOf(sampling, coupons[i]);
+      sink.varint((coupon - last) << 1 | (switches > 1 ? 1 : 0));
+      if (switches > 1) {
+        sink.varint(switches);
+      }
+      last = coupon;
+    }
     for (int i = 0; i < LENGTH_BYTES; i++) {
       sink.array()[setAt - LENGTH_BYTES + i] = (byte) ((sink.size() - setAt) >>> (Byte.SIZE * i));
     }
@@ -140,7 +155,7 @@ final class CouponSets {
           inPiece = 0;
         }
         inPiece += inRange;
-        ofPiece.add(() -> new Counted(key, count(sets, low, high, sampling, seed)));
+        ofPiece.add(() -> new Counted(key, ofThread().count(sets, low, high, sampling, seed)));
       }
     }
     return DividedTask.of(
@@ -154,16 +169,15 @@ final class CouponSets {
   /** Each key's sets, by its number in the table, where it leaves the number of their coupons. */
   private static List<List<Written>> index(List<byte[]> written, KeyTable keys) {
     List<List<Written>> byKey = new ArrayList<>();
-
+    ByteSource set = new ByteSource(new byte[0]);
     for (byte[] part : written) {
       for (ByteSource source = new ByteSource(part); source.remaining() > 0; ) {
         int key = keys.readKey(source);
         int size = source.varintUpTo(MAX_SET);
         keys.add(key, size);
-        long first = source.varint();
         long span = source.varint();
         int from = source.skip((int) source.fixed(LENGTH_BYTES));
-
+        long first = set.reset(part, from, source.position()).varint() >>> 1;
         if (key == byKey.size()) {
           byKey.add(new ArrayList<>(2));
         }
@@ -197,11 +211,50 @@ final class CouponSets {
   }
 
   /** What the coupons from {@code low} to just below {@code high} add to a key's observation. */
-  private static long count(
-      List<Written> sets, long low, long high, PairSampling sampling, long seed) {
-    List<Written> inRange =
-        sets.stream().filter(set -> set.first() < high && set.last() >= low).toList();
-    return CouponCoding.of(sampling).count(sampling, inRange, low, high, seed);
+  private long count(List<Written> sets, long low, long high, PairSampling sampling, long seed) {
+    int number = 0;
+    for (Written set : sets) {
+      if (set.first() >= high || set.last() < low) {
+        continue;
+      }
+      reserve(number + set.size());
+      ByteSource source = new ByteSource(set.part()).reset(set.part(), set.from(), set.to());
+      for (long coupon = 0; source.remaining() > 0 && coupon < high; ) {
+        long step = source.varint();
+        coupon += step >>> 1;
+        int switches = (step & 1) == 0 ? 1 : (int) source.varint();
+        byKey[number] = CouponCount.tally(sampling, coupon, switches);
+        number += coupon >= low && coupon < high ? 1 : 0;
+      }
+    }
+    if (sampling != PairSampling.EXACT) {
+      return countShort(number, sampling, seed);
+    }
+    sort(0, number);
+    return CouponCount.count(sampling, coupons, number, high, seed);
+  }
+
+  /** A coupon of under 20 bits can index an array, which takes half the time of sorting. */
+  private long countShort(int tallies, PairSampling sampling, long seed) {
+    int[] met = keyNumbers;
+    int different = 0;
+    for (int i = 0; i < tallies; i++) {
+      int coupon = (int) CouponCount.couponOf(sampling, byKey[i]);
+      int before = switchesByCoupon[coupon];
+      switchesByCoupon[coupon] =
+          (byte)
+              Math.clamp(
+                  (long) before + CouponCount.switchesOf(sampling, byKey[i]), 1, Byte.MAX_VALUE);
+      met[different] = coupon;
+      different += (before - 1) >>> 31;
+    }
+    long count = 0;
+    for (int i = 0; i < different; i++) {
+      int coupon = met[i];
+      count += CouponCount.counts(sampling, coupon, switchesByCoupon[coupon], seed) ? 1 : 0;
+      switchesByCoupon[coupon] = 0;
+    }
+    return count;
   }
 
   /** Makes room for so many coupons. */
@@ -227,5 +280,59 @@ final class CouponSets {
       byKey[ends[keyNumbers[i]]++] = coupons[i];
     }
     return ends;
+  }
+
+  /**
+   * Sorts one key's coupons into the start of {@link #coupons}. They are hashes, and so evenly
+   * spread: a counting sort by their top bits leaves an insertion sort little to do.
+   */
+  private void sort(int from, int to) {
+    int number = to - from;
+    if (number <= FEW) {
+      System.arraycopy(byKey, from, coupons, 0, number);
+    } else {
+      sortByTopBits(from, to);
+    }
+    for (int i = 1; i < number; i++) {
+      long coupon = coupons[i];
+      int at = i;
+      for (; at > 0 && coupons[at - 1] > coupon; at--) {
+        coupons[at] = coupons[at - 1];
+      }
+      coupons[at] = coupon;
+    }
+  }
+
+  private void sortByTopBits(int from, int to) {
+    long least = Long.MAX_VALUE;
+    long most = 0;
+    for (int i = from; i < to; i++) {
+      least = Math.min(least, byKey[i]);
+      most = Math.max(most, byKey[i]);
+    }
+    long bits = most - least;
+    int shift =
+        Math.max(0, Long.numberOfLeadingZeros(to - from) - Long.numberOfLeadingZeros(bits) - 1);
+    int buckets = (int) (bits >>> shift) + 1;
+    bucketEnds = bucketEnds.length <= buckets ? new int[2 * buckets] : bucketEnds;
+    int[] ends = bucketEnds;
+    Arrays.fill(ends, 0, buckets + 1, 0);
+    for (int i = from; i < to; i++) {
+      ends[(int) ((byKey[i] - least) >>> shift) + 1]++;
+    }
+    int fullest = 0;
+    for (int bucket = 0; bucket < buckets; bucket++) {
+      fullest = Math.max(fullest, ends[bucket + 1]);
+      ends[bucket + 1] += ends[bucket];
+    }
+    for (int i = from; i < to; i++) {
+      coupons[ends[(int) ((byKey[i] - least) >>> shift)]++] = byKey[i];
+    }
+    // Many switches may have the same pair, and a hostile one can send any coupons at all.
+    for (int bucket = 0, start = 0; fullest > FEW && bucket < buckets; start = ends[bucket++]) {
+      if (ends[bucket] - start > FEW) {
+        Arrays.sort(coupons, start, ends[bucket]);
+      }
+    }
   }
 }

@@ -79,7 +79,7 @@ public final class LocalMerge implements AutoCloseable {
     random = new SplittableRandom(seed);
     Clock clock = Clock.of(() -> Epochs.closeMs(epoch) + sinceCloseMs);
     for (int i = 0; i < participantCount; i++) {
-      ReportStore store = new ReportStore(pool, () -> epoch, metrics);
+      ReportStore store = new ReportStore(pool, () -> epoch, new SimpleMeterRegistry());
       store.setFirstEpoch(epoch);
       Workers own = new Workers(workers, threads, events::add);
       Decoder decoder = new Decoder(store, pool, own, clock::unixMs, metrics);

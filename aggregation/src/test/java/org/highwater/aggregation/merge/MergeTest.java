@@ -25,6 +25,7 @@ import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.CouponCount;
+import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
@@ -70,6 +71,9 @@ class MergeTest {
     for (int device = 0; device < SWITCHES; device++) {
       epoch.report(
           merge, device, random.nextInt(400), level + 40 * (random.nextInt(8) / 7), quantum);
+      if (random.nextInt(4) == 0) {
+        merge.sortAhead();
+      }
     }
 
     do {
@@ -92,6 +96,74 @@ class MergeTest {
       }
       assertThat(pool.usedBytes()).as("every chunk is back in the pool").isZero();
     }
+  }
+
+  /** With enough rows for three generations of partitions. One sorted switch may be left out. */
+  @Property(tries = 6)
+  void sortingAheadChangesNoAnswer(@ForAll long seed) {
+    Random random = new Random(seed);
+    boolean distinct = random.nextBoolean();
+    Epoch epoch =
+        new Epoch(
+            random.nextBoolean() ? SOURCE : BOTH,
+            distinct ? DISTINCT : BYTES,
+            distinct ? 5_000 : 200,
+            random);
+    LocalMerge merge =
+        new LocalMerge(
+            EPOCH,
+            epoch.catalog,
+            1 + random.nextInt(2),
+            seed,
+            ChunkPool.offHeap(1 << 27),
+            ForkJoinPool.commonPool(),
+            4);
+    for (int device = 0; device < SWITCHES; device++) {
+      epoch.report(merge, device, 20_000, 200 + 4 * random.nextInt(device + 1), 1);
+      if (random.nextInt(3) == 0) {
+        merge.sortAhead();
+      }
+    }
+    int absent = random.nextInt(SWITCHES);
+    epoch.check(merge, device -> device != absent);
+    merge.sortAhead();
+    epoch.check(merge, device -> device <= absent);
+  }
+
+  @Example
+  void aRevisionDecodesOnlyTheLateSwitch() {
+    Epoch epoch = new Epoch(BOTH, BYTES, 200, new Random(4));
+    ChunkPool pool = new ChunkPool(Long.MAX_VALUE);
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 2, 5, pool, Runnable::run, 1);
+    for (int device = 1; device < SWITCHES; device++) {
+      epoch.report(merge, device, 10_000, 0, 1);
+    }
+    merge.merge();
+    long before = pool.usedBytes();
+
+    epoch.report(merge, 0, 10_000, 0, 1);
+    Answer revised = merge.merge().get(0);
+
+    assertThat(revised.revision()).isOne();
+    assertThat(revised.keys()).isEqualTo(epoch.expected(epoch.catalog.enrolled()).keys());
+    assertThat(pool.usedBytes()).isLessThan(before * 5 / 4);
+  }
+
+  /** More keys tie than an answer may list. */
+  @Example
+  void answersDoNotDependOnHowSwitchesAreDividedOrOnTheSeed() {
+    List<Answer> answers = new ArrayList<>();
+    for (int participants : new int[] {1, 2, 5}) {
+      Epoch epoch = new Epoch(BOTH, BYTES, 1, new Random(6));
+      LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, participants, participants);
+      for (int device = 0; device < SWITCHES; device++) {
+        epoch.report(merge, device, 20_000, 0, 1);
+      }
+      answers.add(merge.merge().get(0));
+    }
+
+    assertThat(answers.get(0).keys().size()).isEqualTo(ListingCutoff.MAX_KEYS);
+    assertThat(answers.stream().distinct().count()).isOne();
   }
 
   @Example

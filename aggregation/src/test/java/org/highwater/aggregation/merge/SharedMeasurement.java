@@ -52,6 +52,9 @@ final class SharedMeasurement {
   /** What the log tells each merge. */
   long keysOnDisk = Long.MAX_VALUE;
 
+  /** The most that the switch declares to have dropped of any key. */
+  long slack;
+
   void add(double threshold, long reserved) {
     add(threshold, reserved, query -> query);
   }
@@ -137,7 +140,7 @@ final class SharedMeasurement {
         frames.add(measurement.id(), block, 1, null);
       }
     }
-    frames.add(measurement.id(), block, 1, new Summary(mass, 0, 0, 0, 0));
+    frames.add(measurement.id(), block, 1, new Summary(mass + keys * slack, slack, 0, 0, 0));
     frames.seal(new EpochTrailer(1, 1, mass, keys, samplingRate));
   }
 }

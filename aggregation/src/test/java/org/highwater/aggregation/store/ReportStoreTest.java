@@ -67,6 +67,21 @@ class ReportStoreTest {
   }
 
   @Test
+  void anInheritedSwitchHasEachFrameDecodedOnceHoweverItComes() {
+    store.add(7, 1, frame(EPOCH, 0, false), false);
+    store.add(8, 1, frame(EPOCH, 0, false), false);
+    EpochReports held = store.epochs().get(EPOCH);
+
+    held.inherit(device -> device == 7);
+    assertThat(held.framesToDecode()).hasSize(1);
+    store.add(7, 1, frame(EPOCH, 1, false), false);
+    store.add(7, 1, frame(EPOCH, 1, false), true);
+    store.add(7, 1, frame(EPOCH, 2, true), true);
+
+    assertThat(held.framesToDecode()).isEqualTo(held.wholeContribution(7).frames());
+  }
+
+  @Test
   void aSwitchThatMovesHereWithNothingToSendIsAdoptedOnce() {
     store.add(7, 1, frame(EPOCH, 0, true), false);
     store.add(8, 1, frame(EPOCH, 0, false), false);

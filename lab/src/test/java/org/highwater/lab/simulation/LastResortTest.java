@@ -31,6 +31,9 @@ class LastResortTest {
   private static final long FIRST = Epochs.at(Timeline.START_MS) + 3;
   private static final int EPOCHS = 6;
 
+  /** Not even a provisional merge ends in time if each of its tasks takes so long. */
+  private static final int HOPELESS_TASK_MS = 400;
+
   private Timeline timeline;
   private SimulatedCluster cluster;
 
@@ -38,7 +41,8 @@ class LastResortTest {
   @ValueSource(longs = {4, 7})
   void aSlowMergeGivesWayToSomeSwitchesAndAReasonAndRevisionsAddTheRest(long seed) {
     start(seed, Scenario.FULL_UPLINKS);
-    slowDown(300);
+    slowDown(0);
+    cluster.coordinators.forEach(each -> each.taskMs = HOPELESS_TASK_MS);
     timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 4));
 
     int overtaken = 0;
@@ -53,6 +57,20 @@ class LastResortTest {
     }
     assertThat(overtaken).isPositive();
     assertThat(uses()).isGreaterThanOrEqualTo(overtaken);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {4, 7})
+  void aMergeThatIsTooSlowOnlyFromTheCutoffGivesWayToAProvisionalOne(long seed) {
+    start(seed, Scenario.FULL_UPLINKS);
+    slowDown(300);
+    timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 4));
+
+    for (List<Revision> revisions : revisions()) {
+      assertOnTime(revisions.get(0));
+      assertThat(revisions.get(0).answer().contributors().size()).isPositive();
+      assertThat(revisions.getLast().answer().missing().size()).isZero();
+    }
   }
 
   @Test
@@ -164,7 +182,11 @@ class LastResortTest {
       operator.workUntil(faults.endMs());
       operator.aimAt(faults.turnsMs());
       slowDown(300);
+      // Odd seeds are answered by provisional merges, and even ones by each coordinator alone.
+      int taskMs = seed % 2 == 0 ? HOPELESS_TASK_MS / 2 : 0;
+      cluster.coordinators.forEach(each -> each.taskMs += taskMs);
       timeline.runUntil(faults.endMs());
+      cluster.coordinators.forEach(each -> each.taskMs -= taskMs);
       cluster.coordinators.forEach(each -> each.mergeDelayMs -= 300);
       timeline.runUntil(faults.endMs() + 25_000);
       uses += uses();

@@ -34,21 +34,19 @@ class ShortOfProcessorsTest {
   /** One slow switch forces the cutoff, from which the merge would not end in time. */
   @ParameterizedTest
   @ValueSource(longs = {4, 7})
-  void slowMergesBeginSoonerInPlaceOfNeedingTheLastResortForGood(long seed) {
+  void slowMergesNeedNoLastResortEvenAtTheirOnset(long seed) {
     start(Scenario.FULL_LINKS, seed);
     cluster.switches.get(2).stepClock(-1_900);
     cluster.coordinators.forEach(each -> each.taskMs = 150);
-    timeline.runUntil(Epochs.closeMs(FIRST + 2));
-    double usesAtOnset = count("highwater.answers.last.resort");
+    double usesBefore = count("highwater.answers.last.resort");
     timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS) - 1);
     cluster.coordinators.forEach(each -> each.taskMs = 0);
     cluster.switches.get(2).stepClock(1_900);
     timeline.runUntil(Epochs.closeMs(FIRST + EPOCHS + 3));
 
-    assertThat(usesAtOnset).isPositive();
-    assertThat(count("highwater.answers.last.resort")).isEqualTo(usesAtOnset);
+    assertThat(count("highwater.answers.last.resort")).isEqualTo(usesBefore);
     int all = cluster.switches.size();
-    for (long epoch = FIRST + 2; epoch < FIRST + EPOCHS; epoch++) {
+    for (long epoch = FIRST; epoch < FIRST + EPOCHS; epoch++) {
       assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
       assertThat(contributorsTo(epoch)).isGreaterThan(all * 9 / 10);
     }
@@ -71,11 +69,7 @@ class ShortOfProcessorsTest {
     assertThat(contributorsTo(FIRST + 6)).isEqualTo(cluster.switches.size());
   }
 
-  /** Most seeds fail. */
   @Test
-  @ExpectedToFail(
-      value = "R-17: a merge that is far slower than the last ones loses most switches",
-      withExceptions = AssertionError.class)
   void aMergeThatIsUnexpectedlySlowCostsNoSwitchThatWasOnTime() {
     for (long seed = 1; seed <= 20; seed++) {
       timeline = new Timeline(null);
@@ -240,7 +234,7 @@ class ShortOfProcessorsTest {
     haveLateMergesAmidStalls(seed, 2, 330);
     timeline.runUntil(Epochs.closeMs(FIRST + 12));
 
-    assertThat(contributorsTo(FIRST + 4)).isLessThan(cluster.switches.size());
+    assertThat(contributorsTo(FIRST + 4)).isEqualTo(cluster.switches.size());
     assertThat(contributorsTo(FIRST + 10)).isEqualTo(cluster.switches.size());
     assertThat(contributorsTo(FIRST + 11)).isEqualTo(cluster.switches.size());
   }
