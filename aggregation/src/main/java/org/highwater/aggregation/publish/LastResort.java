@@ -198,7 +198,7 @@ public final class LastResort {
   /** From 0. One that holds under half as many switches as another lets that one go first. */
   private int turn(Catalog catalog) {
     List<String> reached =
-        catalog.members().stream().map(Member::name).filter(mesh::reaches).toList();
+        catalog.aggregators().stream().map(Member::name).filter(mesh::reaches).toList();
     String fullest =
         reached.stream().max(Comparator.comparingInt(this::switchesAt)).orElse(host.name());
     Predicate<String> holdsEnough = name -> 2 * switchesAt(name) >= switchesAt(fullest);

@@ -364,7 +364,7 @@ public final class MergeScheduler {
     if (expected.areAlwaysLate(awaited, epoch, catalog)) {
       return budget.earliestCutoffMs();
     }
-    int lost = catalog.members().size() - mesh.view().members().size();
+    int lost = catalog.aggregators().size() - mesh.view().members().size();
     return lost > 0 && expected.isAnySending(awaited)
         ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
         : budget.cutoffMs();
