@@ -183,7 +183,7 @@ class LastResortTest {
       operator.aimAt(faults.turnsMs());
       slowDown(300);
       // Odd seeds are answered by provisional merges, and even ones by each coordinator alone.
-      int taskMs = seed % 2 == 0 ? HOPELESS_TASK_MS / 2 : 0;
+      int taskMs = seed % 2 == 0 ? HOPELESS_TASK_MS : 0;
       cluster.coordinators.forEach(each -> each.taskMs += taskMs);
       timeline.runUntil(faults.endMs());
       cluster.coordinators.forEach(each -> each.taskMs -= taskMs);
