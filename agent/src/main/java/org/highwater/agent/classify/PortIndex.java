@@ -9,10 +9,17 @@ import org.highwater.core.query.Range;
 /** The filters' ranges cut the ports into intervals. */
 final class PortIndex implements FieldIndex {
   private static final int PORTS = 1 << 16;
+  private static final int PAGE = 64;
 
   private final int[][] edges;
   private final int[] starts;
-  private final char[] table = new char[PORTS];
+
+  /**
+   * Where each page begins in the table. Equal pages are stored once, to stay in the nearest cache.
+   */
+  private final char[] pages = new char[PORTS / PAGE];
+
+  private final char[] table;
   private final int shift;
 
   /**
@@ -30,9 +37,20 @@ final class PortIndex implements FieldIndex {
     }
     starts = cuts.stream().toArray();
     edges = constraints.stream().map(this::edgesOf).toArray(int[][]::new);
-    for (int at = 0; at < starts.length; at++) {
-      Arrays.fill(table, starts[at], at + 1 < starts.length ? starts[at + 1] : PORTS, (char) at);
+    char[] all = new char[Math.min(PORTS, 2 * PAGE * starts.length)];
+    int size = 0;
+    for (int first = 0, interval = -1; first < PORTS; first += PAGE) {
+      boolean likeTheLast =
+          first > 0
+              && starts[interval] <= first - PAGE
+              && (interval + 1 == starts.length || starts[interval + 1] >= first + PAGE);
+      for (int port = first; !likeTheLast && port < first + PAGE; port++) {
+        interval += cuts.get(port) ? 1 : 0;
+        all[size++] = (char) interval;
+      }
+      pages[first / PAGE] = (char) (size - PAGE);
     }
+    table = Arrays.copyOf(all, size);
   }
 
   private int[] edgesOf(List<Range> ranges) {
@@ -62,7 +80,8 @@ final class PortIndex implements FieldIndex {
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
     for (int row = from; row < to; row++) {
-      numbers[row] = table[(char) (batch.header[row] >>> shift)];
+      int port = (char) (batch.header[row] >>> shift);
+      numbers[row] = table[pages[port / PAGE] + port % PAGE];
     }
   }
 }
