@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       SimCommand.class,
       StudyCommand.class,
       BenchCommand.class,
+      TrainCommand.class,
       CompareCommand.class,
     })
 public final class LabCommand {}

@@ -61,6 +61,7 @@ final class JvmCommands {
       command.add("-XX:GCTimeRatio=2");
     }
     command.add("-Xmx" + mostMb + "m");
+    command.addAll(AotCache.optionsBeside(extraOptions, lib));
     command.addAll(extraOptions);
     command.addAll(List.of("-cp", lib + File.separator + "*", "org.highwater.cli.Highwater"));
     command.addAll(List.of("coordinator", "--config", configuration.toString()));
