@@ -76,3 +76,7 @@ The original answers were not kept, so both kinds were made again from c's recor
 
 The new rule accepts a shorter list if its bound is wider or its reason says that it ran out of room at that many keys. A tied key may be swapped only where room ran out. The bound must still allow for every key left out.
 The one answer of run a was not made again.
+
+## Why `growth` stalled
+
+The machine ran out of memory: 125 of 125 GB were in use. Ten players could each grow a heap of 32 GB, and did once the coordinators fell behind and frames were sent again. Players now share a quarter of the memory.

@@ -16,7 +16,12 @@ import org.highwater.lab.traffic.Workload;
 import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
 
-/** The {@code train} command, which makes the coordinators' {@link AotCache}. */
+/**
+ * The {@code train} command, which makes the coordinators' {@link AotCache}. That takes about a
+ * quarter off the wait in a large fleet's first epoch. No build runs it, since it takes over a
+ * minute, and coordinators with under a core each did worse with it. Run it for a large fleet; see
+ * journal/aot-cache.md.
+ */
 @Command(
     name = "train",
     description = {

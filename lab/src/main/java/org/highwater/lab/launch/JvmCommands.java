@@ -90,7 +90,12 @@ final class JvmCommands {
     threads = Math.min(ids.size(), threads);
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
-      command.add("-Xmx" + (128 + HEAP_PER_PACKED_SWITCH_MB * ids.size()) + "m");
+      long heapMb = 128L + (long) HEAP_PER_PACKED_SWITCH_MB * ids.size();
+      if (traffic instanceof SwitchTraffic.Recorded) {
+        // Players hold only frames. Coordinators may take half of the memory, and these a quarter.
+        heapMb = Math.min(heapMb, memoryMb() / 4 / neighbours);
+      }
+      command.add("-Xmx" + heapMb + "m");
       command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads / THREADS_PER_CORE + 2));
     }
     command.addAll(extraOptions);
