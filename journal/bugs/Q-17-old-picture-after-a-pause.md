@@ -1,6 +1,6 @@
 # Q-17. A coordinator that was out of touch admits on its old picture of the traffic
 
-**Open.** If a storm begins while a coordinator is paused or has no majority, a query that it admits in about the first second afterwards can get an envelope from before the storm. That query is then outside its envelope. With no fault, a large fleet on busy cores has once kept a half-seen storm as its picture for a whole epoch. No answer is wrong.
+**Open.** If a storm begins while a coordinator is cut off, and the statistics of that time are lost, a query that it admits before the next close can get an envelope from before the storm. No answer is wrong. *Partly fixed:* a pause no longer does this.
 
 ## How it showed
 
@@ -18,13 +18,16 @@ In the run without a fault, by reading, a refresh began when only some forecasts
 
 ## Fix
 
-None has been tried. A coordinator could hold requests after a gap until it has the last closed epoch's statistics.
-It would have to tell a pause from its own slow polls on busy cores, or else refuse requests just when it is loaded.
+A gap of over 2 s between the ticks of a thread that does no long work is a pause (`SnapshotTrust`). A request checks for that gap itself, so it cannot slip in before the poll has woken, and a slow refresh is not taken for one.
+After a pause or a cut, requests wait until nine tenths of the switches have told of the last closed epoch, and the snapshot is then refreshed at once. That wait ends after 1.5 s.
+
+**What remains.** Statistics that were lost in a cut are asked for again only when they are 20 s old. Waiting for the next close instead would hold every request for up to 5 s after an outage.
+The next step is to ask for the last closed epoch's after any gap. The case without a fault was not looked into, though a steady fleet's refresh now takes a quarter of the time.
 
 ## Test
 
-`StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` is marked as expected to fail. The case without a fault has no test.
+`SnapshotTrustTest` and `StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` pass. The tester's run on real processes was not repeated. `aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes` is marked as expected to fail.
 
 ## Cost
 
-None.
+A request just after a pause or a cut can wait 1.5 s and one refresh.

@@ -107,7 +107,7 @@ public final class Reservations {
   private final Ledger ledger;
   private final ModelError error;
   private final int queries;
-  private final Reservation largest;
+  private final Reservation largestDistinct;
 
   private Reservations(
       CostModel model,
@@ -123,8 +123,8 @@ public final class Reservations {
     this.error = error;
     List<PlannedQuery> standing = plan.standing();
     queries = standing.size();
-    largest =
-        standing.stream()
+    largestDistinct =
+        standing.stream().filter(each -> each.query().measure().isDistinct())
             .map(each -> each.envelope().reserved())
             .reduce(Reservation.UNKNOWN, Reservation::max);
     promised = ledger.promised.corrected(error.inside, MAX_PROMISED_TIMES_MODEL);
@@ -244,9 +244,9 @@ public final class Reservations {
     return queries;
   }
 
-  /** The most of each budget that any standing query has reserved. */
-  public Reservation largest() {
-    return largest;
+  /** The most of each budget that any standing distinct count has reserved. */
+  public Reservation largestDistinct() {
+    return largestDistinct;
   }
 
   public int measurements() {

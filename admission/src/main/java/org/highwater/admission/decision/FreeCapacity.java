@@ -45,7 +45,7 @@ final class FreeCapacity {
     this.limits = limits;
     this.distinct = distinct;
     this.added = added;
-    allowance = new QueryAllowance(limits, standing.queries(), standing.largest());
+    allowance = new QueryAllowance(limits, distinct, standing.queries(), standing.largestDistinct());
   }
 
   /** What the query may take. */

@@ -5,12 +5,12 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.plan.Reservation;
 
 /**
- * Keeps a few expensive queries from crowding out hundreds of cheap ones, in whatever order they
+ * Keeps a few expensive distinct counts from crowding out hundreds of cheap queries, in whatever order they
  * arrive. Costs differ a thousandfold and nothing admitted is ever taken back, so this is an online
- * knapsack. While fewer queries stand than a cluster is made for, one query may take only a part of
+ * knapsack. While fewer queries stand than a cluster is made for, one count may take only a part of
  * what is free, and that part grows to the whole as the plan fills.
  *
- * <p>It limits the budgets that distinct counts use up. journal/admission-refit.md has the rules
+ * <p>A sum may take all that is free. journal/admission-refit.md has the rules
  * and figures that were tried.
  */
 final class QueryAllowance {
@@ -38,16 +38,16 @@ final class QueryAllowance {
   private final BudgetLimits limits;
   private final Reservation largest;
 
-  /** How many more queries are expected after this one. */
+  /** How many more queries this one must leave room for. */
   private final int expected;
 
   /**
-   * @param largest the most of each budget that any standing query has reserved
+   * @param largest the most of each budget that any standing distinct count has reserved
    */
-  QueryAllowance(BudgetLimits limits, int standingQueries, Reservation largest) {
+  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries, Reservation largest) {
     this.limits = limits;
     this.largest = largest;
-    expected = Math.max(0, EXPECTED_QUERIES - 1 - standingQueries);
+    expected = distinct ? Math.max(0, EXPECTED_QUERIES - 1 - standingQueries) : 0;
   }
 
   /** What a query that needs so much may take of the free room. */

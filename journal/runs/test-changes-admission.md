@@ -1,0 +1,19 @@
+# Tests that changed with the refit of admission
+
+[The refit](../admission-refit.md) has the reasons for the changes of behaviour. Names are in `AdmissionPolicyTest` unless a class is given.
+
+## Expensive distinct counts no longer fill a budget (`b9b455ad`)
+
+| test | change | why |
+| --- | --- | --- |
+| `Readmission`, the check in `ScenariosIT` | The room that must hold 90% of the whole cost now includes the 422's `kept_for_cheaper`. The room for the refused query itself must still be 95% of what it was | `available` is no longer all that is free. With nothing kept it is the old check. `ReadmissionTest.roomThatIsKeptForCheaperQueriesIsNoLossButHidesNone` shows that both kinds of loss still fail |
+| `EnvelopeIT`, and four tests that fill the network before a storm or an edit | They go on with counts of 4 and 16 times the threshold | One size of count now fills half of a budget, so the storm would have overloaded nothing. `EnvelopeIT` also submits until a 422, and no longer asks `explain` first |
+| `theSwitchesThemselvesTakeSomeOfTheCoordinatorsTime` | The same figure is `available + kept` | as above |
+| `OverbookingTest.aCountIsChargedForTheWordsThatItsPairsAreDecodedInto` | A count's part of the uplink is at least its part of the planned words | The cap of 87% that it read is gone, and a word costs 1.11 bytes instead of 1. It implies the same bound |
+
+## Refreshes and pauses (`71961b51`)
+
+| test | change | why |
+| --- | --- | --- |
+| `RefreshScheduleTest.aRateThatWaversAddsOneRefreshToEachRoutineOne` | The second routine refresh is at 15 s, not 10 | Routine refreshes get a fortieth of a core, not a sixteenth |
+| `StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` (Q-17) | Time jumps by 6 s with no look between. It is no longer marked | The old test looked every 100 ms during its pause, which a paused process cannot. The case of a cut, where it does look, is a new marked test |
