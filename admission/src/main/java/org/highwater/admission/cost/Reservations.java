@@ -124,7 +124,8 @@ public final class Reservations {
     List<PlannedQuery> standing = plan.standing();
     queries = standing.size();
     largestDistinct =
-        standing.stream().filter(each -> each.query().measure().isDistinct())
+        standing.stream()
+            .filter(each -> each.query().measure().isDistinct())
             .map(each -> each.envelope().reserved())
             .reduce(Reservation.UNKNOWN, Reservation::max);
     promised = ledger.promised.corrected(error.inside, MAX_PROMISED_TIMES_MODEL);

@@ -45,7 +45,8 @@ final class FreeCapacity {
     this.limits = limits;
     this.distinct = distinct;
     this.added = added;
-    allowance = new QueryAllowance(limits, distinct, standing.queries(), standing.largestDistinct());
+    allowance =
+        new QueryAllowance(limits, distinct, standing.queries(), standing.largestDistinct());
   }
 
   /** What the query may take. */

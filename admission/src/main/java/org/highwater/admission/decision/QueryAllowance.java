@@ -5,13 +5,13 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.plan.Reservation;
 
 /**
- * Keeps a few expensive distinct counts from crowding out hundreds of cheap queries, in whatever order they
- * arrive. Costs differ a thousandfold and nothing admitted is ever taken back, so this is an online
- * knapsack. While fewer queries stand than a cluster is made for, one count may take only a part of
- * what is free, and that part grows to the whole as the plan fills.
+ * Keeps a few expensive distinct counts from crowding out hundreds of cheap queries, in whatever
+ * order they arrive. Costs differ a thousandfold and nothing admitted is ever taken back, so this
+ * is an online knapsack. While fewer queries stand than a cluster is made for, one count may take
+ * only a part of what is free, and that part grows to the whole as the plan fills.
  *
- * <p>A sum may take all that is free. journal/admission-refit.md has the rules
- * and figures that were tried.
+ * <p>A sum may take all that is free. journal/admission-refit.md has the rules and figures that
+ * were tried.
  */
 final class QueryAllowance {
   /** How many standing queries a cluster is made for. */
