@@ -11,7 +11,7 @@ Each was restored. **The product fails two.**
 
 | test | how it was eased | now |
 | --- | --- | --- |
-| `StartConfirmationTest.aBackupThatIsRestoredByAFastClock…`, and its like in `AlertsTest` and `HistoriesIT` | They moved to the offline restore, though the API's remains | **Fails.** A sole fast voter that has heard no switch answers nothing for a day. It passed at `d24b93b8`. [L-18](../bugs/L-18-forced-start-on-a-fast-clock.md#what-is-open) is open again, with a marked test. A new case on real processes passes with the switches heard |
+| `StartConfirmationTest.aBackupThatIsRestoredByAFastClock…`, and its like in `AlertsTest` and `HistoriesIT` | They moved to the offline restore, though the API's remains | **Fails.** A sole fast voter that has heard no switch answers nothing for a day. It passed at `d24b93b8`. [L-18](../bugs/L-18-forced-start-on-a-fast-clock.md#a-restore-through-the-api) is open again, with a marked test. A new case on real processes passes with the switches heard |
 | `aRouterThatNamesTheBundleOnIngress…`, marked | It became a passing test that demands `missing`. That is right without counters, but with them the router has no twin | **Fails,** as it did. It is marked again, with counters ([I-28](../bugs/I-28-sflow-from-egress.md)) |
 | The checker, after a forced start † | Whatever the founder's disk lacked was excused, however old, and the product's own code reads that disk. Had it lost every query, `QUERY_KEPT` would have passed | An excuse also needs the old bound, of 1 s before the fault. A new case in `CheckerTest` passes, and so does `ChaosIT`'s forced start |
 | Two cases of `MovedVoterIT`; `CombinedFaultsIT.aNonVoterThatWasAway…` | A wrong admission had 2 s to show. A stated reason does not prove that a node goes on waiting | 10, 30 and 10 s again. They pass |

@@ -12,6 +12,7 @@ import org.highwater.core.catalog.Fleet.Delivery;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.message.PeerHeartbeat;
 
 /**
@@ -26,6 +27,9 @@ public final class PlanDelivery {
 
   /** After an outage the patience is stretched to this, in which switches connect again. */
   private static final int RECONNECT_MS = 2_500;
+
+  /** Half of what {@link PlanWindow} lets one aggregator send. */
+  private static final int PLAN_BYTES_PER_MS = 80_000;
 
   private record Due(long version, long atMs) {}
 
@@ -71,13 +75,27 @@ public final class PlanDelivery {
     return delivered;
   }
 
+  /** How long it may take to send every switch the queries added after this version of the plan. */
+  public static long queriesSendingMs(Catalog catalog, long sinceVersion) {
+    long bytes =
+        catalog.plan().queries().stream()
+            .filter(query -> query.addedVersion() > sinceVersion)
+            .mapToLong(query -> PlanCodec.encode(query).size())
+            .sum();
+    return bytes
+        * catalog.plan().switches()
+        / PLAN_BYTES_PER_MS
+        / Math.max(1, catalog.aggregators().size());
+  }
+
   void setCatalog(Catalog next) {
     Plan plan = next.plan();
     if (plan.version() != catalog.plan().version()) {
       long bytes = plan.bytesOfListsAfter(delivered.listsVersion());
       long sendingMs = ListLimits.sendingMs(bytes, plan.switches(), next.aggregators().size());
-      plans.later.add(new Due(plan.version(), servedMs + PATIENCE_MS));
-      lists.later.add(new Due(plan.version(), servedMs + PATIENCE_MS + sendingMs));
+      long dueMs = servedMs + PATIENCE_MS + queriesSendingMs(next, delivered.planVersion());
+      plans.later.add(new Due(plan.version(), dueMs));
+      lists.later.add(new Due(plan.version(), dueMs + sendingMs));
     }
     catalog = next;
   }

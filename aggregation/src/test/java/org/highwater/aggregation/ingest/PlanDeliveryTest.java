@@ -2,14 +2,20 @@ package org.highwater.aggregation.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,5 +116,35 @@ class PlanDeliveryTest {
         home,
         DeviceSet.parse(switches).toBitSet(),
         PeerHeartbeat.newBuilder().setPlanDelivered(version).setListsDelivered(version).build());
+  }
+
+  @Test
+  void aBatchForALargeFleetIsGivenTheTimeThatItTakesToSend() {
+    Query query =
+        QueryJson.parse(
+            "{\"key\": [\"dst_ip\"], \"measure\": \"bytes\", \"threshold\": {\"share\": 0.1}, \"epsilon\": 0.1}"
+                .getBytes(StandardCharsets.UTF_8));
+    List<PlannedQuery> batch =
+        LongStream.rangeClosed(1, 2_000)
+            .mapToObj(
+                number ->
+                    new PlannedQuery(
+                        number,
+                        query,
+                        Planner.measurementFor(query, number, Plan.NONE),
+                        new Envelope(1e9, 1e8),
+                        0,
+                        PlannedQuery.STANDING,
+                        3,
+                        3))
+            .toList();
+    hear("b", "2-3", 2);
+    delivery.setCatalog(
+        new Catalog(
+            new Plan(3, 1, 0, 0, 4_000, batch), DeviceSet.parse("0-3"), List.of(), Set.of()));
+    for (int second = 0; second < 4; second++) {
+      hear("b", "2-3", 2);
+      assertThat(deliveredAfter(1_000, true)).isEqualTo(2);
+    }
   }
 }

@@ -42,7 +42,7 @@ public final class ApiServer implements AutoCloseable {
   private final Connections connections;
   private final Vertx vertx;
   private final Workers workers = Workers.general();
-  private final Workers planners = Workers.forPlanning();
+  private final Workers planners;
 
   /** For streams that are behind. Each has at most one read waiting here. */
   private final ExecutorService diskReaders =
@@ -57,6 +57,7 @@ public final class ApiServer implements AutoCloseable {
   private ApiServer(Backend backend) {
     this.backend = backend;
     config = backend.config().api();
+    planners = Workers.forPlanning(new AnswersFirst(backend));
     limits = new TokenLimits(config.requestsPerSecond(), config.streamsPerToken());
     meters = StreamMeters.in(backend.metrics());
     failedConnections =

@@ -35,10 +35,18 @@ final class Workers implements AutoCloseable {
 
   private final Map<String, Caller> callers = new HashMap<>();
   private final ThreadPoolExecutor threads;
+  private final Runnable inBacklog;
   private final int perToken;
   private final int perUnlimitedToken;
 
-  private Workers(String name, int priority, int count, int perToken, int perUnlimitedToken) {
+  private Workers(
+      String name,
+      int priority,
+      int count,
+      int perToken,
+      int perUnlimitedToken,
+      Runnable inBacklog) {
+    this.inBacklog = inBacklog;
     this.perToken = perToken;
     this.perUnlimitedToken = perUnlimitedToken;
     threads =
@@ -58,16 +66,18 @@ final class Workers implements AutoCloseable {
    * The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread.
    */
   static Workers general() {
-    return new Workers("api-worker", Thread.NORM_PRIORITY + 2, 64, 4, 64);
+    return new Workers("api-worker", Thread.NORM_PRIORITY + 2, 64, 4, 64, () -> {});
   }
 
   /**
    * For requests that price or change queries. They take processor time, and their commands share
    * the log with answers, so a rush of them waits here and not there. Eight at once were measured
    * to delay no answer: see journal/isolation-between-users.md.
+   *
+   * @param inBacklog runs before a task if others are waiting for a thread, and may block
    */
-  static Workers forPlanning() {
-    return new Workers("api-planner", Thread.NORM_PRIORITY - 1, 8, 2, 6);
+  static Workers forPlanning(Runnable inBacklog) {
+    return new Workers("api-planner", Thread.NORM_PRIORITY - 1, 8, 2, 6, inBacklog);
   }
 
   /**
@@ -95,6 +105,10 @@ final class Workers implements AutoCloseable {
     threads.execute(
         () -> {
           try {
+            if (!threads.getQueue().isEmpty()
+                && threads.getActiveCount() == threads.getCorePoolSize()) {
+              inBacklog.run();
+            }
             task.run();
           } finally {
             startNext(id);

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,22 @@ class RushTest extends TwoNodes {
         logMoves.countDown();
       }
       assertThat(replies).allMatch(reply -> reply.join().status() == 201);
+    }
+  }
+
+  @Test
+  void aBacklogWaitsForTheClosedEpochsAnswersButNotPastTheirDeadline() throws Exception {
+    long epoch = a.submit().number("first_epoch");
+    List<Runnable> releases =
+        List.of(
+            () -> a.publish(List.of(Samples.answer(1, epoch, 0, "0-15"))),
+            () -> fleet.nowMs += Epochs.DEADLINE_MS);
+    for (int i = 0; i < releases.size(); i++) {
+      fleet.nowMs = Epochs.closeMs(epoch + i);
+      Thread waiting = Thread.ofPlatform().daemon().start(new AnswersFirst(a.backend));
+      assertThat(waiting.join(Duration.ofMillis(100))).isFalse();
+      releases.get(i).run();
+      waiting.join();
     }
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
+import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.catalog.Catalog;
@@ -139,7 +140,9 @@ public record Backend(
    * @param reply empty until then
    */
   public Reply onceSwitchesHave(boolean needsLists, Supplier<Optional<Reply>> reply) {
-    return poll(System.nanoTime(), 0, needsLists, reply);
+    long queriesMs =
+        PlanDelivery.queriesSendingMs(state.catalog(), fleet.delivered().planVersion());
+    return poll(System.nanoTime(), queriesMs, needsLists, reply);
   }
 
   private Reply poll(
@@ -148,7 +151,7 @@ public record Backend(
     if (done.isPresent()) {
       return done.get();
     }
-    long allowedMs = needsLists ? Math.max(sendingMs, listsSendingMs()) : 0;
+    long allowedMs = needsLists ? Math.max(sendingMs, listsSendingMs()) : sendingMs;
     long waitedMs = Duration.ofNanos(System.nanoTime() - startNanos).toMillis();
     if (waitedMs > DELIVERY.toMillis() + Math.min(allowedMs, LONGEST_SENDING.toMillis())) {
       throw new Problem(

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import org.highwater.admission.decision.Admission;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -57,11 +58,13 @@ public final class Batch {
 
   private final Backend backend;
   private final Call call;
+
   private final List<byte[]> bodies;
   private final DeviceNames names;
   private final String keyPrefix;
   private final long digest;
   private final List<Result> results = new ArrayList<>();
+  private long draftNanos = DRAFT_NANOS;
   private int racesLost;
   private long firstPlanVersion;
 
@@ -83,8 +86,14 @@ public final class Batch {
     firstPlanVersion = backend.state().catalog().plan().version();
     while (results.size() < bodies.size()) {
       int before = results.size();
-      if (decideSome()) {
-        backend.catchUp();
+      Lock drafting = backend.submitter().drafting();
+      drafting.lock();
+      try {
+        if (decideSome()) {
+          backend.catchUp();
+        }
+      } finally {
+        drafting.unlock();
       }
       racesLost = results.size() == before ? racesLost + 1 : 0;
       if (racesLost == Assessment.ROUNDS) {
@@ -126,8 +135,7 @@ public final class Batch {
         result = new Result(0, problem);
       }
       drafted.add(new Drafted(result, draft.size()));
-      if (System.nanoTime() - startNanos > DRAFT_NANOS >> racesLost
-          || draft.bytes() > DRAFT_BYTES) {
+      if (System.nanoTime() - startNanos > draftNanos || draft.bytes() > DRAFT_BYTES) {
         break;
       }
     }
@@ -144,6 +152,9 @@ public final class Batch {
     }
     if (outcome.getBatchDecided() < draft.size()) {
       Assessment.reassessments(backend).increment();
+      draftNanos /= 4;
+    } else {
+      draftNanos = Math.min(DRAFT_NANOS, 2 * draftNanos + DRAFT_NANOS / 100);
     }
     return switch (outcome.getCode()) {
       // The first submission met a change that the next draft will know of.

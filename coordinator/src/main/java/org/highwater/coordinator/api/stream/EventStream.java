@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class EventStream {
   private static final Logger LOG = LoggerFactory.getLogger(EventStream.class);
 
-  /** What a stream sends before it lets the others of its loop go. Chosen, not measured. */
+  /** What one read from disk fetches. Chosen, not measured. */
   private static final int PAGE_BYTES = 256 * 1024;
 
   /**
@@ -39,6 +39,7 @@ final class EventStream {
 
   private final HttpServerResponse response;
   private final Context loop;
+  private final Turns turns;
   private final ClusterState state;
   private final Executor diskReaders;
   private final StreamMeters meters;
@@ -62,6 +63,7 @@ final class EventStream {
   EventStream(
       HttpServerResponse response,
       Context loop,
+      Turns turns,
       ClusterState state,
       Executor diskReaders,
       StreamMeters meters,
@@ -71,6 +73,7 @@ final class EventStream {
       BooleanSupplier tokenIsValid) {
     this.response = response;
     this.loop = loop;
+    this.turns = turns;
     this.state = state;
     this.diskReaders = diskReaders;
     this.meters = meters;
@@ -91,10 +94,18 @@ final class EventStream {
         .closeHandler(nothing -> end())
         .exceptionHandler(failure -> end())
         .writeHead();
-    pump();
+    wake();
   }
 
-  void pump() {
+  /** Asks for a turn, if there may be something to send. */
+  void wake() {
+    if (!suspended && !ended && position < state.answers().lastPosition()) {
+      suspended = true;
+      turns.add(this::resume);
+    }
+  }
+
+  private void pump() {
     AnswerState answers = state.answers();
     if (suspended || ended || position >= answers.lastPosition()) {
       return;
@@ -109,9 +120,9 @@ final class EventStream {
           });
       return;
     }
-    Page page = answers.recentAfter(position, selection, PAGE_BYTES);
+    Page page = answers.recentAfter(position, selection, SLICE_BYTES);
     if (page.throughPosition() > position) {
-      send(page);
+      send(page, 1);
     } else {
       readFromDisk(answers);
     }
@@ -152,11 +163,12 @@ final class EventStream {
                 loop.runOnContext(
                     nothing -> {
                       suspended = false;
-                      page.ifPresentOrElse(this::send, this::drop);
+                      page.ifPresentOrElse(
+                          read -> send(read, 2 * PAGE_BYTES / SLICE_BYTES), this::drop);
                     }));
   }
 
-  private void send(Page page) {
+  private void send(Page page, int slices) {
     if (ended) {
       return;
     }
@@ -165,16 +177,15 @@ final class EventStream {
       drop();
       return;
     }
-    write(page);
-    if (position < state.answers().lastPosition()) {
-      // Behind the other streams of this loop, so that a long backlog does not hold them up.
-      suspended = true;
-      loop.runOnContext(nothing -> resume());
-    }
+    write(page, slices);
+    wake();
   }
 
-  /** Stops when the socket is full. What is left is read again later, and not held meanwhile. */
-  private void write(Page page) {
+  /**
+   * Stops after so many slices, or when the socket is full. What is left is read again later, and
+   * not held meanwhile.
+   */
+  private void write(Page page, int slices) {
     Buffer slice = Buffer.buffer();
     for (StreamEvent event : page.events()) {
       byte[] head = ("id: " + event.position() + "\ndata: ").getBytes(US_ASCII);
@@ -183,7 +194,7 @@ final class EventStream {
         while (partBytes < start + part.length) {
           if (slice.length() == SLICE_BYTES) {
             response.write(slice);
-            if (response.writeQueueFull()) {
+            if (--slices == 0 || response.writeQueueFull()) {
               return;
             }
             slice = Buffer.buffer(SLICE_BYTES);

@@ -22,6 +22,7 @@ public final class Streams {
   private record Open(EventStream stream, Token token) {}
 
   private final Context loop;
+  private final Turns turns;
   private final Backend backend;
   private final TokenLimits limits;
   private final Executor diskReaders;
@@ -36,6 +37,7 @@ public final class Streams {
       Executor diskReaders,
       StreamMeters meters) {
     this.loop = loop;
+    turns = new Turns(loop);
     this.backend = backend;
     this.limits = limits;
     this.diskReaders = diskReaders;
@@ -64,6 +66,7 @@ public final class Streams {
         new EventStream(
             response,
             loop,
+            turns,
             backend.state(),
             diskReaders,
             meters,
@@ -92,7 +95,7 @@ public final class Streams {
         loop.runOnContext(
             nothing -> {
               wakeQueued.set(false);
-              List.copyOf(open).forEach(entry -> entry.stream().pump());
+              open.forEach(entry -> entry.stream().wake());
             });
       } catch (RejectedExecutionException closed) {
         // The flag stays set, so there is no second attempt.
