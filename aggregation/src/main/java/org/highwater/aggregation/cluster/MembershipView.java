@@ -47,6 +47,10 @@ public record MembershipView(
   static MembershipView of(
       List<Member> all, Collection<LinkState> states, Collection<String> fresh) {
     List<String> names = all.stream().map(Member::name).toList();
+    if (states.stream().allMatch(MembershipView::isContent)) {
+      List<String> merging = all.stream().filter(Member::aggregator).map(Member::name).toList();
+      return new MembershipView(merging, names, List.of(), false);
+    }
     Graph late = new Graph(names, states, LinkState::getLateList);
     Graph recent = new Graph(names, states, LinkState::getRecentlyLateList);
     long alive = fresh.stream().mapToLong(name -> bitOf(names, name)).sum();
@@ -133,6 +137,13 @@ public record MembershipView(
         .filter(name -> states.stream().anyMatch(state -> state.getSilentList().contains(name)))
         .mapToLong(name -> bitOf(names, name))
         .sum();
+  }
+
+  private static boolean isContent(LinkState state) {
+    return state.getRecentlyLateCount() + state.getLateCount() + state.getSilentCount() == 0
+        && state.getLog() != LinkState.Log.BEHIND
+        && state.getAsksFor() == LinkState.Absence.NO_ABSENCE
+        && !LoadMonitor.isCpuBound(state);
   }
 
   private static Predicate<LinkState> asksFor(LinkState.Absence absence) {

@@ -203,12 +203,21 @@ public final class PeerMesh implements Connection.Listener {
   public void tick(long firstOpen, boolean closing, boolean inTouch, boolean starved) {
     long now = clock.monotonicMs();
     firstOpenEpoch = firstOpen;
-    detector.noteRunning(now);
-    if (now >= judgeAtMs || detector.isUnsettled(now)) {
+    if (isDue()) {
       judgeAtMs = now + JUDGE_EVERY_MS;
       judge(inTouch, starved, now);
     }
     copies.send(closing, now);
+  }
+
+  /**
+   * Whether it is time for a {@link #tick}. Ask every few milliseconds, since a longer gap counts
+   * as a stall.
+   */
+  public boolean isDue() {
+    long now = clock.monotonicMs();
+    detector.noteRunning(now);
+    return now >= judgeAtMs || detector.isUnsettled(now);
   }
 
   private void judge(boolean inTouch, boolean starved, long now) {

@@ -195,6 +195,11 @@ public final class Ingest implements Connection.Listener {
     return delivery;
   }
 
+  /** Whether the fleet has yet to confirm some of the plan. */
+  public boolean isDeliveringPlan() {
+    return !delivery.isWhole(delivery.delivered());
+  }
+
   /** Whether its switches have confirmed more of the plan since they were last described. */
   public boolean hasDeliveredMore() {
     if (!mayHaveDeliveredMore || delivery.isWhole(described)) {

@@ -103,6 +103,9 @@ final class FleetRegistry implements Fleet {
 
   /** Passes on what a peer asks for, of the switches that have no home other than {@code self}. */
   void resend(String self, PeerHeartbeat asking, Consumer<StatsMessage> to) {
+    if (asking.getStatsWanted().isEmpty() && asking.getStatsUnknown().isEmpty()) {
+      return;
+    }
     long epoch = Epochs.at(clusterTimeMs());
     BitSet wanted = SwitchSets.read(asking.getStatsWanted());
     wanted.and(switchesAt(self));

@@ -169,6 +169,10 @@ public final class ReportNode {
 
   /** Call every {@link #TICK_MS}. A node that has not caught up only stores frames. */
   public void tick() {
+    // Unless somebody is waiting for it, all of this is done only as often as the mesh needs.
+    if (!mesh.isDue() && !watermark.isClosing(time.nowMs()) && !ingest.isDeliveringPlan()) {
+      return;
+    }
     long now = clock.monotonicMs();
     // In this order, so that a node that has caught up greets others with its cluster.
     boolean caughtUp = log.caughtUp();
@@ -327,7 +331,7 @@ public final class ReportNode {
     ingest.describe(heartbeat);
 
     heartbeat.setFirstNeededEpoch(watermark.firstNeededEpoch());
-    heartbeat.setProgress(tuner.ownSums(Epochs.at(now))).addAllLateProgress(tuner.takeLateSums());
+    heartbeat.setProgress(tuner.ownSumsOfLastTuning()).addAllLateProgress(tuner.takeLateSums());
     List<StatsMessage> batch =
         newStats.take(
             mesh.statsBytesPerSecond() * GOSSIP_MS / 1_000,

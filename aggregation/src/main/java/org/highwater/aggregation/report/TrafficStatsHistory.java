@@ -75,9 +75,13 @@ final class TrafficStatsHistory {
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
   private Set<BigInteger> revokedSerials = Set.of();
 
+  /** Null until the catalog is known. */
+  private @Nullable DeviceSet welcome;
+
   void add(StatsMessage sent) {
     StatsMessage stats = printable(sent);
-    if (isRevoked(stats.getCertificateSerial())) {
+    if (isRevoked(stats.getCertificateSerial())
+        || (welcome != null && !welcome.contains(stats.getDevice()))) {
       return;
     }
     if (!stats.getForecast()) {
@@ -137,6 +141,10 @@ final class TrafficStatsHistory {
 
   /** Forgets what switches have said that are retired, or whose certificates are revoked. */
   void keepOnly(DeviceSet enrolled, Set<BigInteger> revoked) {
+    if (enrolled.equals(welcome) && revoked.equals(revokedSerials)) {
+      return;
+    }
+    welcome = enrolled;
     revokedSerials = revoked;
     bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
     clockOffsetsMs.keySet().removeIf(device -> !enrolled.contains(device));

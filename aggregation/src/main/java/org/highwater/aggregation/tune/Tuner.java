@@ -73,6 +73,7 @@ public final class Tuner {
   private volatile Map<Integer, String> implausible = Map.of();
   private EpochProgress fleet = new EpochProgress();
   private EpochProgress lastEpoch = fleet;
+  private Progress ownAtTuning = Progress.getDefaultInstance();
   private long epoch;
 
   /** Other measurements are ignored, or one switch could swell what every switch is sent. */
@@ -224,6 +225,11 @@ public final class Tuner {
     return own.build();
   }
 
+  /** The {@link #ownSums} that went into the last {@link #tuning}. */
+  public Progress ownSumsOfLastTuning() {
+    return ownAtTuning;
+  }
+
   /** What switches should be told now. */
   public Tuning tuning(long unixMs) {
     if (Epochs.at(unixMs) != epoch) {
@@ -233,6 +239,7 @@ public final class Tuner {
       lastEpoch = fleet;
     }
     List<Progress> coordinators = toldOf(epoch);
+    ownAtTuning = coordinators.get(0);
     fleet = EpochProgress.of(coordinators);
     Map<Integer, String> named = new TreeMap<>(coordinators.get(0).getImplausibleMap());
     Map<String, Progress> peers = new HashMap<>(at(epoch - 1).peers);
