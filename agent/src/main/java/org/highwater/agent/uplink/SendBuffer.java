@@ -218,12 +218,15 @@ final class SendBuffer {
     }
   }
 
-  /** Whether that coordinator has every frame that has been sent, of the epochs that it needs. */
+  /**
+   * Whether that coordinator has every frame that has been sent, of the epochs that it needs. It
+   * may lack one of the open epoch, since a busy switch nearly always has a frame on its way.
+   */
   boolean isAllHeldBy(Downstream probeAnswer) {
     for (Held held : epochs.values()) {
       BitSet lacking = (BitSet) held.sent.clone();
       lacking.andNot(held.unneededBy(probeAnswer));
-      if (!lacking.isEmpty()
+      if (lacking.cardinality() > (held.sealed ? 0 : 1)
           && !isFinalized(held, probeAnswer)
           && !(held.answered && held.heldWhole)) {
         return false;
