@@ -165,7 +165,7 @@ final class PairPackWriter {
       }
       ends[first] = (char) end;
       // With the commonest first, a key's first symbol is easier to predict.
-      long rarity = PairPack.MAX_REPORTS - parts[measurements[first] & INDEX].reports;
+      long rarity = (long) PairPack.MAX_REPORTS - parts[measurements[first] & INDEX].reports;
       grouped[count++] = (rarity << Integer.SIZE | hash >>> Integer.SIZE) << INDEX_BITS | first;
     }
     Arrays.sort(grouped, 0, count);
