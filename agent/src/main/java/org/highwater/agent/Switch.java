@@ -296,7 +296,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         Epochs.startMs(epoch)
             + Math.min(meter.dueMs(), reportSchedule.nextDueWhenLightMs() + pollSchedule.jitterMs);
     restUntilMs = restMs == 0 ? 0 : Math.min(now + restMs, dueMs);
-    return waiting
+    // A listener's buffer holds seconds of records, and hundreds of listeners may share a core.
+    return waiting && source.holding().limitBytes() == 0
         ? pollSchedule.soonestMs(meter.records())
         : pollSchedule.pauseMs(meter.records(), closeMs - now);
   }

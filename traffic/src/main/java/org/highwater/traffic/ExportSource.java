@@ -104,9 +104,10 @@ final class ExportSource implements RecordSource {
   @Override
   public InputQuality quality(long epoch) {
     lastEpoch = epoch;
+    boolean complete = collector.isComplete(epoch);
     return new InputQuality(
-        collector.isComplete(epoch),
-        collector.sampling(epoch),
+        complete,
+        complete ? collector.sampling(epoch) : withoutLosses(collector.sampling(epoch)),
         collector.unknownFields(epoch),
         collector.countedLoss(epoch));
   }
@@ -118,7 +119,14 @@ final class ExportSource implements RecordSource {
 
   @Override
   public InputSampling recentSampling() {
-    return collector.sampling(Epochs.at(collector.completeUntilMs()));
+    return withoutLosses(collector.sampling(Epochs.at(collector.completeUntilMs())));
+  }
+
+  /** Losses that are in no answer must not make admission refuse the whole fleet's queries. */
+  private static InputSampling withoutLosses(InputSampling sampling) {
+    return sampling.lostPackets() == 0
+        ? sampling
+        : new InputSampling(sampling.rate(), sampling.largestPacketBytes(), 0, 0);
   }
 
   @Override

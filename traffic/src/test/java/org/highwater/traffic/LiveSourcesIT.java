@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -273,6 +274,22 @@ class LiveSourcesIT {
         assertThat(first.counters()).doesNotContainKey("datagrams_not_allowed");
         assertThat(second.counters()).containsEntry("datagrams_not_allowed", 1L);
       }
+    }
+  }
+
+  @Test
+  void theLossesOfAnEpochThatIsMissingAreNotPassedOnToAdmission() throws Exception {
+    nowMs = 1_000;
+    try (ExportSource source = listenTo(new Sources(Clock.of(() -> nowMs)), "127.0.0.1");
+        DatagramSocket agent = new DatagramSocket()) {
+      agent.connect(InetAddress.getLoopbackAddress(), ((UdpListener) source.feed()).port());
+      for (int sequence : new int[] {0, 500}) {
+        byte[] datagram = Sflow.datagram(sequence, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4));
+        agent.send(new DatagramPacket(datagram, datagram.length));
+      }
+      readUntil(source, () -> source.counters().containsKey("samples_lost"));
+      assertThat(source.quality(0))
+          .isEqualTo(new InputQuality(false, new InputSampling(100, 1_500, 0, 0)));
     }
   }
 
