@@ -53,6 +53,7 @@ final class Assembler {
 
     final ErrorSummary declared = new ErrorSummary();
     long words;
+    double unsampledPairs;
   }
 
   /** Queries with the same measurement and contributors share a scan. */
@@ -145,6 +146,7 @@ final class Assembler {
           total.sets.add(each.getContributors());
           total.declared.add(ErrorSummary.parse(each.getDeclared()));
           total.words += each.getWords();
+          total.unsampledPairs += each.getUnsampledPairs();
         }
       }
     }
@@ -192,7 +194,7 @@ final class Assembler {
       Scan.Builder scan = planned.get(i);
       Total total = totals.get(i);
       int partitions = partitionsFor(total.words);
-      double mass = (double) total.declared.mass() / partitions;
+      double mass = total.declared.countedMass(total.unsampledPairs) / partitions;
       request.addScans(
           scan.setPartitions(partitions)
               .setFirstShard(nextShard)

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.merge;
 
 import com.google.protobuf.ByteString;
+import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.bound.SumNoise;
 import org.highwater.wire.codec.ByteSink;
@@ -118,6 +119,18 @@ public final class ErrorSummary {
   /** The matching bytes or packets, or for a distinct count the pairs reported. */
   public long mass() {
     return mass;
+  }
+
+  /**
+   * About how much of that a merge counts. In a storm most pairs are sent before the cut has
+   * fallen.
+   *
+   * @param unsampledPairs how many pairs there would have been at level 0
+   */
+  double countedMass(double unsampledPairs) {
+    return level == 0
+        ? (double) mass
+        : Math.min((double) mass, unsampledPairs * PairSampling.keptPart(level));
   }
 
   /** The largest part of the {@link #mass} that one switch declared. */

@@ -79,6 +79,11 @@ final class RowScan {
     return rows.words();
   }
 
+  /** Of a distinct count, about how many pairs it would have had at level 0. */
+  double unsampledPairs() {
+    return rows.declared().unsampledPairs();
+  }
+
   Senders senders() {
     return senders;
   }

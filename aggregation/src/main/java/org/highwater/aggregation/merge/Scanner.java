@@ -145,7 +145,8 @@ final class Scanner {
                         .setQuery(query.number())
                         .setContributors(set)
                         .setDeclared(rows.declared().toBytes())
-                        .setWords(rows.words()));
+                        .setWords(rows.words())
+                        .setUnsampledPairs(rows.unsampledPairs()));
               }
             });
     return message;

@@ -259,7 +259,7 @@ public final class SoloMerge {
             .setLevel(declared.level())
             .setCutoff(cutoff)
             .setPartitions(1)
-            .setBuckets(Sketch.sizeFor((double) declared.mass(), cutoff, words))
+            .setBuckets(Sketch.sizeFor(declared.countedMass(rows.unsampledPairs()), cutoff, words))
             .build();
     Function<ByteString, Outcome> answer =
         totals -> {

@@ -9,6 +9,9 @@ package org.highwater.aggregation.rows;
  * @param count of buckets in the partition, a power of two
  */
 public record Buckets(int partition, int partitions, int count) {
+  /** All keys, as one bucket. */
+  static final Buckets ALL = new Buckets(0, 1, 1);
+
   /** Of a key of this partition. */
   public int of(int position) {
     return (position >>> widthBits()) & (count - 1);

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.rows;
 
+import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
 
@@ -8,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * the {@link Summary} of its last block. Safe for any thread.
  *
  * <pre>
- * one word     the sender, 1 bit if a summary follows, the level and start level, and the two threshold codes
+ * one word     the sender, 1 bit if a summary follows, the level and start level, and the two
+ *              threshold codes, or else the number of pairs
  * [3 words]    mass, slack and variance
  * </pre>
  */
@@ -21,6 +23,7 @@ public final class DeclaredErrors {
   private static final int LEVEL_MASK = (1 << 11) - 1;
   private static final int RECORD_CODE_SHIFT = 48;
   private static final int EVICTION_CODE_SHIFT = 56;
+  private static final int PAIRS_SHIFT = 37;
   private static final int BATCH_WORDS = 512;
 
   /** Takes declarations. */
@@ -29,13 +32,19 @@ public final class DeclaredErrors {
   }
 
   private final Lane lane;
-  private int highestLevel;
+  private volatile int highestLevel;
+  private double unsampledPairs;
 
   DeclaredErrors(Pages pages) {
     lane = new Lane(pages, 1);
   }
 
-  /** Returns how many words it took. */
+  /** The one word that declares so many pairs of a pack. */
+  static long ofPack(int sender, int level, int pairs) {
+    return sender | (long) level << LEVEL_SHIFT | (long) pairs << PAIRS_SHIFT;
+  }
+
+  /** Writes a block's declaration, and returns how many words it took. */
   static int write(long[] words, int at, int sender, int level, @Nullable Summary summary) {
     words[at] = sender | (long) level << LEVEL_SHIFT;
     if (summary == null) {
@@ -62,15 +71,27 @@ public final class DeclaredErrors {
 
   /** Adds what {@link #write} wrote. Returns false if the pool has no room. */
   synchronized boolean append(long[] words, int length) {
+    int highest = highestLevel;
     for (int at = 0; at < length; at += lengthOf(words[at])) {
-      highestLevel = Math.max(highestLevel, levelOf(words[at]));
+      highest = Math.max(highest, levelOf(words[at]));
+      if ((words[at] & HAS_SUMMARY) == 0) {
+        unsampledPairs +=
+            (double) (words[at] >>> PAIRS_SHIFT)
+                / PairSampling.COMPACT.probability(levelOf(words[at]));
+      }
     }
+    highestLevel = highest;
     return lane.append(words, 0, length);
   }
 
   /** Of any sender so far. */
-  synchronized int highestLevel() {
+  int highestLevel() {
     return highestLevel;
+  }
+
+  /** About how many pairs all senders so far would have sent at level 0. */
+  public synchronized double unsampledPairs() {
+    return unsampledPairs;
   }
 
   public synchronized void read(Reader reader) {

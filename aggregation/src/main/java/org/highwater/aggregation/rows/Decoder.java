@@ -42,6 +42,9 @@ public final class Decoder {
 
   private static final int SORT_AGAIN_MS = 400;
 
+  /** Finding what to sort takes a look at every partition, which is too much for each tick. */
+  private static final int SORT_EVERY_MS = 100;
+
   /** Tasks in the pool for each worker, so that none idles while the owning thread is busy. */
   private static final int TASKS_PER_WORKER = 3;
 
@@ -67,6 +70,7 @@ public final class Decoder {
 
   private Runnable onProgress = () -> {};
   private int tasksRunning;
+  private int sortsRunning;
 
   /** Those of them that are for older epochs. They may be held back, and must not be waited for. */
   private int olderTasksRunning;
@@ -135,10 +139,14 @@ public final class Decoder {
     for (EpochReports held : store.epochs().subMap(current - 1, true, current, true).values()) {
       EpochRows rows = rowsOf(held, plan);
       rows.queueOwnFrames();
-      if (isTimeToSort(now - Epochs.closeMs(held.epoch()))
+      if (!isTimeToSort(now - Epochs.closeMs(held.epoch()))) {
+        rows.nextSortMs = now;
+      } else if (now >= rows.nextSortMs
+          && sortsRunning == 0
           && rows.queuedBytes() < FULL_BATCH_BYTES
           && awaitsReports.test(held.epoch())) {
-        sort(rows, now);
+        rows.nextSortMs = now + SORT_EVERY_MS;
+        sort(rows);
       }
     }
     free(current, awaitsReports);
@@ -150,8 +158,10 @@ public final class Decoder {
         || (sinceCloseMs >= -SORT_AHEAD_MS && sinceCloseMs < -SORT_UNTIL_MS);
   }
 
-  private void sort(EpochRows rows, long now) {
+  private void sort(EpochRows rows) {
+
     for (Runnable task : rows.takeSortTasks()) {
+      sortsRunning++;
       rows.retain();
       workers.submit(
           Workers.Priority.OPEN_EPOCH,
@@ -160,7 +170,10 @@ public final class Decoder {
             task.run();
             return true;
           },
-          _ -> rows.release());
+          _ -> {
+            sortsRunning--;
+            rows.release();
+          });
     }
   }
 

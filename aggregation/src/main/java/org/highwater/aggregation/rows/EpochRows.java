@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * decoded into it at most once. Used by one thread, which runs {@link Task}s on others.
  */
 public final class EpochRows {
-  /** Sorting fewer new words than this would cost a partition more than it spares a merge. */
-  private static final int MIN_SORTED_WORDS = 1 << 9;
 
   /** A task sorts about so many words, which takes a millisecond or two. */
   private static final int SORT_TASK_WORDS = 1 << 18;
@@ -99,12 +97,13 @@ public final class EpochRows {
   /** When the decoder last started a task, by the cluster's clock. */
   long lastTaskMs;
 
+  /** When it may next look for rows to sort. */
+  long nextSortMs;
+
   private boolean awaited;
   private long queuedBytes;
   private int framesQueued;
   private int senders;
-  private long decodedReports;
-  private long sortedReports;
 
   /** How many merges have acquired it. Sorting gives way to them. */
   private final AtomicInteger merges = new AtomicInteger();
@@ -225,7 +224,7 @@ public final class EpochRows {
       done.tasksRunning--;
       done.reports += input.reports;
       done.lostForLackOfRoom |= !kept;
-      decodedReports += input.reports;
+
       if (input.damaged && !input.from.isDamaged()) {
         reports.markDamaged(input.from);
         damaged++;
@@ -236,26 +235,24 @@ public final class EpochRows {
   }
 
   /**
-   * Returns tasks that sort the rows which are new, if those are at least a fifth of all and no
-   * merge is under way. Once a merge has begun, the tasks do nothing: it reads unsorted rows in
-   * less time.
+   * Returns tasks that sort the rows which are new, unless a merge is under way. Once a merge has
+   * begun, the tasks do nothing: it reads unsorted rows in less time.
    */
   List<Runnable> takeSortTasks() {
-    if (merges.get() > 0 || 5 * (decodedReports - sortedReports) <= decodedReports) {
+    if (merges.get() > 0) {
       return List.of();
     }
-    sortedReports = decodedReports;
     List<List<Partition>> tasks = new ArrayList<>();
     long inTask = SORT_TASK_WORDS;
     for (MeasurementRows measurement : measurements) {
-      for (Partition partition : measurement.partitionsOf(new Buckets(0, 1, 1))) {
-        if (partition.unsortedWords() >= MIN_SORTED_WORDS) {
+      for (Partition partition : measurement.partitionsOf(Buckets.ALL)) {
+        if (partition.isWorthSorting()) {
           if (inTask >= SORT_TASK_WORDS) {
             tasks.add(new ArrayList<>());
             inTask = 0;
           }
           tasks.getLast().add(partition);
-          inTask += partition.unsortedWords();
+          inTask += partition.wordsIn(Buckets.ALL);
         }
       }
     }

@@ -112,8 +112,7 @@ public final class MeasurementRows {
    */
   public void sketch(
       Buckets wanted, int level, long mass, BucketTotals.Sink totals, RowReader reader) {
-    double sortedMass =
-        partitionsOf(new Buckets(0, 1, 1)).stream().mapToDouble(Partition::sortedMass).sum();
+    double sortedMass = partitionsOf(Buckets.ALL).stream().mapToDouble(Partition::sortedMass).sum();
     boolean swollen = sortedMass > MAX_EXCESS * mass;
     partitionsOf(wanted)
         .forEach(each -> each.sketch(wanted, level, swollen ? null : totals, reader));

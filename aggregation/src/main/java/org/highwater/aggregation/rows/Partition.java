@@ -23,6 +23,15 @@ final class Partition {
   /** Totals that were counted so many sampling levels too low are too high by two fifths. */
   private static final int STALE_LEVELS = PairSampling.LEVELS_PER_HALVING / 2;
 
+  /** Sorting fewer new words than this would cost more than it spares a merge. */
+  private static final int MIN_SORTED_WORDS = 1 << 9;
+
+  /**
+   * Each run costs a count a cache miss for every candidate, so a new one has at least this part of
+   * the rest.
+   */
+  private static final int RUN_DIVISOR = 8;
+
   private final MeasurementRows owner;
   private final Buckets range;
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -30,7 +39,7 @@ final class Partition {
   private final List<SortedLane> lanes = new ArrayList<>();
 
   /** Of the sorted rows; null if there are none. */
-  private @Nullable BucketTotals totals;
+  private volatile @Nullable BucketTotals totals;
 
   private volatile double sortedMass;
   private final AtomicLong words = new AtomicLong();
@@ -72,14 +81,24 @@ final class Partition {
     return sortedMass;
   }
 
+  boolean isWorthSorting() {
+    return unsortedWords() >= Math.max(MIN_SORTED_WORDS, sortedWords / RUN_DIVISOR) || isStale();
+  }
+
+  /** Whether the sampling level has risen so far that its totals should be counted anew. */
+  private boolean isStale() {
+    BucketTotals counted = totals;
+    return counted != null && owner.level() - counted.level > STALE_LEVELS / 2;
+  }
+
   void sort() {
-    if (unsortedWords() > 0) {
+    if (unsortedWords() > 0 || isStale()) {
       locked(lock.writeLock(), this::sortLocked);
     }
   }
 
   private void sortLocked() {
-    if (unsortedWords() == 0) {
+    if (unsortedWords() == 0 && !isStale()) {
       return;
     }
     long fine =
@@ -88,9 +107,7 @@ final class Partition {
             HashSort.MAX_WORDS / ROWS_PER_TOTAL);
     Buckets buckets = range.withCount(Integer.highestOneBit((int) Math.max(1, 2 * fine - 1)));
     int level = owner.level();
-    if (totals == null
-        || level - totals.level > STALE_LEVELS / 2
-        || buckets.count() > 2 * totals.buckets.count()) {
+    if (totals == null || isStale() || buckets.count() > 2 * totals.buckets.count()) {
       totals = new BucketTotals(buckets, owner.seed, owner.sampling, level);
       for (SortedLane lane : lanes) {
         lane.readSorted(range, totals.reader());

@@ -107,7 +107,10 @@ final class RowWriter {
               : addLikePairs(index, schema.format(index, format.widerShape()), pairs, pair, end);
       words += (long) format.stride * (pair - first);
     }
-    declare(index, pairs.level(place), null);
+    RowBuffer declared = bufferWithRoom(index, DECLARATIONS);
+    declared.reserve(1)[declared.size++] =
+        DeclaredErrors.ofPack(sender, pairs.level(place), end - pairs.first(place));
+    words++;
     return end - pairs.first(place);
   }
 
