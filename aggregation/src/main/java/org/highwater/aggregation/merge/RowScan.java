@@ -42,9 +42,6 @@ final class RowScan {
   private final KeyLayout layout;
   private final Senders senders;
 
-  /** Picks partitions and buckets. Switches can know it. */
-  private final long bucketSeed;
-
   /** Picks the cells of tables, in which chosen collisions would take quadratic time. */
   private final long secretSeed;
 
@@ -58,7 +55,7 @@ final class RowScan {
     Schema schema = epoch.schema();
     rows = epoch.of(measurement);
     layout = schema.layout(schema.indexOf(measurement.id()));
-    bucketSeed = schema.partitioner().seed();
+
     sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
     this.senders = senders;
     this.secretSeed = secretSeed;
@@ -109,7 +106,7 @@ final class RowScan {
         scan.getLevel(),
         declared.mass(),
         (bucket, total) -> sketch.add(bucket, sketch.fractionOf(total)),
-        new RowReader(bucketSeed) {
+        new RowReader(rows, scan.getLevel()) {
           @Override
           protected void read(RowFormat format, long[] words, int[] positions, int count) {
             for (int row = 0, at = 0; row < count; row++, at += format.stride) {
@@ -136,14 +133,17 @@ final class RowScan {
         sampling == null
             ? 1
             : Math.clamp(
-                Math.ceilDiv(rows.wordsOf(buckets), CouponSets.TASK_COUPONS), 1, MAX_PIECES);
+                Math.ceilDiv(
+                    (long) (rows.wordsOf(buckets) * rows.partBelow(scan.getLevel())),
+                    CouponSets.TASK_COUPONS),
+                1,
+                MAX_PIECES);
     List<Supplier<List<ByteString>>> pieces = new ArrayList<>();
     for (int each = 0; each < count; each++) {
       int piece = each;
       pieces.add(
           () -> {
-            Counter counter =
-                new Counter(buckets, candidates, cutOf(scan), senders.share(piece, count));
+            Counter counter = new Counter(buckets, candidates, scan, senders.share(piece, count));
             rows.readBuckets(buckets, chosen, counter);
             return counter.write().sinks.stream().map(ByteSink::toByteString).toList();
           });
@@ -164,11 +164,11 @@ final class RowScan {
     private final long cut;
     private final Senders counted;
 
-    Counter(Buckets buckets, long[] candidates, long cut, Senders counted) {
-      super(bucketSeed);
+    Counter(Buckets buckets, long[] candidates, Scan scan, Senders counted) {
+      super(rows, scan.getLevel());
       this.buckets = buckets;
       this.candidates = candidates;
-      this.cut = cut;
+      cut = cutOf(scan);
       this.counted = counted;
     }
 

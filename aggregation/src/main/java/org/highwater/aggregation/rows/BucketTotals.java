@@ -1,7 +1,5 @@
 package org.highwater.aggregation.rows;
 
-import org.highwater.core.bound.PairSampling;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One row of a count-min sketch of a partition's sorted rows, filled before the merge has a cutoff
@@ -23,16 +21,16 @@ public final class BucketTotals {
   final int level;
 
   private final long[] totals;
-  private final long seed;
+  private final MeasurementRows of;
 
   /** Coupons below this count; 0 for a sum. */
   private final long cut;
 
-  BucketTotals(Buckets buckets, long seed, @Nullable PairSampling sampling, int level) {
+  BucketTotals(Buckets buckets, MeasurementRows of, int level) {
     this.buckets = buckets;
-    this.seed = seed;
+    this.of = of;
     this.level = level;
-    cut = sampling == null ? 0 : sampling.cut(level);
+    cut = of.sampling == null ? 0 : of.sampling.cut(level);
     totals = new long[buckets.count()];
   }
 
@@ -51,7 +49,7 @@ public final class BucketTotals {
 
   /** Adds the rows that it is handed. */
   RowReader reader() {
-    return new RowReader(seed) {
+    return new RowReader(of, level) {
       @Override
       protected void read(RowFormat format, long[] words, int[] positions, int rows) {
         add(format, words, positions, rows);

@@ -88,6 +88,22 @@ public final class MeasurementRows {
     return declared.highestLevel();
   }
 
+  /** About what part of its rows is below the level's cut. */
+  public double partBelow(int level) {
+    return sampling == null
+        ? 1
+        : Math.min(
+            1, declared.unsampledPairs() * sampling.probability(level) / Math.max(1, rows()));
+  }
+
+  /**
+   * The level's cut if most rows are above it, as in a storm. Otherwise setting them aside costs
+   * more than it saves.
+   */
+  long sheddingCut(int level) {
+    return sampling != null && partBelow(level) < 0.5 ? sampling.cut(level) : Long.MAX_VALUE;
+  }
+
   /** Those that share any key with this one of a merge. */
   List<Partition> partitionsOf(Buckets wanted) {
     List<Partition> found = new ArrayList<>();

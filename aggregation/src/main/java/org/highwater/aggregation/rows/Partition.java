@@ -41,6 +41,12 @@ final class Partition {
   /** Of the sorted rows; null if there are none. */
   private volatile @Nullable BucketTotals totals;
 
+  /** The lowest level that a merge has read it at. No row below that cut may be set aside. */
+  private volatile int readLevel = PairSampling.MAX_LEVEL;
+
+  /** The highest level above whose cut rows have been set aside. */
+  private int shedLevel;
+
   private volatile double sortedMass;
   private final AtomicLong words = new AtomicLong();
   private volatile long sortedWords;
@@ -85,10 +91,14 @@ final class Partition {
     return unsortedWords() >= Math.max(MIN_SORTED_WORDS, sortedWords / RUN_DIVISOR) || isStale();
   }
 
+  private int level() {
+    return Math.min(owner.level(), readLevel);
+  }
+
   /** Whether the sampling level has risen so far that its totals should be counted anew. */
   private boolean isStale() {
     BucketTotals counted = totals;
-    return counted != null && owner.level() - counted.level > STALE_LEVELS / 2;
+    return counted != null && level() - counted.level > STALE_LEVELS / 2;
   }
 
   void sort() {
@@ -106,24 +116,44 @@ final class Partition {
             owner.rows() / ROWS_PER_TOTAL / range.partitions(),
             HashSort.MAX_WORDS / ROWS_PER_TOTAL);
     Buckets buckets = range.withCount(Integer.highestOneBit((int) Math.max(1, 2 * fine - 1)));
-    int level = owner.level();
+    int level = level();
     if (totals == null || isStale() || buckets.count() > 2 * totals.buckets.count()) {
-      totals = new BucketTotals(buckets, owner.seed, owner.sampling, level);
+      totals = new BucketTotals(buckets, owner, level);
       for (SortedLane lane : lanes) {
         lane.readSorted(range, totals.reader());
       }
     }
+    long cut = owner.sheddingCut(level);
+    shedLevel = cut == Long.MAX_VALUE ? shedLevel : Math.max(shedLevel, level);
     for (SortedLane lane : lanes) {
-      lane.sort(owner.seed, totals);
+      lane.sort(owner.seed, cut, totals);
     }
     sortedMass = totals.mass();
     sortedWords = words.get();
   }
 
   /**
+   * If the merge leaves out the switch that raised the level, it needs rows that were set aside.
+   */
+  private void keepRowsOf(int level) {
+    readLevel = Math.min(readLevel, level);
+    if (shedLevel > level) {
+      lanes.forEach(SortedLane::unsort);
+      totals = null;
+      shedLevel = 0;
+      sortedWords = 0;
+      // At once, since a merge with narrower partitions may be relying on sorted rows.
+      sortLocked();
+    }
+  }
+
+  /**
    * @param ahead takes the totals in place of the sorted rows, if they suit; null if they do not
    */
   void sketch(Buckets wanted, int level, BucketTotals.@Nullable Sink ahead, RowReader reader) {
+    if (level < readLevel) {
+      locked(lock.writeLock(), () -> keepRowsOf(level));
+    }
     read(
         wanted,
         reader,

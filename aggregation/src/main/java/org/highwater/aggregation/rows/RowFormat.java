@@ -107,6 +107,39 @@ public final class RowFormat {
         : KeyHash.of(seed, words, at, keyWords);
   }
 
+  /**
+   * Moves the rows whose values are below the cut to the front, and returns their length in words.
+   * The others are kept, behind them.
+   */
+  int moveToFront(long[] words, int length, long cut) {
+    if (cut > valueMask) {
+      return length;
+    }
+    int front = 0;
+    // As a rule all are below the cut, or hardly any.
+    while (front < length && value(words, front) < cut) {
+      front += stride;
+    }
+    for (int at = nextBelow(words, front, length, cut);
+        at < length;
+        at = nextBelow(words, at + stride, length, cut)) {
+      for (int word = 0; word < stride; word++) {
+        long other = words[front];
+        words[front++] = words[at + word];
+        words[at + word] = other;
+      }
+    }
+    return front;
+  }
+
+  private int nextBelow(long[] words, int from, int length, long cut) {
+    int at = from;
+    while (at < length && value(words, at) >= cut) {
+      at += stride;
+    }
+    return at;
+  }
+
   public long value(long[] words, int at) {
     return (words[at + valueAt] >>> valueShift) & valueMask;
   }

@@ -19,13 +19,15 @@ public abstract class RowReader {
 
   private final Scratch scratch = SCRATCH.get();
   private final long seed;
+  private final long cut;
   private int size;
 
   /**
-   * @param seed that of the {@link Partitioner}
+   * @param level of a distinct count. Rows above its cut may be left out
    */
-  protected RowReader(long seed) {
-    this.seed = seed;
+  protected RowReader(MeasurementRows of, int level) {
+    seed = of.seed;
+    cut = of.sheddingCut(level);
   }
 
   /**
@@ -49,6 +51,7 @@ public abstract class RowReader {
   }
 
   final void flush(RowFormat format) {
+    size = format.moveToFront(scratch.words, size, cut);
     if (size > 0) {
       scratch.hasher.find(format, seed, scratch.words, size / format.stride, scratch.positions);
       read(format, scratch.words, scratch.positions, size / format.stride);

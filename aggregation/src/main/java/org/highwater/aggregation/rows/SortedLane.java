@@ -33,27 +33,39 @@ final class SortedLane {
     return lane.append(rows, from, length);
   }
 
-  /** Sorts the new rows where they lie, and adds them to the totals. */
-  void sort(long seed, BucketTotals totals) {
+  /**
+   * Sorts the new rows where they lie, and adds them to the totals.
+   *
+   * @param cut rows from this value up are set aside, and are not read until after {@link #unsort}
+   */
+  void sort(long seed, long cut, BucketTotals totals) {
     HashSort sorter = HashSort.ofThread();
     while (sortedWords < lane.words()) {
       int length =
           Math.min(
               lane.words() - sortedWords, HashSort.MAX_WORDS - HashSort.MAX_WORDS % format.stride);
+      lane.read(sortedWords, sorter.input, 0, length);
+      int kept = format.moveToFront(sorter.input, length, cut);
       // No entry may span two partitions of any merge.
       int fewest = Partitioner.MAX_PARTITIONS / totals.buckets.partitions();
       Buckets buckets =
           totals.buckets.withCount(
-              Math.max(fewest, Integer.highestOneBit(2 * length / WORDS_PER_ENTRY)));
-      lane.read(sortedWords, sorter.input, 0, length);
+              Math.max(fewest, Integer.highestOneBit(2 * kept / WORDS_PER_ENTRY)));
+
       runs.add(
           new Run(
               sortedWords,
               buckets,
-              sorter.sort(format, seed, sorter.input, length, buckets, totals)));
-      lane.write(sortedWords, sorter.output, 0, length);
+              sorter.sort(format, seed, sorter.input, kept, buckets, totals)));
+      lane.write(sortedWords, sorter.output, 0, kept);
+      lane.write(sortedWords + kept, sorter.input, kept, length - kept);
       sortedWords += length;
     }
+  }
+
+  void unsort() {
+    runs.clear();
+    sortedWords = 0;
   }
 
   void readUnsorted(RowReader reader) {

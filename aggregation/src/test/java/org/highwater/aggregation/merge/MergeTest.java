@@ -99,10 +99,12 @@ class MergeTest {
   }
 
   /** With enough rows for three generations of partitions. One sorted switch may be left out. */
-  @Property(tries = 6)
+  @Property(tries = 8)
   void sortingAheadChangesNoAnswer(@ForAll long seed) {
     Random random = new Random(seed);
-    boolean distinct = random.nextBoolean();
+    boolean distinct = random.nextInt(4) > 0;
+    // With the larger step most rows end up above the cut.
+    int step = random.nextBoolean() ? 2 : 20;
     Epoch epoch =
         new Epoch(
             random.nextBoolean() ? SOURCE : BOTH,
@@ -119,7 +121,7 @@ class MergeTest {
             ForkJoinPool.commonPool(),
             4);
     for (int device = 0; device < SWITCHES; device++) {
-      epoch.report(merge, device, 20_000, 200 + 4 * random.nextInt(device + 1), 1);
+      epoch.report(merge, device, 20_000, 200 + step * random.nextInt(device + 1), 1);
       if (random.nextInt(3) == 0) {
         merge.sortAhead();
       }
