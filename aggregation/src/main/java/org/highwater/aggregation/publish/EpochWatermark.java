@@ -20,7 +20,7 @@ import org.highwater.wire.message.Downstream;
  * <p>{@link #windowStart} is a low watermark with allowed lateness: a report for an earlier epoch
  * is of no use, and a late one for a later epoch can go into a revision. Switches keep their frames
  * for resending, and {@link #describe} is the acknowledgement that lets them stop. "Revisions" in
- * docs/protocol.md has the rules.
+ * docs/merge.md has the rules.
  */
 public final class EpochWatermark {
   /** A switch is told about this many epochs, in the bits of one word. */

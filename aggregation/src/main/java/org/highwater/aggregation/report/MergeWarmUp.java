@@ -43,6 +43,14 @@ public final class MergeWarmUp {
   private static final long EPOCH = 1_000;
   private static final int SWITCHES = 48;
 
+  /**
+   * Of switches. The last is in a storm, and takes part in every second epoch. A branch that the
+   * compiler has never seen taken would send a real storm's first epoch back to the interpreter.
+   */
+  private static final int KINDS = 4;
+
+  private static final int STORM_LEVEL = 3 * PairSampling.LEVELS_PER_HALVING;
+
   /** Together these have every shape of row, and every kind of bound. */
   private static final List<String> QUERIES =
       List.of(
@@ -79,15 +87,23 @@ public final class MergeWarmUp {
     // A few switches' frames stand for all, since making them is not what needs to be warm.
     List<List<byte[]>> frames = new ArrayList<>();
     List<Answer> answers = List.of();
-    while (clock.monotonicMs() < endMs) {
-      if (frames.size() < 4) {
-        frames.add(synthetic.frames());
+    for (int round = 0; clock.monotonicMs() < endMs; round++) {
+      if (frames.size() < KINDS) {
+        frames.add(synthetic.frames(frames.size() == KINDS - 1 ? STORM_LEVEL : 0));
       }
       try (LocalMerge merge =
           new LocalMerge(EPOCH, catalog, 2, frames.size(), pool, workers, threads)) {
         for (int id = 0; id < SWITCHES; id++) {
           int device = id;
-          frames.get(id % frames.size()).forEach(frame -> merge.add(device, frame));
+          frames
+              .get(id % (round % 2 == 0 ? Math.min(frames.size(), KINDS - 1) : frames.size()))
+              .forEach(frame -> merge.add(device, frame));
+          if (id == SWITCHES * 7 / 8) {
+            merge.sortAhead();
+          }
+        }
+        if (round % 3 == 0) {
+          merge.merge(DeviceSet.parse("0-" + (round % 2 == 0 ? SWITCHES - 2 : KINDS - 2)));
         }
         answers = merge.merge();
         answers.forEach(AnswerJson::write);
@@ -97,7 +113,7 @@ public final class MergeWarmUp {
   }
 
   /** One switch's frames. Keys follow Zipf's law, and a tenth of them are IPv6. */
-  private List<byte[]> frames() {
+  private List<byte[]> frames(int lastLevel) {
     List<byte[]> frames = new ArrayList<>();
     FrameBuilder builder = new FrameBuilder((epoch, frame, last) -> frames.add(frame));
     builder.open(EPOCH);
@@ -109,9 +125,9 @@ public final class MergeWarmUp {
       long mass = slot < 0 ? addSums(block, new KeyLayout(query.query().key())) : pairs[slot];
       Summary summary =
           slot < 0
-              ? new Summary(mass, 9, 9, 0, 0)
+              ? new Summary(mass, 9, query.number() % 2 == 0 ? 9 : 0x1p54, 0, 0)
               : Summary.ofPairs(mass, 0, 0, query.measurement().lossyFilter());
-      builder.add(query.number(), block, slot < 0 ? 1 : 0, summary);
+      builder.add(query.number(), block, slot < 0 ? 1 : lastLevel, summary);
       total = Math.max(total, mass);
     }
     builder.seal(
@@ -123,7 +139,7 @@ public final class MergeWarmUp {
     long mass = 0;
     for (int i = 0; i < 100; i++) {
       long rank = rank();
-      long count = 1 + (long) random.nextInt(3) * random.nextInt(200);
+      long count = 1 + (long) random.nextInt(3) * random.nextInt(i % 16 == 0 ? 1 << 30 : 200);
       long header = Header.of(false, 0, (int) rank & 0xffff, 17, 0);
       if (rank % 10 == 0 && (layout.headerMask & Header.V6) != 0) {
         block.addV6(layout, rank << 32, 1, rank << 32, 1, header, count);
@@ -164,7 +180,8 @@ public final class MergeWarmUp {
     int[] pairs = new int[distinct.size()];
     for (int slot = 0; slot < distinct.size(); slot++) {
       KeyLayout layout = new KeyLayout(distinct.get(slot).query().key());
-      for (int i = 0; i < 400; i++) {
+      // The first count is large enough to be partitioned.
+      for (int i = 0; i < (slot == 0 ? 4_000 : 400); i++) {
         long rank = rank();
         long high = rank % 10 == 0 ? rank << 32 : 0;
         record.size = 0;
@@ -172,13 +189,13 @@ public final class MergeWarmUp {
         PairSampling sampling = slots.sampling(slot);
         packer.add(slot, layout, record, 0, sampling, sampling.coupon(random.nextLong()));
       }
+      packer.takeAll(
+          slots,
+          pack -> {
+            pack.addReportsTo(pairs);
+            builder.add(pack);
+          });
     }
-    packer.takeAll(
-        slots,
-        pack -> {
-          pack.addReportsTo(pairs);
-          builder.add(pack);
-        });
     return pairs;
   }
 

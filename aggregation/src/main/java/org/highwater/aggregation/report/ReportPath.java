@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class ReportPath implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReportPath.class);
 
-  /** Each keeps arrays for sorting coupons and for decoding, of about 28 MB together. */
+  /** Each keeps arrays for sorting coupons and for decoding, of up to 40 MB together. */
   private static final int MAX_WORKERS = 16;
 
   /** Who this coordinator is, where it listens, and where it saves reports. */

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.rows;
 
-
 /**
  * One row of a count-min sketch of a partition's sorted rows, filled before the merge has a cutoff
  * to scale it by. It has every sender's rows, so it bounds those of any set of contributors from

@@ -117,9 +117,9 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /**
    * One core's time to merge the rows of a byte of frames, when the coordinators also take in a
-   * storm on shared virtual processors: see journal/cutoff.md.
+   * storm on shared virtual processors: see journal/merge-ahead.md.
    */
-  private static final double LOADED_MERGE_NANOS_PER_BYTE = 30;
+  private static final double LOADED_MERGE_NANOS_PER_BYTE = 10;
 
   /**
    * A pair takes about 3 bytes of a frame and a sum 6 or more. An epoch of kestrel has 3 to 4 for
