@@ -139,7 +139,7 @@ final class FlowTimeouts {
 
   /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
-    long longestMs = settings.longestDelayMs() - Collector.MAX_SKEW_MS;
+    int longestMs = settings.longestDelayMs() - Collector.MAX_SKEW_MS;
     long neededMs = CollectorSettings.holdMs(statedHoldMs) - Collector.MAX_SKEW_MS;
     boolean canWait = statedHoldMs > 0 && statedHoldMs <= longestMs;
     return Math.max(shownHoldMs, canWait ? Math.min(longestMs, neededMs) : 0);

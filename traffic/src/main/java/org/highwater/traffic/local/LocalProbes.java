@@ -62,9 +62,11 @@ public final class LocalProbes {
       LocalProcess process, InetSocketAddress sender, Consumer<Counter> onLoss) {
     try {
       if (sendsFrom(process, sender) && watched.add(sender)) {
-        // pmacct exports from a child of the process that captures.
-        boolean isChild = process.read("comm").startsWith("pmacctd");
-        look(new Probe(isChild ? process.parent() : process, CardTotals::of), sender, onLoss);
+        look(new Probe(process, CardTotals::of), sender, onLoss);
+        // pmacct exports from a child of the process that captures, and either may be held up.
+        if (process.parent().read("comm").startsWith("pmacctd")) {
+          look(new Probe(process.parent(), CardTotals::of), sender, onLoss);
+        }
       }
     } catch (IOException e) {
       LOG.warn("cannot watch the probe that sends from {}: {}", sender, e.toString());
