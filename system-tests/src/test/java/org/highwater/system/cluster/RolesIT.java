@@ -77,7 +77,7 @@ class RolesIT {
   }
 
   @Test
-  void aKilledAggregatorCostsNoSwitch() throws Exception {
+  void aKilledAggregatorCostsNoSwitchAndWithNoneTheVotersStillAnswer() throws Exception {
     try (Cluster cluster = up(new Roles(3, 2, false));
         HighwaterClient client =
             HighwaterClient.connect(cluster.apis().subList(0, 3), cluster.token())) {
@@ -88,6 +88,11 @@ class RolesIT {
       awaitHomes(client, "coordinator-4");
 
       assertWholeRightAndOnTime(readers);
+
+      cluster.kill("coordinator-4");
+      Answer empty = readers.getFirst().answer(readers.getFirst().nextEpoch());
+      assertThat(empty.status()).isEqualTo(Answer.Status.NO_DATA);
+      assertThat(empty.late()).isFalse();
     }
   }
 
