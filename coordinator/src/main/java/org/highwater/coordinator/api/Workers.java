@@ -39,13 +39,7 @@ final class Workers implements AutoCloseable {
   private final int perToken;
   private final int perUnlimitedToken;
 
-  private Workers(
-      String name,
-      int priority,
-      int count,
-      int perToken,
-      int perUnlimitedToken,
-      Runnable inBacklog) {
+  private Workers(String name, int count, int perToken, int perUnlimitedToken, Runnable inBacklog) {
     this.inBacklog = inBacklog;
     this.perToken = perToken;
     this.perUnlimitedToken = perUnlimitedToken;
@@ -56,7 +50,7 @@ final class Workers implements AutoCloseable {
             1,
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory(name, true, priority),
+            new DefaultThreadFactory(name, true, Thread.NORM_PRIORITY + 2),
             new ThreadPoolExecutor.DiscardPolicy());
     threads.allowCoreThreadTimeOut(true);
   }
@@ -66,7 +60,7 @@ final class Workers implements AutoCloseable {
    * The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread.
    */
   static Workers general() {
-    return new Workers("api-worker", Thread.NORM_PRIORITY + 2, 64, 4, 64, () -> {});
+    return new Workers("api-worker", 64, 4, 64, () -> {});
   }
 
   /**
@@ -77,7 +71,7 @@ final class Workers implements AutoCloseable {
    * @param inBacklog runs before a task if others are waiting for a thread, and may block
    */
   static Workers forPlanning(Runnable inBacklog) {
-    return new Workers("api-planner", Thread.NORM_PRIORITY - 1, 8, 2, 6, inBacklog);
+    return new Workers("api-planner", 8, 2, 6, inBacklog);
   }
 
   /**

@@ -195,6 +195,13 @@ public record Backend(
   }
 
   /**
+   * As {@link #request}, even if the client has just given up. Its retry then finds the work done.
+   */
+  public Outcome requestAnyway(Call call, Command.Builder command) {
+    return sendAnyway(call, command, Caller.newBuilder());
+  }
+
+  /**
    * As {@link #request}, with a refusal thrown as a problem. All requests with one idempotency key
    * have the first one's outcome.
    */
@@ -265,9 +272,11 @@ public record Backend(
   }
 
   private Outcome send(Call call, Command.Builder command, Caller.Builder caller) {
-    if (!call.clientWaits().getAsBoolean()) {
-      throw new Problem(Problem.Kind.UNAVAILABLE, "the client has given up");
-    }
+    call.requireClient();
+    return sendAnyway(call, command, caller);
+  }
+
+  private Outcome sendAnyway(Call call, Command.Builder command, Caller.Builder caller) {
     caller.setToken(call.token().getId()).setAddress(call.address());
     return await(submitter.request(command, caller));
   }

@@ -40,6 +40,12 @@ public record Call(
     return key;
   }
 
+  public void requireClient() {
+    if (!clientWaits.getAsBoolean()) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "the client has given up");
+    }
+  }
+
   public Call withBody(byte[] other) {
     return new Call(token, address, path, parameters, headers, other, clientWaits);
   }

@@ -106,6 +106,7 @@ public final class Batch {
 
   /** Returns whether the log was asked. */
   private boolean decideSome() {
+    call.requireClient();
     requireNoOtherBatchWithTheKey();
     BatchDraft draft =
         backend
@@ -146,7 +147,7 @@ public final class Batch {
   private Outcome save(BatchDraft draft) {
     Outcome outcome;
     try {
-      outcome = backend.request(call, draft.command());
+      outcome = backend.requestAnyway(call, draft.command());
     } catch (Problem problem) {
       throw unavailable(problem);
     }
