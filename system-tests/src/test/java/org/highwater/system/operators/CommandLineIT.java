@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -12,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.cli.remote.ExitCodes;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
 import org.junit.jupiter.api.AfterAll;
@@ -68,18 +70,19 @@ class CommandLineIT {
 
   @Test
   void aFileOfQueriesIsAddedAsOneBatch() throws IOException {
-    String eve = tokenOf("eve", "--max-queries 2");
+    String ida = tokenOf("ida", "--max-queries 2");
     Path file =
         Files.writeString(
-            directory.resolve("three.hw"), (RotatingPortTraffic.QUERY + ";").repeat(3));
-    Run added = run("query add --json -f", file, eve);
+            directory.resolve("three.sql"), (RotatingPortTraffic.QUERY + ";").repeat(3));
+    Run added = run("query add --json -f", file, ida);
     added.exits(ExitCodes.REFUSED);
-    JsonNode results = added.json().get("results");
+    JsonNode results =
+        QueryJson.readTree(added.out().getBytes(StandardCharsets.UTF_8)).get("results");
     assertThat(results)
         .extracting(each -> each.get("status").asInt())
         .containsExactly(201, 201, 403);
-    run("query cancel", results.get(0).get("id").asText(), eve).ok();
-    run("query cancel", results.get(1).get("id").asText(), eve).ok();
+    run("query cancel", results.get(0).get("id").asText(), ida).ok();
+    run("query cancel", results.get(1).get("id").asText(), ida).ok();
   }
 
   @Test
