@@ -61,6 +61,9 @@ final class Route {
   long retryAtMs = Long.MIN_VALUE;
   int failures;
 
+  /** Whether a working connection has just been lost, so that one dial need not wait. */
+  boolean retriesAtOnce;
+
   /** Frames on this connection. */
   long framesSent;
 

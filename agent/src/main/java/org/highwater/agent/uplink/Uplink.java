@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * has room and answers promptly. That tells one narrow link from a general congestion, in which
  * moving would only add load, and from a fault of the switch's own path.
  *
- * <p>Nothing that can wait adds to a failure's cost. While it has a home, a switch replaces a lost
+ * <p>Nothing that can wait adds to a failure's cost. While it has a home, a switch dials a lost
  * standby in mid-epoch, at a moment of its own. It moves back to a home that has returned just
  * after a close, when the present one has next to nothing of the open epoch.
  *
@@ -210,15 +210,20 @@ public final class Uplink implements Connection.Listener {
     return home != null && sender.isHeldUpFor(TimeBudget.SILENCE_MS, now);
   }
 
-  /** Keeps as many working connections as there are holders, and keeps trying the preferred. */
+  /**
+   * Keeps a connection to each holder. Other coordinators have no spare copies, so they make up the
+   * number only while the switch has no home that serves.
+   */
   private void keepConnections(long now) {
+    int rank = 0;
     int working = 0;
     boolean seeking = now > homeDueMs();
     boolean slow = isHomeSlow(now);
     // A home that had no spare copies needs the whole epoch again, and another may hold more of it.
     boolean behind = sender.timelyBytes() > Budgets.UPLINK_BYTES_PER_SECOND;
     for (Route route : routes) {
-      if (route == home || working < holders) {
+      boolean homeless = seeking || (home != null && home.storing);
+      if (rank++ < holders || route == home || (homeless && working < holders)) {
         route.neededMs = now;
       } else if (!route.open || now - route.neededMs > KEEP_SPARE_MS) {
         route.disconnect();
@@ -232,9 +237,10 @@ public final class Uplink implements Connection.Listener {
       }
       if (route.connection == null
           && now >= route.retryAtMs
-          && (seeking || slow || mayDialStandby(route, now))
+          && (homeless || slow || behind || mayDialStandby(route, now))
           && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
         route.dialedMs = now;
+        route.retriesAtOnce = false;
         route.connection = dialer.dial(route.address, this);
       }
 
@@ -269,8 +275,7 @@ public final class Uplink implements Connection.Listener {
     long sinceTurnMs =
         sinceCloseMs() - budget.cutoffMs() - (long) (turn * (lastMs - budget.cutoffMs()));
     return now - startedMs < TimeBudget.HOLD_DOWN_MS
-        || (home != null && home.storing)
-        || route.failures == 1
+        || route.retriesAtOnce
         || (sinceTurnMs >= 0 && sinceTurnMs < StatusSchedule.SHORTEST_MS);
   }
 
@@ -359,6 +364,7 @@ public final class Uplink implements Connection.Listener {
 
   private void lose(Route route, long now) {
     events.count("connections_lost", route.heard ? 1 : 0);
+    route.retriesAtOnce = route.heard;
     route.disconnect();
     route.failures++;
     int pause = Math.min(REDIAL_MS, 100 * route.failures);

@@ -12,6 +12,7 @@ import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Uplinks;
+import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -43,17 +44,20 @@ class SwitchLinksTest {
   }
 
   @Test
-  void aFailureCostsNoHandshakeUntilTheCutoffAndItsStandbysAreReplacedWithinTheEpoch() {
+  void aFailureCostsNoHandshakeAndAReturnNoneUntilTheCutoff() {
     start(Scenario.FULL_LINKS, 7);
     timeline.runUntil(Epochs.closeMs(FIRST) - 50);
     cluster.coordinatorHosts().subList(0, 2).forEach(host -> cluster.network.crash(host, false));
     trace.clear();
 
+    timeline.runUntil(Epochs.closeMs(FIRST + 1) - 1_000);
+    cluster.coordinatorHosts().forEach(Host::start);
+
     // Clocks are up to 25 ms off.
-    timeline.runUntil(Epochs.closeMs(FIRST) + TimeBudget.DEFAULT.cutoffMs() - 25);
+    timeline.runUntil(Epochs.closeMs(FIRST + 1) + TimeBudget.DEFAULT.cutoffMs() - 25);
     assertThat(handshakes()).isZero();
 
-    timeline.runUntil(Epochs.closeMs(FIRST + 1));
+    timeline.runUntil(Epochs.closeMs(FIRST + 2));
     assertThat(handshakes()).isEqualTo(cluster.switches.size() * 3L * 2 / 5);
   }
 
