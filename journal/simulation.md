@@ -111,3 +111,5 @@ The network draws every message's delay from one random stream. So one more mess
 The simulated socket now carries that greeting with the handshake's last flight, since it is written in the same instant, and draws nothing for it. Each seed then has its earlier delays, and the tests, which are unchanged, have their earlier verdicts.
 So the greeting did not make the product worse. **But it shows that these tests hold only for their seeds.** With other delays a second late switch's revision came too late (R-10), a late report never reached a revision (K-11), and one switch of 60 missed revision 0 on narrow links (K-3).
 Those bugs are open. [Another trial](cluster-time.md) found failure rates of up to 19 in 30. Whatever replaces the report path should be tested over many seeds in each of these cases.
+
+They have since been [restated](runs/test-changes-links.md).
