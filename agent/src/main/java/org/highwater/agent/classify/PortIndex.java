@@ -9,7 +9,8 @@ import org.highwater.core.query.Range;
 /** The filters' ranges cut the ports into intervals. */
 final class PortIndex implements FieldIndex {
   private static final int PORTS = 1 << 16;
-  private static final int PAGE = 64;
+  private static final int PAGE_BITS = 6;
+  private static final int PAGE = 1 << PAGE_BITS;
 
   private final int[][] edges;
   private final int[] starts;
@@ -79,9 +80,10 @@ final class PortIndex implements FieldIndex {
 
   @Override
   public void lookUp(RecordBatch batch, int from, int to, int[] numbers, int[] rest) {
+    long[] headers = batch.header;
     for (int row = from; row < to; row++) {
-      int port = (char) (batch.header[row] >>> shift);
-      numbers[row] = table[pages[port / PAGE] + port % PAGE];
+      int port = (int) (headers[row] >>> shift);
+      numbers[row] = table[pages[port >>> PAGE_BITS & pages.length - 1] + (port & PAGE - 1)];
     }
   }
 }

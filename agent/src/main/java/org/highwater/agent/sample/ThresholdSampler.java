@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.stream.LongStream;
 import org.highwater.agent.lanes.ItemList;
+import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.Sieve;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
@@ -15,8 +16,8 @@ import org.highwater.core.flow.RecordBatch;
  *
  * <p>This is threshold sampling (Duffield, Lund and Thorup 2005). A record's <em>priority</em> is
  * its weight divided by a uniform draw, and it passes every threshold up to that. One draw serves
- * all sums, as each has a bound of its own. The logarithms of its two priorities are its levels for
- * the {@link Sieve}, whose candidates are then decided in whole numbers.
+ * all sums, as each has a bound of its own. Its two priorities, in half precision, are its levels
+ * for the {@link Sieve}, whose candidates are then decided in whole numbers.
  *
  * <p>Each loop over a whole batch is short enough for the compiler to vectorize.
  */
@@ -27,20 +28,17 @@ final class ThresholdSampler {
   private static final int ROWS = RecordBatch.CAPACITY;
   private static final long[] STEPS = LongStream.range(0, ROWS).map(Hashing::drawStep).toArray();
 
-  /** A logarithm has 32 steps to an octave. */
-  private static final int FRACTION_BITS = 5;
-
-  /** A {@link #logarithm} is low by under so many steps: 2.76 for its chord, and 1 for rounding. */
-  private static final double LOGARITHM_ERROR = 3.8;
-
-  /** At two steps a level, priorities of 2^32 and more have the highest. */
-  private static final int LEVEL_BITS = 9;
+  /**
+   * Brings a priority of 1 to the least normal half-precision number. Those from 2^30 are infinite.
+   */
+  private static final float SCALE = 0x1p-14f;
 
   /** By row: uniform in [0, 2^63). */
   private final long[] draws = new long[ROWS];
 
-  private final int[] drawLogarithms = new int[ROWS];
-  private final int[] logarithms = new int[ROWS];
+  private final int[] narrowed = new int[ROWS];
+  private final float[] inverses = new float[ROWS];
+  private final short[] priorities = new short[ROWS];
   private final int[] levels = new int[ROWS];
 
   /** By {@code unit << 8 | row}. */
@@ -49,22 +47,10 @@ final class ThresholdSampler {
   private final ItemList spare = new ItemList();
   private final ItemList candidates = new ItemList();
 
-  /** The lowest level of a record that passes, in the top field. */
+  /** The lowest level of a record that passes, in the top field. It allows for rounding. */
   static int cutOf(long threshold) {
-    double steps = (1 << FRACTION_BITS) * Math.log((double) Math.max(1, threshold)) / Math.log(2);
-    return level((int) Math.ceil(steps - LOGARITHM_ERROR));
-  }
-
-  /** Of twice an unsigned number, to base 2, and linear between the powers of 2. It is 0 for 0. */
-  private static int logarithm(int value) {
-    int zeros = Integer.numberOfLeadingZeros(value);
-    return ((Integer.SIZE - 1 - zeros) << FRACTION_BITS)
-        + (value << zeros >>> (Integer.SIZE - 1 - FRACTION_BITS));
-  }
-
-  private static int level(int logarithm) {
-    return Math.min(Math.max(logarithm >> 1, 0), (1 << LEVEL_BITS) - 1)
-        << (Integer.SIZE - 1 - LEVEL_BITS);
+    return Float.floatToFloat16(0.998f * SCALE * (float) threshold) << FIELD_BITS
+        & ~Lanes.BELOW_CUT;
   }
 
   /**
@@ -83,15 +69,15 @@ final class ThresholdSampler {
       SampledBatch into) {
     SamplingThresholds thresholds = requireNonNull(into.rules).thresholds;
     drawAll(seed, from, to, draws);
-    putUpperHalves(draws, from, to, drawLogarithms);
-    putLogarithms(from, to, drawLogarithms);
+    putUpperHalves(draws, from, to, narrowed);
+    putInverses(narrowed, from, to, inverses);
     Arrays.fill(levels, 0);
     for (int unit = 0; unit < 2; unit++) {
       long[] column = unit == 0 ? batch.bytes : batch.packets;
       System.arraycopy(column, from, weights, unit * ROWS + from, to - from);
-      putSaturated(column, from, to, logarithms);
-      putLogarithms(from, to, logarithms);
-      addLevels(logarithms, drawLogarithms, unit * FIELD_BITS, from, to, levels);
+      putSaturated(column, from, to, narrowed);
+      putPriorities(narrowed, inverses, from, to, priorities);
+      addLevels(priorities, unit * FIELD_BITS, from, to, levels);
     }
     candidates.size = 0;
     if (unfiltered) {
@@ -117,24 +103,29 @@ final class ThresholdSampler {
     }
   }
 
+  private static void putInverses(int[] halves, int from, int to, float[] inverses) {
+    for (int row = from; row < to; row++) {
+      inverses[row] = SCALE * 0x1p31f / (float) halves[row];
+    }
+  }
+
   /** A weight that does not fit gets the largest that does, and so the highest level. */
-  private static void putSaturated(long[] weights, int from, int to, int[] unsigned) {
+  private static void putSaturated(long[] weights, int from, int to, int[] narrowed) {
     for (int row = from; row < to; row++) {
-      unsigned[row] = (int) weights[row] | -(int) (weights[row] >>> Integer.SIZE) >> 31;
+      narrowed[row] = ((int) weights[row] | -(int) (weights[row] >>> 31) >> 31) & Integer.MAX_VALUE;
     }
   }
 
-  private static void putLogarithms(int from, int to, int[] values) {
+  private static void putPriorities(
+      int[] weights, float[] inverses, int from, int to, short[] priorities) {
     for (int row = from; row < to; row++) {
-      values[row] = logarithm(values[row]);
+      priorities[row] = Float.floatToFloat16((float) weights[row] * inverses[row]);
     }
   }
 
-  private static void addLevels(
-      int[] ofWeights, int[] ofDraws, int shift, int from, int to, int[] levels) {
-    int ofOne = (Integer.SIZE - 1) << FRACTION_BITS;
+  private static void addLevels(short[] priorities, int shift, int from, int to, int[] levels) {
     for (int row = from; row < to; row++) {
-      levels[row] |= level(ofWeights[row] - ofDraws[row] + ofOne) >>> shift;
+      levels[row] |= (priorities[row] & Short.MAX_VALUE) << FIELD_BITS >>> shift;
     }
   }
 
