@@ -168,10 +168,10 @@ public final class Meter {
     budget.setAside(helperCounters);
     network.open(epoch, next, previousSums, plan.switches());
     SamplingThresholds thresholds = new SamplingThresholds(next);
-    preAggregation.open(thresholds, next.sumsReadInterface);
+    preAggregation.open(thresholds, next.sumsReadInterface, network.isPresuming());
     totals.open(next);
     pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0, plan.switches());
-    sums.open(next);
+    sums.open(next, thresholds);
     secret = plan.secrets().inForce(epoch);
     long minuteSecret = secret.valueIn(epoch);
     long epochSecret = Hashing.mix(minuteSecret, ~minuteSecret + epoch);

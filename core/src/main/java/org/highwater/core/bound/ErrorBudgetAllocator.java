@@ -20,8 +20,11 @@ import org.highwater.core.query.Threshold;
  * <p>Not final, so that the lab can run switches on other ways of dealing out the error.
  */
 public class ErrorBudgetAllocator {
-  /** Of the allowed error, a margin that nothing spends. The value was not measured. */
+  /** Of the allowed error, what is not divided by traffic. The value was not measured. */
   private static final double SPARE_PART = 0.03;
+
+  /** Fast switches take this much of the spare part as a head start. Nothing spends the rest. */
+  private static final double HEAD_START_PART = 0.02;
 
   /** Of the allowed error, the part for sampling records. Measured: journal/packet-path.md. */
   private static final double RECORD_SAMPLING_PART = 0.08;
@@ -64,8 +67,8 @@ public class ErrorBudgetAllocator {
   public static final double EVICTION_PART = 0.95;
 
   /**
-   * A count-min filter takes about as many counters as eviction sampling does with a threshold of
-   * so many maximum undercounts. See journal/light-keys.md.
+   * Dropping takes about as many counters as eviction sampling does with a threshold of so many
+   * maximum undercounts. See journal/light-keys.md.
    */
   public static final double BREAK_EVEN_UNDERCOUNTS = 2;
 
@@ -152,6 +155,11 @@ public class ErrorBudgetAllocator {
   public SumNoise mostNoise(double threshold) {
     return new SumNoise(
         slackFor(budgetPart * epsilon * threshold), 0, recordThreshold(threshold), 0);
+  }
+
+  /** What a switch may have in advance, beside an error budget of this size. */
+  public double headStartBeside(double errorBudget) {
+    return errorBudget * HEAD_START_PART / budgetPart;
   }
 
   /** The matching traffic that admission assumed. */

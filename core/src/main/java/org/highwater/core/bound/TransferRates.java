@@ -34,7 +34,7 @@ public record TransferRates(double donorKeeps, double recipientGets) {
 
   /**
    * A recipient gets what it would if all busy switches were recipients. Otherwise its error budget
-   * would fall as others joined in, and a count-min filter sized for the larger one would clog.
+   * would fall as others joined in, and token buckets that had spent the larger one would run dry.
    *
    * @param busyBytes the traffic of all switches that are not donors
    * @param shortBytes the part of that at switches that are short of counters

@@ -117,11 +117,9 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-8: the uplink is reserved for a whole epoch, and a late burst cannot use it",
-      withExceptions = AssertionError.class)
   void aLateBurstOfLongKeysIsAnsweredAsAsked() {
     assertThat(degradedByABurstOfLongKeys(STEPS - 1)).isEmpty();
+    assertThat(admitted).isNotEmpty();
   }
 
   private List<String> degradedByABurstOfLongKeys(int step) {

@@ -51,7 +51,7 @@ class CounterAuditTest {
               "(RecordBatch|SampledBatch|SamplingRules|SamplingThresholds)\\..*",
               "(ThresholdSampler|PairHashSampler|FlowCache)\\..*",
               "SumTable\\.(staged|found|hashes)|SumCounter\\.v6Items|Evictor\\.listed",
-              "SumPartition\\.(addresses|draws|v4Rows|v6Rows)"));
+              "SumTables\\.v6Updates"));
 
   private static final long MAX_BYTES_THAT_ARE_NOT_COUNTERS = 600_000;
 

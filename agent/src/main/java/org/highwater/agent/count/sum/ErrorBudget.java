@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.TrafficTotals;
@@ -9,6 +10,7 @@ import org.highwater.core.bound.SumBound;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.plan.Reservation;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Summary;
@@ -51,8 +53,18 @@ final class ErrorBudget {
   /** So that a sum which has next to nothing left to give is not degraded for ever. */
   private static final double MAX_EARLY_TIMES_HELD = 8;
 
+  /** Some slack is kept for a burst in the epoch's last moments. Chosen by judgement. */
+  private static final double MIN_GROWTH_TO_CLOSE = 1.1;
+
+  /**
+   * A forecast that rises late can leave nothing to spend. Slack then still grows at this part of
+   * its mean pace, out of the forecast's headroom.
+   */
+  private static final double MIN_PACE = 0.6;
+
   private final TrafficTotals totals;
   private final NetworkVolumeEstimate network;
+  private final IntSupplier elapsedMs;
 
   private SumSlot[] slots = {};
 
@@ -84,7 +96,8 @@ final class ErrorBudget {
   /** See {@link #settleForEnvelopes}. */
   private boolean[] settled = {};
 
-  ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate network) {
+  ErrorBudget(TrafficTotals totals, NetworkVolumeEstimate network, IntSupplier elapsedMs) {
+    this.elapsedMs = elapsedMs;
     this.totals = totals;
     this.network = network;
   }
@@ -146,8 +159,8 @@ final class ErrorBudget {
   }
 
   /** The same for those that would also stay inside if their traffic went on as it has. */
-  long spareThoseLikelyInside(int[] amounts, int elapsedMs) {
-    return spare(slot -> network.likelyEnvelopePart(slot, elapsedMs), amounts);
+  long spareThoseLikelyInside(int[] amounts) {
+    return spare(slot -> network.likelyEnvelopePart(slot, elapsedMs.getAsInt()), amounts);
   }
 
   private static long spare(IntToDoubleFunction envelopePart, int[] amounts) {
@@ -192,8 +205,59 @@ final class ErrorBudget {
   }
 
   /** Returns how much more may be dropped from every key. It spends nothing. */
-  long threshold(int slot, double part) {
-    return (long) ErrorBudgetAllocator.slackFor(unspent(slot, part));
+  long unspentSlack(int slot) {
+    return unspentSlack(slot, 1);
+  }
+
+  /** The same, with only the budget that this part of its traffic has earned. */
+  long unspentSlack(int slot, double countedPart) {
+    return (long) slackLeftOf(slot, countedPart * totalBudget(slot));
+  }
+
+  /**
+   * Returns how much more slack the {@link TokenBuckets} should have now. They waste whatever comes
+   * in a lump, and without fresh tokens every key needs an entry. So what the budget will be at the
+   * close is spread evenly over the traffic until then. That can run ahead of a budget which a
+   * surge has lowered, but never of the one that keeps the query's epsilon inside its envelope.
+   *
+   * @param granted what is still unspent of the last result
+   * @param trafficThen the matching traffic that had been counted by then
+   * @param countedPart of the matching traffic so far
+   */
+  double pacedSlack(int slot, double granted, double trafficThen, double countedPart) {
+    double matched = (double) matched(slot);
+    double growthToClose =
+        Math.max(MIN_GROWTH_TO_CLOSE, Epochs.forecastFactor(elapsedMs.getAsInt()));
+    double ofEnvelope = totalBudget(slot, true, 1);
+    double atClose =
+        settled[slot] && network.envelopePart(slot) <= 1
+            ? growthToClose * ofEnvelope
+            : totalBudget(slot, settled[slot], growthToClose);
+    double partOfRest =
+        (countedPart * matched - trafficThen) / Math.max(1, growthToClose * matched - trafficThen);
+    double step = Math.max(0, partOfRest) * (slackLeftOf(slot, atClose) - granted);
+    double leastStep =
+        MIN_PACE * (double) slack[slot] * (countedPart - trafficThen / Math.max(1, matched));
+    if (step < leastStep) {
+      double leftOfEnvelope = slackLeftOf(slot, totalBudget(slot, true, growthToClose));
+      step = Math.min(leastStep, partOfRest * (leftOfEnvelope - granted));
+    }
+    double byNow = slackLeftOf(slot, countedPart * atClose / growthToClose);
+    return Math.min(slackLeftOf(slot, ofEnvelope), Math.max(granted + step, byNow));
+  }
+
+  private double slackLeftOf(int slot, double budget) {
+    return ErrorBudgetAllocator.slackFor(leftOf(slot, ErrorBudgetAllocator.EVICTION_PART * budget));
+  }
+
+  /** Whether the switch's records are packets, and not flows. */
+  boolean hasSinglePackets() {
+    return totals.packets < 2 * totals.records;
+  }
+
+  /** Of the matching records so far. */
+  double meanWeight(int slot) {
+    return (double) matched(slot) / Math.max(1, totals.matchedRecords(slots[slot].filter()));
   }
 
   /**
@@ -233,9 +297,10 @@ final class ErrorBudget {
             unspent(slot, part) + paidVariance * price, price);
     long highest =
         LogScale.value(LogScale.floor((long) ErrorBudgetAllocator.highestEvictionThreshold(price)));
-    // Whole numbers up to 2^52 are exact in a double.
     long evictionThreshold =
-        Math.min(highest, (long) Math.min(Math.min(affordable, enough), 0x1p52));
+        Math.min(
+            highest,
+            (long) Math.min(Math.min(affordable, enough), EntryValue.MAX_SAMPLING_THRESHOLD));
     if (evictionThreshold > Math.max(1, evictionThresholds[slot])) {
       evictionThresholds[slot] = evictionThreshold;
       variance[slot] += SumBound.varianceOfEviction(evictionThreshold) - paidVariance;
@@ -256,23 +321,31 @@ final class ErrorBudget {
 
   /** The error budget so far, spent or not, with any doublings. */
   private double totalBudget(int slot) {
-    double errorBudget = network.earnedErrorBudget(slot, settled[slot]);
+    return totalBudget(slot, settled[slot], 1);
+  }
+
+  private double totalBudget(int slot, boolean onlyForEnvelope, double growth) {
+    double errorBudget = network.earnedErrorBudget(slot, onlyForEnvelope, growth);
     if (doublings[slot] > 0) {
       // Doubling a tiny budget would free nothing for a long time. So start from at least the
       // traffic for each counter.
-      errorBudget = Math.max(errorBudget, totals.matched(slots[slot]) / (double) Budgets.COUNTERS);
+      errorBudget = Math.max(errorBudget, growth * matched(slot) / Budgets.COUNTERS);
       errorBudget = Math.scalb(errorBudget, doublings[slot]);
     }
     return errorBudget;
   }
 
   private double unspent(int slot, double part) {
+    return leftOf(slot, part * totalBudget(slot));
+  }
+
+  private double leftOf(int slot, double budget) {
     double spent = slack[slot] / 2.0;
     if (variance[slot] > 0) {
       spent += variance[slot] * network.variancePrice(slot);
     }
     // The limit keeps the thresholds that are derived from this within a long.
-    return Math.max(0, Math.min(0x1p56, part * totalBudget(slot) - spent));
+    return Math.max(0, Math.min(0x1p56, budget - spent));
   }
 
   /**

@@ -1,10 +1,10 @@
 package org.highwater.agent.count.sum;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
+import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 
 /**
@@ -13,8 +13,8 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
  * it picks whichever of two ways frees more for that budget.
  *
  * <ul>
- *   <li>A switch with much of the traffic drops them, as Misra-Gries does. A {@link CountMinFilter}
- *       keeps any key from losing more than the <em>maximum undercount</em>, which is declared as
+ *   <li>A switch with much of the traffic drops them, as Misra-Gries does. {@link TokenBuckets}
+ *       keep any key from losing more than the <em>maximum undercount</em>, which is declared as
  *       slack.
  *   <li>One with little uses threshold sampling (Duffield, Lund and Thorup 2005): a count below the
  *       <em>eviction threshold</em> is lifted to it or dropped, at random and without bias, and is
@@ -23,7 +23,7 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
  *
  * <p>"Sums" in docs/accuracy.md has the proof, and journal/light-keys.md compares the two ways.
  */
-final class Evictor {
+final class Evictor implements SumTable.InsertPolicy {
   /**
    * Error budget is not wasted on a measurement that holds this few counters. Chosen by judgement.
    */
@@ -48,6 +48,9 @@ final class Evictor {
    */
   private static final int MIN_TRAFFIC_PER_UNDERCOUNT = 24;
 
+  /** A rounding before the close adds at most one part in so many to the slack. By judgement. */
+  private static final int SLACK_PER_EARLY_QUANTUM = 256;
+
   private final SumTables tables;
   private final ErrorBudget errorBudget;
   private final CounterBudget budget;
@@ -65,9 +68,12 @@ final class Evictor {
 
   /** Null for a slot that has none. */
   @SuppressWarnings("NullAway.Init")
-  private CountMinFilter[] countMins;
+  private TokenBuckets[] buckets;
 
-  private int countMinCounters;
+  @SuppressWarnings("NullAway.Init")
+  private SamplingThresholds thresholds;
+
+  private int bucketCounters;
 
   /** By slot, during an eviction pass: the largest count that may go. */
   @SuppressWarnings("NullAway.Init")
@@ -81,12 +87,13 @@ final class Evictor {
     this.random = random;
   }
 
-  void open(CompiledPlan compiled) {
+  void open(CompiledPlan compiled, SamplingThresholds first) {
     slots = compiled.sums;
     unfiltered = compiled.unfiltered;
     noteCounted(1, 1);
-    countMins = new CountMinFilter[slots.length];
-    countMinCounters = 0;
+    buckets = new TokenBuckets[slots.length];
+    bucketCounters = 0;
+    thresholds = first;
     lightUpTo = new long[slots.length];
   }
 
@@ -96,13 +103,23 @@ final class Evictor {
     unfilteredPart = byUnfiltered;
   }
 
-  /** Of the tables and the count-min filter. */
+  /** Of the tables and the token buckets. */
   int counters() {
-    return countMinCounters + tables.entries();
+    return bucketCounters + tables.entries();
   }
 
-  int countMinCounters(int slot) {
-    return countMins[slot] == null ? 0 : countMins[slot].counters();
+  int bucketCounters(int slot) {
+    return buckets[slot] == null ? 0 : buckets[slot].counters();
+  }
+
+  /** Takes note of sampling thresholds that have risen. */
+  void follow(SamplingThresholds risen) {
+    thresholds = risen;
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (buckets[slot] != null) {
+        buckets[slot].follow(risen.of(slot));
+      }
+    }
   }
 
   /**
@@ -112,41 +129,130 @@ final class Evictor {
     for (int slot = 0; slot < slots.length; slot++) {
       boolean worthIt =
           tables.entriesOf(slot) > FEW_ENTRIES
-              || countMins[slot] != null
+              || buckets[slot] != null
               || errorBudget.isDegraded(slot);
       lightUpTo[slot] = worthIt ? choose(slot, hard) : 0;
     }
-    clearOut();
+    long[] light = new long[slots.length];
+    int[] entries = new int[slots.length];
+    tables.forEach(table -> addLight(table, light, entries));
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (errorBudget.evictionThreshold(slot) == 0) {
+        prepareDropping(slot, light[slot], entries[slot]);
+      }
+    }
+    tables.forEach(this::clearOut);
   }
 
   /**
    * Does to a new key at once what an eviction pass would do to it later, so that light keys never
-   * take an entry. That takes no more error budget: the eviction threshold and the count-min filter
-   * stay as the last eviction pass left them. Threads may use such policies side by side, for
-   * different slots and each with its own random numbers.
+   * take an entry.
    */
-  SumTable.InsertPolicy insertPolicy(SplittableRandom coins) {
-    return (slot, keyHash, weight) -> admit(slot, keyHash, weight, coins);
+  @Override
+  public long admit(int slot, long keyHash, long weight) {
+    TokenBuckets own = buckets[slot];
+    if (own == null) {
+      return sample(slot, weight);
+    }
+    if (own.isRefillDue()) {
+      refill(slot);
+    }
+    return own.take(keyHash, weight) ? 0 : EntryValue.of(weight, own.mostLost(keyHash));
   }
 
-  private long admit(int slot, long keyHash, long weight, SplittableRandom coins) {
-    long evictionThreshold = errorBudget.evictionThreshold(slot);
-    if (weight < evictionThreshold) {
-      // Without a branch: the threshold with probability weight / threshold, and otherwise 0.
-      return evictionThreshold
-          & (Math.multiplyHigh(coins.nextLong() >>> 1, 2 * evictionThreshold) - weight) >> 63;
+  private long sample(int slot, long count) {
+    long threshold = errorBudget.evictionThreshold(slot);
+    if (count >= threshold) {
+      return count;
     }
-    CountMinFilter countMin = countMins[slot];
-    return countMin == null || weight == 0 ? weight : countMin.absorb(keyHash, weight);
+    // Without a branch: the threshold with probability count / threshold, and otherwise 0.
+    return threshold & (Math.multiplyHigh(random.nextLong() >>> 1, 2 * threshold) - count) >> 63;
+  }
+
+  private void refill(int slot) {
+    TokenBuckets own = buckets[slot];
+    double granted =
+        errorBudget.pacedSlack(slot, own.remainder(), own.trafficAtRefill(), countedPart(slot));
+    long untilFull = own.capacity() - own.slack();
+    if (granted < untilFull) {
+      // No bucket can overflow yet, so there is nothing to gain by waiting.
+      granted =
+          Math.max(
+              granted,
+              (double) Math.min(untilFull, errorBudget.unspentSlack(slot, countedPart(slot))));
+    }
+    grant(slot, granted);
+    if (own.isReviewDue()) {
+      // The updates in hand may all need entries. And growing can save no more than the entries.
+      int more = Math.min(freeCounters() - SumTable.STAGED, tables.entriesOf(slot));
+      int before = own.counters();
+      own.review(
+          thresholds.of(slot),
+          countedPart(slot) * errorBudget.affordableUndercount(slot),
+          before + Math.max(0, more));
+      hold(own.counters() - before);
+    }
+  }
+
+  private void grant(int slot, double slack) {
+    TokenBuckets own = buckets[slot];
+    double useful = Math.min(slack, (double) Math.max(0, highestUndercount(slot) - own.slack()));
+    errorBudget.spendOnEviction(
+        slot, own.refill(useful, countedPart(slot) * errorBudget.matched(slot)));
+  }
+
+  private long highestUndercount(int slot) {
+    return errorBudget.isDegraded(slot)
+        ? EntryValue.MAX_LOSS
+        : errorBudget.matched(slot) / MIN_TRAFFIC_PER_UNDERCOUNT;
+  }
+
+  private double countedPart(int slot) {
+    return slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
+  }
+
+  private int freeCounters() {
+    return budget.entryLimit() - counters();
+  }
+
+  private void hold(int moreForBuckets) {
+    budget.holdEntries(counters() + Math.max(0, moreForBuckets));
+    bucketCounters += moreForBuckets;
+  }
+
+  /** Doubles a sum's error budget, which frees half of its buckets at once. */
+  void degrade(int slot) {
+    errorBudget.degrade(slot);
+    if (buckets[slot] != null) {
+      int before = buckets[slot].counters();
+      buckets[slot].halve();
+      hold(buckets[slot].counters() - before);
+    }
   }
 
   /** Before the close, where slots that sample are better served by one coarse rounding. */
   void absorbOnly() {
-    Arrays.setAll(lightUpTo, slot -> countMins[slot] != null ? undercountAllowed(slot) : 0);
-    clearOut();
+    for (int slot = 0; slot < slots.length; slot++) {
+      if (buckets[slot] != null) {
+        grant(slot, (double) errorBudget.unspentSlack(slot));
+      }
+      lightUpTo[slot] = undercount(slot);
+    }
+    tables.forEach(this::clearOut);
   }
 
-  /** Picks sampling or dropping for a slot, and returns the largest count that may go. */
+  private long undercount(int slot) {
+    return buckets[slot] == null ? 0 : buckets[slot].slack();
+  }
+
+  /** A coarser rounding before the close would take the slack that its buckets live on. */
+  long coarsestEarlyQuantum(int slot) {
+    return buckets[slot] == null
+        ? Long.MAX_VALUE
+        : 1 + buckets[slot].slack() / SLACK_PER_EARLY_QUANTUM;
+  }
+
+  /** Picks sampling or dropping for a slot, and returns the largest count that could go. */
   private long choose(int slot, boolean hard) {
     double maxUndercount = errorBudget.affordableUndercount(slot);
     double worthSamplingAbove =
@@ -156,9 +262,9 @@ final class Evictor {
                 : SAMPLE_FROM_UNDERCOUNTS);
     if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worthSamplingAbove)) {
       errorBudget.endSampling(slot);
-      return undercountAllowed(slot);
+      return Math.min(undercount(slot) + errorBudget.unspentSlack(slot), highestUndercount(slot));
     }
-    dropCountMin(slot);
+    dropBuckets(slot);
     errorBudget.raiseEvictionThreshold(
         slot,
         ErrorBudgetAllocator.EVICTION_PART,
@@ -166,49 +272,43 @@ final class Evictor {
     return Math.max(0, errorBudget.evictionThreshold(slot) - 1);
   }
 
+  /** What keys have lost there stays declared, and later buckets begin from no slack. */
+  private void dropBuckets(int slot) {
+    bucketCounters -= bucketCounters(slot);
+    buckets[slot] = null;
+  }
+
   /**
-   * What keys have lost there is forgotten, so a later count-min filter pays for its maximum
-   * undercount in full.
+   * @param light the counts up to {@link #lightUpTo}, added up
+   * @param entries how many those are
    */
-  private void dropCountMin(int slot) {
-    countMinCounters -= countMinCounters(slot);
-    countMins[slot] = null;
-  }
-
-  private long undercountAllowed(int slot) {
-    long maxUndercount = countMins[slot] == null ? 0 : countMins[slot].maxUndercount();
-    long allowed = maxUndercount + errorBudget.threshold(slot, ErrorBudgetAllocator.EVICTION_PART);
-    if (errorBudget.isDegraded(slot)) {
-      return allowed;
+  private void prepareDropping(int slot, long light, int entries) {
+    if (errorBudget.isDegraded(slot)
+        && entries == tables.entriesOf(slot)
+        && light < errorBudget.unspentSlack(slot) / 4) {
+      // Dropping them all needs no buckets, so that degrading can always get down to nothing.
+      dropBuckets(slot);
+      errorBudget.spendOnEviction(slot, light);
+      return;
     }
-    // Cells that fill while the count-min filter is small stay full when it grows, so the
-    // maximum undercount rises only with the traffic that has been counted.
-    double counted = slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
-    return Math.max(
-        maxUndercount,
-        (long)
-            (counted * Math.min(allowed, errorBudget.matched(slot) / MIN_TRAFFIC_PER_UNDERCOUNT)));
-  }
-
-  private void clearOut() {
-    long[] light = new long[slots.length];
-    int[] entries = new int[slots.length];
-    tables.forEach(table -> addLight(table, light, entries));
-    for (int slot = 0; slot < slots.length; slot++) {
-      if (errorBudget.evictionThreshold(slot) > 0) {
-        continue;
-      }
-      if (errorBudget.isDegraded(slot)
-          && entries[slot] == tables.entriesOf(slot)
-          && light[slot] < errorBudget.threshold(slot, ErrorBudgetAllocator.EVICTION_PART) / 4) {
-        // Dropping them all needs no cells, so that degrading can always get down to nothing.
-        dropCountMin(slot);
-        errorBudget.spendOnEviction(slot, light[slot]);
-      } else if (lightUpTo[slot] == 0 || !raiseMaxUndercount(slot, light[slot], entries[slot])) {
-        lightUpTo[slot] = 0;
-      }
+    int room = Math.min(freeCounters(), entries);
+    if (buckets[slot] == null && room >= TokenBuckets.MIN_COUNTERS) {
+      double usualWeight = Math.min((double) light / entries, errorBudget.meanWeight(slot));
+      double firstSlack = countedPart(slot) * lightUpTo[slot];
+      buckets[slot] =
+          new TokenBuckets(
+              errorBudget.hasSinglePackets() ? TokenBuckets.Depth.SHALLOW : TokenBuckets.Depth.DEEP,
+              usualWeight,
+              thresholds.of(slot),
+              (double) light,
+              firstSlack,
+              room);
+      hold(buckets[slot].counters());
     }
-    tables.forEach(this::clearOut);
+    if (buckets[slot] != null) {
+      refill(slot);
+    }
+    lightUpTo[slot] = undercount(slot);
   }
 
   /** Adds up, by slot, the counts that may go, and how many they are. */
@@ -221,39 +321,29 @@ final class Evictor {
     }
   }
 
-  private boolean raiseMaxUndercount(int slot, long light, int entries) {
-    if (light == 0 && countMins[slot] == null) {
-      return false;
-    }
-    CountMinFilter countMin = countMins[slot] == null ? new CountMinFilter() : countMins[slot];
-    long maxUndercount = countMin.maxUndercount();
-    int own = countMin.counters();
-    if (!countMin.raiseMaxUndercount(
-        lightUpTo[slot], light, entries, own + budget.entryLimit() - counters())) {
-      return false;
-    }
-    countMins[slot] = countMin;
-    countMinCounters += countMin.counters() - own;
-    budget.holdEntries(counters());
-    errorBudget.spendOnEviction(slot, countMin.maxUndercount() - maxUndercount);
-    return true;
-  }
-
-  /** Which entries go is as good as random, so no branch depends on it. */
   private void clearOut(SumTable table) {
     for (int first = 0; first < table.size(); first += listed.length) {
       int count = listLight(table, first);
       for (int i = 0; i < count; i++) {
-        int slot = table.slot(listed[i]);
-        boolean dropsAll = errorBudget.evictionThreshold(slot) == 0 && countMins[slot] == null;
-        long left =
-            dropsAll ? 0 : admit(slot, table.keyHash(listed[i]), table.count(listed[i]), random);
-        table.setCount(listed[i], left);
+        table.setValue(listed[i], afterEviction(table, listed[i]));
       }
     }
     table.dropZeros();
   }
 
+  private long afterEviction(SumTable table, int entry) {
+    int slot = table.slot(entry);
+    if (buckets[slot] == null) {
+      return errorBudget.evictionThreshold(slot) == 0 ? 0 : sample(slot, table.count(entry));
+    }
+    long value = table.value(entry);
+    return buckets[slot].absorbEntry(
+            table.keyHash(entry), table.count(entry), EntryValue.lostBefore(value))
+        ? 0
+        : value;
+  }
+
+  /** Which entries are light is as good as random, so no branch depends on it. */
   private int listLight(SumTable table, int first) {
     int end = Math.min(table.size(), first + listed.length);
     int count = 0;

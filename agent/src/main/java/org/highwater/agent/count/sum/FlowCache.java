@@ -111,7 +111,7 @@ final class FlowCache {
 
   private void thin(SumTable table) {
     for (int flow = 0; flow < table.size(); flow++) {
-      table.setCount(flow, thinned(table.count(flow), random.nextLong()));
+      table.setValue(flow, thinned(table.value(flow), random.nextLong()));
     }
     table.dropZeros();
   }
@@ -215,12 +215,12 @@ final class FlowCache {
     for (int flow = first; flow < size() && !flows.isFull(); flow++) {
       if (flow < v4.size()) {
         long addresses = v4.word(flow, 1);
-        append(0, addresses >>> 32, 0, addresses & 0xffff_ffffL, v4.word(flow, 0), v4.count(flow));
+        append(0, addresses >>> 32, 0, addresses & 0xffff_ffffL, v4.word(flow, 0), v4.value(flow));
       } else {
         int at = flow - v4.size();
         long header = v6.word(at, 0) | Header.V6;
         append(
-            v6.word(at, 1), v6.word(at, 2), v6.word(at, 3), v6.word(at, 4), header, v6.count(at));
+            v6.word(at, 1), v6.word(at, 2), v6.word(at, 3), v6.word(at, 4), header, v6.value(at));
       }
       if (byInterface) {
         flows.setLastInIf(flow < v4.size() ? v4.extra(flow, 0) : v6.extra(flow - v4.size(), 0));

@@ -87,6 +87,8 @@ public final class NetworkVolumeEstimate {
   private long epoch;
   private int switches;
   private long ownLastEpochRecords;
+  private long ownLastEpochBytes;
+  private long ownLastEpochPackets;
 
   /** Lower bounds on the network's traffic so far: all bytes, all packets, and what matches. */
   private long bytesAtLeast;
@@ -104,7 +106,7 @@ public final class NetworkVolumeEstimate {
 
   private byte[] lastEpochAtLeastCodes = {};
 
-  /** Whether {@link #presumeLastEpoch} was called in this epoch. */
+  /** See {@link #presumeLastEpoch}. With over a million records a second, a switch always does. */
   private boolean presuming;
 
   private boolean mayPresume;
@@ -167,8 +169,10 @@ public final class NetworkVolumeEstimate {
     lastKnownNetworkBytes =
         tuningIncludesUs ? bytesAtLeast : Math.max(lastKnownNetworkBytes, bytesAtLeast);
     ownLastEpochRecords = own.records;
+    ownLastEpochBytes = own.bytes;
+    ownLastEpochPackets = own.packets;
     mayPresume = newEpoch == epoch + 1 && own.packets > PRESUMING_PACKETS;
-    presuming = false;
+    presuming = mayPresume && own.records > PRESUMING_PACKETS;
     transfer.open();
     forecastCodes = forecasts;
     atLeastCodes = new byte[slots];
@@ -205,6 +209,16 @@ public final class NetworkVolumeEstimate {
   /** Says that the switch sees 1 packet in so many, which is known only as an epoch ends. */
   public void setInputRate(int rate) {
     inputRate = rate;
+  }
+
+  /** Whether the switch has so many records that its processor matters more than exact counts. */
+  boolean isFast() {
+    return Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
+  }
+
+  /** Whether sampling thresholds are high from the epoch's start. */
+  public boolean isPresuming() {
+    return presuming;
   }
 
   int switches() {
@@ -338,14 +352,18 @@ public final class NetworkVolumeEstimate {
    *
    * @param onlyForEnvelope whether to take the envelope for that estimate. The query then costs
    *     what admission reserved, and keeps its epsilon while it is inside, but perhaps not beyond
+   * @param growth 1 for the budget so far, or more for that of so many times the traffic
    */
-  double earnedErrorBudget(int slot, boolean onlyForEnvelope) {
+  double earnedErrorBudget(int slot, boolean onlyForEnvelope, double growth) {
     SumSlot sum = compiled.sums[slot];
-    double matched = own.matched(sum);
+    double matched = growth * own.matched(sum);
     // The forecast is taken to cover twice what the coordinators know of this switch. Any more may
     // be a surge that is arriving at every switch at once.
     double forecastCovers =
-        2.0 * Math.max(tuningIncludesUs ? sentMatched[slot] : 0, value(ownLastEpochCodes[slot]));
+        2.0
+            * Math.max(
+                tuningIncludesUs ? growth * sentMatched[slot] : 0,
+                (double) value(ownLastEpochCodes[slot]));
     double beyondForecast = (matched - forecastCovers) * switches;
     if (!tuningIncludesUs && lastKnownNetworkBytes > 0) {
       // Until coordinators answer, which in an outage is never, the network is taken to have this
@@ -367,17 +385,33 @@ public final class NetworkVolumeEstimate {
       if (matched > allocator.envelope().total()) {
         expected = Math.max(expected, matched / FLOODED_PART);
       }
-      double earned = allocator.errorBudget(matched, own.whole(sum), expected, switches);
+      double earned = allocator.errorBudget(matched, growth * own.whole(sum), expected, switches);
       if (allocator.takesTransfers() && !allocator.standsAlone(switches)) {
         double part = matched / Math.max(allocator.envelope().total(), expected);
         earned *= allocator.isAbsolute() ? transfer.factorFor(part) : transfer.factor();
       }
+      earned += presuming ? headStart(slot, allocator, expected) : 0;
       if (inputRate > 1 && !allocator.envelope().leavesRoomForSampling()) {
         earned *= SAMPLED_INPUT_PART;
       }
       least = Math.min(least, earned);
     }
     return least;
+  }
+
+  /**
+   * Error budget that is there before any traffic, so that the first samples find tokens. Switches
+   * divide it by their traffic in the last epoch, which adds up whatever this one brings.
+   */
+  private double headStart(int slot, ErrorBudgetAllocator allocator, double expected) {
+    long whole = compiled.sums[slot].countsBytes() ? ownLastEpochBytes : ownLastEpochPackets;
+    double last =
+        allocator.errorBudget(
+            (double) value(ownLastEpochCodes[slot]),
+            (double) whole,
+            Math.max(expected, (double) heardLastEpoch(slot)),
+            switches);
+    return allocator.headStartBeside(last) / (allocator.isAbsolute() ? 1 : PRESUMED_ONE_IN);
   }
 
   /**
@@ -400,10 +434,10 @@ public final class NetworkVolumeEstimate {
    * query.
    */
   double samplingThreshold(int slot) {
-    boolean isFast = Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
-    double least = Double.POSITIVE_INFINITY;
+    double least = EntryValue.MAX_SAMPLING_THRESHOLD;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
-      least = Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, isFast)));
+      least =
+          Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, isFast())));
     }
     return least;
   }

@@ -61,13 +61,14 @@ public final class PreAggregation {
 
   /**
    * @param byInterface whether flows must keep their input interfaces
+   * @param presuming whether sampling thresholds begin high, so that nothing need wait
    */
-  public void open(SamplingThresholds thresholds, boolean byInterface) {
+  public void open(SamplingThresholds thresholds, boolean byInterface, boolean presuming) {
     cache.clear(byInterface);
     shown = 0;
     thins = true;
     int unfiltered = thresholds.unfiltered[0].length + thresholds.unfiltered[1].length;
-    cached = unfiltered >= MIN_SUMS ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
+    cached = unfiltered >= MIN_SUMS && !presuming ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
   }
 
   /** The sums that the last records were taken for, and which must not count them again. */
@@ -83,6 +84,7 @@ public final class PreAggregation {
     if (cache.canAddUp(totals) && makeRoom(rules)) {
       cache.add(batch, from, to, cached == PreAggregatedSums.UNFILTERED);
       sums.reserveForCache(cache.size());
+      sums.noteCounted(cached == PreAggregatedSums.ALL ? 0 : 1, 0);
     } else {
       end(rules);
     }

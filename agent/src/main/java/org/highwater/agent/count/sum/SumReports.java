@@ -91,7 +91,7 @@ final class SumReports {
   private static void forgetReported(SumTable table, long[] quanta) {
     for (int entry = 0; entry < table.size(); entry++) {
       if (quanta[table.slot(entry)] != 0) {
-        table.setCount(entry, 0);
+        table.setValue(entry, 0);
       }
     }
     table.dropZeros();
@@ -291,7 +291,7 @@ final class SumReports {
         lost[slot] = Math.max(lost[slot], count < quantum ? count : count % quantum);
       }
       if (quantum > 0 && count >= quantum) {
-        table.setCount(entry, count / quantum);
+        table.setValue(entry, count / quantum);
         table.link(entry, first[slot] - 1);
         first[slot] = (char) (entry + 1);
       }
@@ -310,7 +310,7 @@ final class SumReports {
   }
 
   private boolean isV6(SumTable table, int entry, KeyLayout key) {
-    return !table.isV4() && (!key.isWide() || table.extra(entry, SumPartition.INGRESS) < 0);
+    return !table.isV4() && (!key.isWide() || table.extra(entry, SumTables.INGRESS) < 0);
   }
 
   private void addToBlock(SumTable table, int entry, KeyLayout key) {
@@ -327,8 +327,8 @@ final class SumReports {
           table.word(entry, 3),
           table.word(entry, 4),
           tag,
-          table.extra(entry, SumPartition.INGRESS),
-          table.extra(entry, SumPartition.LABELS),
+          table.extra(entry, SumTables.INGRESS),
+          table.extra(entry, SumTables.LABELS),
           table.count(entry));
     } else {
       block.addV6(

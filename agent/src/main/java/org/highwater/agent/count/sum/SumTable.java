@@ -2,7 +2,6 @@ package org.highwater.agent.count.sum;
 
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import org.highwater.core.flow.CacheLinePadding;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Chen, Ailamaki, Gibbons and Mowry 2004). That way the processor has many cache misses in flight,
  * and only a key that is not in its first cell can cost it a mispredicted branch.
  */
-final class SumTable extends CacheLinePadding {
+final class SumTable {
   /** The most updates that may be staged: one for each record of a batch. */
   static final int STAGED = 256;
 
@@ -294,7 +293,7 @@ final class SumTable extends CacheLinePadding {
     weight = insertPolicy == null ? weight : insertPolicy.admit(slot, hashes[update], weight);
     if (weight != 0) {
       copy(staged, from, size);
-      setCount(size, weight);
+      setValue(size, weight);
       cells[cell] = (char) ++size;
       noteEntries(slot, 1);
     }
@@ -346,13 +345,18 @@ final class SumTable extends CacheLinePadding {
     return word(entry, 1 + addressWords + extra);
   }
 
+  /** Of an entry whose value is an {@link EntryValue}. */
   long count(int entry) {
+    return EntryValue.count(value(entry));
+  }
+
+  long value(int entry) {
     return word(entry, stride - 1);
   }
 
-  /** An entry whose count is set to 0 stays until {@link #dropZeros}. */
-  void setCount(int entry, long count) {
-    entries[startOf(entry) + stride - 1] = count;
+  /** An entry whose value is set to 0 stays until {@link #dropZeros}. */
+  void setValue(int entry, long value) {
+    entries[startOf(entry) + stride - 1] = value;
   }
 
   /** The same for a key throughout the epoch. */
@@ -370,20 +374,6 @@ final class SumTable extends CacheLinePadding {
 
   int next(int entry) {
     return index[entry] - 1;
-  }
-
-  /** Moves the entries of some slots to a table with the same seeds, which has none of theirs. */
-  void moveTo(SumTable other, boolean[] ofSlot) {
-    for (int entry = 0; entry < size; entry++) {
-      if (ofSlot[slot(entry)]) {
-        other.makeRoom(other.size + 1);
-        other.copy(entries, startOf(entry), other.size++);
-        other.noteEntries(slot(entry), 1);
-        setCount(entry, 0);
-      }
-    }
-    other.indexed = false;
-    dropZeros();
   }
 
   /** Forgets the entries whose count is 0. The others keep their order. */

@@ -18,8 +18,10 @@ import org.highwater.core.time.Epochs;
  *   <li>it degrades those that are beyond their envelope;
  *   <li>it stops spending on accuracy beyond the envelopes, where that overruns a reservation;
  *   <li>it reports early as far as the switch's own limit allows, since late is better than coarse;
- *   <li>it degrades any, as the switch would otherwise miss the answer: first those that are on
- *       their way out of their envelope, and then those that have overrun their reservation.
+ *   <li>it degrades those that are on their way out of their envelope;
+ *   <li>it reports early in the room that was kept for the close;
+ *   <li>it degrades any, as the switch would otherwise miss the answer, and first those that have
+ *       overrun their reservation.
  * </ol>
  */
 final class TableFullPolicy {
@@ -81,17 +83,38 @@ final class TableFullPolicy {
     }
     int[] closing = reports.closingBytesBySlot();
     long kept = Arrays.stream(closing).asLongStream().sum() + reporter.pairBytesToCome();
-    reportEarly(target, reporter.room() - kept, reporter.idleRoom(), new int[slots.length]);
+    reportEarly(target, reporter.room() - kept, reporter.idleRoom(), (slot, bytes) -> bytes);
     long fair = (long) (LoadShedding.MIN_PART * target);
     degrade(target, each -> errorBudget.spareThoseInside(each) - fair);
     if (evictor.counters() > target
         && errorBudget.settleForEnvelopes(countersBySlot(), Reservation::counters)) {
       evictor.evict(true);
     }
-    reportEarly(target, reporter.ownRoom() - kept, Long.MAX_VALUE, closing);
+    reportEarly(
+        target,
+        reporter.ownRoom() - kept,
+        Long.MAX_VALUE,
+        (slot, bytes) -> Math.max(bytesAsIpv4(slot), bytes - closing[slot]));
     long last = (long) (LoadShedding.LAST_PART * target);
-    degrade(target, each -> errorBudget.spareThoseLikelyInside(each, reporter.elapsedMs()) - last);
+    degrade(target, each -> errorBudget.spareThoseLikelyInside(each) - last);
+    reportEarly(
+        target,
+        reporter.ownRoom() - kept,
+        Long.MAX_VALUE,
+        (slot, bytes) -> Math.max(1, bytes - closing[slot]));
     degrade(target, each -> Long.MAX_VALUE);
+  }
+
+  private long bytesAsIpv4(int slot) {
+    return tables.entriesOf(slot) * (slots[slot].key().bytes(false) + 1L);
+  }
+
+  /**
+   * What an early report of so many bytes takes of the room. That is less if it may also use the
+   * room that was kept for the sum's closing reports, in the hope that its keys do not come back.
+   */
+  private interface Charge {
+    long of(int slot, long bytes);
   }
 
   /**
@@ -140,7 +163,7 @@ final class TableFullPolicy {
 
   private int[] countersBySlot() {
     int[] each = new int[slots.length];
-    Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.countMinCounters(slot));
+    Arrays.setAll(each, slot -> tables.entriesOf(slot) + evictor.bucketCounters(slot));
     return each;
   }
 
@@ -160,7 +183,7 @@ final class TableFullPolicy {
       }
       while (wanted > 0) {
         int slot = errorBudget.nextToDegrade(each, Reservation::counters, BYTES_A_COUNTER);
-        errorBudget.degrade(slot);
+        evictor.degrade(slot);
         int freed = 1 + each[slot] / 2;
         wanted -= freed;
         each[slot] -= freed;
@@ -172,10 +195,8 @@ final class TableFullPolicy {
   /**
    * @param roomBytes the most that it may report
    * @param enoughBytes it begins no further measurement after so many
-   * @param keptBytes by slot, the further room that was kept for its closing reports. It may take
-   *     that for what IPv6 adds to its keys, since they are then no longer left for the close.
    */
-  private void reportEarly(int target, long roomBytes, long enoughBytes, int[] keptBytes) {
+  private void reportEarly(int target, long roomBytes, long enoughBytes, Charge charge) {
     int wanted = evictor.counters() - target;
     if (wanted <= 0) {
       return;
@@ -184,8 +205,7 @@ final class TableFullPolicy {
     long[] bytesOf = reports.entryBytesBySlot();
     long bytes = 0;
     for (int slot; wanted > 0 && bytes < enoughBytes && (slot = slowestToRefill(quanta)) >= 0; ) {
-      long asIpv4 = tables.entriesOf(slot) * (slots[slot].key().bytes(false) + 1L);
-      long more = Math.max(asIpv4, bytesOf[slot] - keptBytes[slot]);
+      long more = charge.of(slot, bytesOf[slot]);
       if (bytes + more > roomBytes) {
         // The others would spend their error budget and the last room, for the few counters they
         // hold.
@@ -206,7 +226,9 @@ final class TableFullPolicy {
    */
   private long earlyQuantum(int slot) {
     long quantum = errorBudget.earlyQuantum(slot);
-    return quantum > 0 && removed[slot] == 0 ? 1 : quantum;
+    return quantum > 0 && removed[slot] == 0
+        ? 1
+        : Math.min(quantum, evictor.coarsestEarlyQuantum(slot));
   }
 
   /** Reporting early frees the most counters for a byte where entries come slowly and stay. */

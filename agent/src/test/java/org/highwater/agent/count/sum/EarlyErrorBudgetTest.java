@@ -26,8 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * An error budget can be there before the light traffic that it is for: an absolute threshold's has
- * an even share, and a heavy key earns it too. A count-min filter then fills while it is small. It
- * used to stay full, and to let no key out of the table for a second.
+ * an even share, and a heavy key earns it too. Token buckets cannot store such a lump, and must not
+ * be sized as if it would come again.
  */
 class EarlyErrorBudgetTest {
   private static final int SWITCHES = 2;

@@ -11,7 +11,7 @@ class ErrorBudgetTest {
   @Test
   void aMeasurementDegradedAtEveryEvictionPassNeverStatesLessSlack() {
     TrafficTotals totals = new TrafficTotals();
-    ErrorBudget errorBudget = new ErrorBudget(totals, new NetworkVolumeEstimate(totals));
+    ErrorBudget errorBudget = new ErrorBudget(totals, new NetworkVolumeEstimate(totals), () -> 0);
     errorBudget.open(new SumSlot[1]);
     long stated = 1;
     for (int runEvictionPass = 0; runEvictionPass < 1_000; runEvictionPass++) {

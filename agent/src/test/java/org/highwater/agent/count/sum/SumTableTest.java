@@ -72,7 +72,7 @@ class SumTableTest {
       for (int entry = 0; entry < table.size(); entry++) {
         if (random.nextInt(3) == 0) {
           model.remove(keyOf(entry));
-          table.setCount(entry, 0);
+          table.setValue(entry, 0);
         }
       }
       table.dropZeros();
@@ -134,33 +134,6 @@ class SumTableTest {
     both.check();
   }
 
-  @Property(tries = 30)
-  void aSumThatMovesKeepsItsCountsAndHashes(
-      @ForAll long seed, @ForAll @IntRange(max = 4) int shape) {
-    SplittableRandom random = new SplittableRandom(seed);
-    Modelled from = ofShape(shape);
-    Modelled to = ofShape(shape);
-    for (int i = 0; i < 12; i++) {
-      from.add(random, 1_000, -1);
-    }
-    Map<List<Long>, Long> hashes = new HashMap<>();
-    for (int entry = 0; entry < from.table.size(); entry++) {
-      hashes.put(from.keyOf(entry), from.table.keyHash(entry));
-    }
-    boolean[] moves = {true, false, true, false, false};
-    from.table.moveTo(to.table, moves);
-    to.model.putAll(from.model);
-    to.model.keySet().removeIf(key -> !moves[slotOf(key)]);
-    from.model.keySet().removeAll(to.model.keySet());
-    for (int entry = 0; entry < to.table.size(); entry++) {
-      assertThat(to.table.keyHash(entry)).isEqualTo(hashes.get(to.keyOf(entry)));
-    }
-    for (Modelled each : List.of(from, to)) {
-      each.add(random, 1_000, -1);
-      each.check();
-    }
-  }
-
   @Test
   void itHoldsAsManyEntriesAsASwitchHasCounters() {
     SplittableRandom random = new SplittableRandom(1);
@@ -171,7 +144,7 @@ class SumTableTest {
     both.check();
   }
 
-  /** The count-min filter goes by that hash, at insertion and in eviction passes alike. */
+  /** Token buckets go by that hash, at insertion and in eviction passes alike. */
   @Property(tries = 10)
   void thePolicyIsGivenTheHashThatTheEntryWillHave(@ForAll @IntRange(max = 4) int shape) {
     Modelled both = ofShape(shape);
