@@ -66,3 +66,13 @@ After an election or an outage, epochs that lack a switch are held up to 15 s or
 While any enrolled switch is absent or late, each coordinator writes and syncs all the frames that it holds, once an epoch, on the log's disk. The files take at most an eighth of the heap's size and a tenth of the free space.
 With 300 MB an epoch, that is 5 TB a day on each disk. In a test of those classes alone, on busy cores, an epoch of 320 MB took 1.7 to 3.3 s to write, and 0.2 to 1.4 s of the report thread, at most 48 ms at a time.
 A start took 2.9 s longer to read 960 MB, and its report thread 2.8 s to store them. [With one of 4,000 switches absent](../runs/cost-of-the-third-fixes.md), each coordinator wrote about 145 MB an epoch, against 29 MB, and answers were no later. `Holding` has a new field.
+
+## An absent switch no longer has every epoch written
+
+An epoch is now written only if it lacks an answer, or a switch that is in service: one that is heard, has frames here, or is in some answer of the last nine epochs or of an older one that is still held (`AwaitedReports`).
+A switch that dies therefore costs nine epochs of writing, and not 145 MB an epoch for good.
+
+**This widens what is left by one case.** A switch that has been away for over 45 s returns with old reports, and in the 30 s before it is heard, all holders of some contributor have died, and so has that contributor. Those epochs would have been on disk.
+
+The five parts above remain. Reading an evicted epoch back was considered and not built: the files may take a quarter of the pool's size, and epochs are evicted when it is three quarters full, so the disk would seldom have them.
+Decoded rows now go before any frames do.

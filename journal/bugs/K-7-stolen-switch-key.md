@@ -1,7 +1,7 @@
 # K-7. One switch's key degrades all answers, and its frames outlived its revocation
 
 **Open.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
-With a second report and a coordinator's restart, or a second key, it can also keep late switches out of a revision. Its frames no longer outlive the revocation.
+Its frames no longer outlive the revocation, and a second report keeps no late switch out of a revision.
 
 ## How it showed
 
@@ -38,3 +38,9 @@ for those a revision would have to name the runs that the answer before it used,
 ## Cost
 
 A spare copy is 8 bytes longer. A revision that improves nothing is repeated, once for each other coordinator, if a switch had two homes in that epoch. If a switch's old certificate is revoked before its last epoch under that certificate has an answer, the switch is `missing` from that epoch.
+
+## Second reports, mended
+
+The log need not record which run an answer used. A second report can keep late switches out in one way only: by not counting for a query whose answer already has that switch.
+Each holder can see that by itself, from the seal and the log. So a revision's participant sets such a report aside and fails the merge, and the next merge gives the switch to another holder (`Merge.secondReports`).
+That works after restarts and against any number of keys, and the turns among homes are gone. `SecondReportTest.norDoesASecondReportAfterThatRestart` passes unchanged.

@@ -1,6 +1,6 @@
 # R-17. Slow merges were forgotten too soon, and the last resort was needed again
 
-**Open.** If a switch is late and the merge that waited for it is far slower than the last ones, that epoch's first answers have only one coordinator's share of the switches. They are on time, and a revision follows.
+**Fixed.** If a switch was late and the merge that waited for it was far slower than the last ones, that epoch's first answers had only one coordinator's share of the switches.
 
 ## How it showed
 
@@ -41,3 +41,8 @@ That test passes unchanged. `MergeTimesTest.aLongerMergeAmongSlowOnesIsExpectedA
 
 While merges stay slow, one of over 1 s keeps the cutoff before the busiest switches' reports for eight epochs in place of four. One quick merge still ends that.
 While merges are slow, a switch that was late twice misses one more revision 0 when it recovers, if it reports after all others and after 570 ms.
+
+## The end
+
+No history can foretell a slow merge, so `MergeTimes` and the rules above are gone. A [provisional merge](../merge-ahead.md#the-remedies) now makes answers over the punctual switches while the late one is awaited, and they are proposed if the full merge is late.
+`aMergeThatIsUnexpectedlySlowCostsNoSwitchThatWasOnTime` passes unchanged, in all its 20 seeds. Merges that take over 2 s even from an early start are [R-10](R-10-cold-switches-starve-coordinators.md).

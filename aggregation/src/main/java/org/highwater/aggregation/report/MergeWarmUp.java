@@ -23,6 +23,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameBuilder;
@@ -122,10 +123,14 @@ public final class MergeWarmUp {
     for (PlannedQuery query : plan.queries()) {
       int slot = distinct.indexOf(query);
       BlockBuilder block = new BlockBuilder();
+      if (slot < 0 && random.nextInt(4) == 0) {
+        // An early block has no summary.
+        builder.add(query.number(), block, 1, null);
+      }
       long mass = slot < 0 ? addSums(block, new KeyLayout(query.query().key())) : pairs[slot];
       Summary summary =
           slot < 0
-              ? new Summary(mass, 9, query.number() % 2 == 0 ? 9 : 0x1p54, 0, 0)
+              ? summaryOfSum(mass)
               : Summary.ofPairs(mass, 0, 0, query.measurement().lossyFilter());
       builder.add(query.number(), block, slot < 0 ? 1 : lastLevel, summary);
       total = Math.max(total, mass);
@@ -133,6 +138,18 @@ public final class MergeWarmUp {
     builder.seal(
         new EpochTrailer(1, 1, total, total, 1).withSecret(plan.secrets().newest().version()));
     return frames;
+  }
+
+  /** With each kind of error, or none. */
+  private Summary summaryOfSum(long mass) {
+    double[] variances = {0, Block.roundedOnce(1), 9, mass % 16 == 0 ? 0x1p54 : 100};
+    return new Summary(
+        mass,
+        random.nextInt(2),
+        variances[random.nextInt(variances.length)],
+        random.nextInt(2),
+        random.nextInt(2),
+        0);
   }
 
   private long addSums(BlockBuilder block, KeyLayout layout) {
