@@ -170,46 +170,65 @@ final class RowWriter {
   }
 
   /** Adds at least one report of a family, and returns the next. */
-  private int addSums(int index, RowFormat format, int first, int end) {
+  private int addSums(int index, RowFormat usual, int first, int end) {
     ByteSource source = block.reports();
-    byte[] bytes = source.array();
-    int keyBytes = format.keyBytes;
-    long scale = block.scale();
-    int most =
-        Math.min(
-            Math.min(end - first, source.remaining() / Math.max(1, keyBytes) + 1),
-            FULL_WORDS / format.stride);
-    RowFormat wider = schema.format(index, format.widerShape());
-    RowBuffer usual = bufferWithRoom(index, format.shape);
-    RowBuffer large = bufferWithRoom(index, wider.shape);
+    int stop = first + Math.min(end - first, FULL_WORDS / usual.stride);
+    RowBuffer usualBuffer = bufferWithRoom(index, usual.shape);
     int report = first;
     do {
-      int keyAt = source.skip(keyBytes);
-      long count = block.count(report++);
-      long amount = count * scale;
-      // One that wrapped around would take from what other switches reported for the key.
-      if ((Math.multiplyHigh(count, scale) | (amount >>> 62)) != 0) {
-        throw new BadFrameException("a report of 2^62 or more");
-      }
-      boolean fits = format.fit(amount, sender);
-      RowFormat own = fits ? format : wider;
-      RowBuffer buffer = fits ? usual : large;
-      long[] rows = buffer.reserve(own.stride);
-      int at = buffer.size;
-      own.write(
+      // Reports whose count is left out are only a row of keys.
+      int alike = Math.min(block.onesFrom(report), stop - report);
+      alike =
+          alike <= 1
+              ? 1
+              : usual.v6
+                  ? Math.clamp(source.remaining() / Math.max(1, usual.keyBytes), 1, alike)
+                  : alike;
+      int keysAt = source.skip(alike * usual.keyBytes);
+      long amount = amountOf(block.count(report));
+      boolean fits = usual.fit(amount, sender);
+      RowFormat format = fits ? usual : schema.format(index, usual.widerShape());
+      addRows(
+          format, fits ? usualBuffer : bufferWithRoom(index, format.shape), keysAt, alike, amount);
+      report += alike;
+    } while (report < stop && (!usual.v6 || source.remaining() > 0));
+    words += (long) usual.stride * (report - first);
+    return report;
+  }
+
+  private long amountOf(long count) {
+    long amount = count * block.scale();
+    // One that wrapped around would take from what other switches reported for the key.
+    if ((Math.multiplyHigh(count, block.scale()) | (amount >>> 62)) != 0) {
+      throw new BadFrameException("a report of 2^62 or more");
+    }
+    return amount;
+  }
+
+  /** Adds a row with this amount for each of so many keys that follow one another in the block. */
+  private void addRows(RowFormat format, RowBuffer buffer, int keysAt, int count, long amount) {
+    byte[] bytes = block.reports().array();
+    int keyBytes = format.keyBytes;
+    long[] rows = buffer.reserve(count * format.stride);
+    int at = buffer.size;
+    int end = at + count * format.stride;
+    int keyAt = keysAt;
+    do {
+      format.write(
           rows,
           at,
           ByteSource.fixedAt(bytes, keyAt, Math.min(Long.BYTES, keyBytes)),
           amount,
           sender);
-      for (int done = Long.BYTES; done < keyBytes; done += Long.BYTES) {
-        rows[at + done / Long.BYTES] =
+      for (int word = 1; word != format.keyWords; word++) {
+        int done = word * Long.BYTES;
+        rows[at + word] =
             ByteSource.fixedAt(bytes, keyAt + done, Math.min(Long.BYTES, keyBytes - done));
       }
-      buffer.size = at + own.stride;
-    } while (report - first < most && (!format.v6 || source.remaining() > 0));
-    words += (long) format.stride * (report - first);
-    return report;
+      keyAt += keyBytes;
+      at += format.stride;
+    } while (at < end);
+    buffer.size = end;
   }
 
   private void declare(int index, int level, @Nullable Summary summary) {

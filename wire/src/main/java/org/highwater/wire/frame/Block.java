@@ -125,6 +125,11 @@ public final class Block {
     return report >= firstOne && report - firstOne < ones ? 1 : body.varint();
   }
 
+  /** How many reports in a row, from this one on, have a count of 1 that is left out. */
+  public int onesFrom(int report) {
+    return report < firstOne ? 0 : Math.max(0, firstOne + ones - report);
+  }
+
   /** Positioned at the first report. */
   public ByteSource reports() {
     return body;
