@@ -137,6 +137,7 @@ final class Merge {
             (eligible, alike) -> {
               BitSet counted = new BitSet();
               alike.stream()
+                  .filter(query -> !eligible.isEmpty() || !hasPremisesThatExpire(query))
                   .map(query -> published.getOrDefault(query.number(), DeviceSet.EMPTY))
                   .distinct()
                   .forEach(ids -> counted.or(ids.toBitSet()));
@@ -144,6 +145,14 @@ final class Merge {
               misfits.or(counted);
             });
     return whole.stream().filter(each -> misfits.get(each.device())).toList();
+  }
+
+  /**
+   * If no report counts for such a query, the plan may have forgotten the epoch's secret or lists.
+   */
+  private static boolean hasPremisesThatExpire(PlannedQuery query) {
+    return query.query().measure().isDistinct()
+        || !query.measurement().filter().listNames().isEmpty();
   }
 
   private boolean isInAnAnswer(int device) {

@@ -62,7 +62,7 @@ final class Scanner {
     List<Contribution> second = merge.secondReports(given);
     if (!second.isEmpty()) {
       // The next merge gives these switches to another holder.
-      second.forEach(merge.rows.frames()::markDamaged);
+      second.forEach(each -> merge.host.decoder().markDamaged(merge.rows, each));
       merge.fail();
     }
   }

@@ -166,6 +166,16 @@ public final class MergeScheduler {
     abandon(attempt -> now - attempt.startedMs > MergeDispatcher.TIMEOUT_MS);
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
+    // If another node answered in its place, a provisional merge would only hold the rows.
+    epochs
+        .subMap(lastClosed - 1, lastClosed)
+        .values()
+        .forEach(
+            state ->
+                state.attempts.stream()
+                    .filter(each -> each.isProvisional)
+                    .toList()
+                    .forEach(each -> end(state, each)));
     if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
       expected.onCutoff(lastClosed, catalog, () -> reported(lastClosed, catalog));
     }

@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.Workers;
@@ -87,7 +88,8 @@ public final class Decoder {
     this.clusterTimeMs = clusterTimeMs;
     damaged =
         Counter.builder("highwater.contributions.damaged")
-            .description("Switches left out of a merge because their reports could not be read")
+            .description(
+                "Switches left out of a merge because their reports could not be read, or were second reports")
             .register(metrics);
   }
 
@@ -107,6 +109,12 @@ public final class Decoder {
     EpochRows rows = rowsOf(held, plan);
     rows.beginMerge();
     return rows;
+  }
+
+  /** Keeps a contribution out of every answer, for a fault that a merge has found. */
+  public void markDamaged(EpochRows rows, Contribution contribution) {
+    rows.frames().markDamaged(contribution);
+    damaged.increment();
   }
 
   private EpochRows rowsOf(EpochReports held, Plan plan) {
@@ -190,7 +198,8 @@ public final class Decoder {
           pool.isLow()
               ? epoch < current - 1
               : cached.usedInEpoch < current && (pool.isHalfFull() || !awaitsReports.test(epoch));
-      if (unused || !isHeld(cached)) {
+      // Switches that found no room are decoded again, once there is plenty.
+      if (unused || !isHeld(cached) || (cached.rows.lackedRoom && !pool.isHalfFull())) {
         oldestFirst.remove();
         cached.rows.release();
         freed = true;
@@ -245,10 +254,11 @@ public final class Decoder {
     workers.submit(
         priorityOf(rows, now),
         task::run,
-        batches -> {
+        kept -> {
           tasksRunning--;
           olderTasksRunning -= older;
-          damaged.increment(rows.finish(task, batches));
+          rows.lackedRoom |= Boolean.FALSE.equals(kept);
+          damaged.increment(rows.finish(task, Boolean.TRUE.equals(kept)));
           rows.release();
           onProgress.run();
           startTasks();

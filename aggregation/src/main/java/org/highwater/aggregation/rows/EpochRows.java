@@ -100,6 +100,9 @@ public final class EpochRows {
   /** When it may next look for rows to sort. */
   long nextSortMs;
 
+  /** Whether some task found the pool full. */
+  boolean lackedRoom;
+
   private boolean awaited;
   private long queuedBytes;
   private int framesQueued;
