@@ -48,12 +48,6 @@ public final class MergeScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(MergeScheduler.class);
 
   /**
-   * After an outage, switches get this long to send what they kept of the overdue epochs. A full
-   * uplink sends one epoch in that time.
-   */
-  private static final int BACKLOG_MS = 5_000;
-
-  /**
    * Late switches tend to come together, so a revision waits this long for more of them. Chosen by
    * judgement, as a tenth of the 10 s in which it is due.
    */
@@ -64,15 +58,6 @@ public final class MergeScheduler {
    * for each tolerated failure.
    */
   private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
-
-  /** Why a merge was started. */
-  private enum Trigger {
-    COMPLETE,
-    PROVISIONAL,
-    CUTOFF,
-    OVERDUE,
-    REVISION
-  }
 
   /** A merge that this node has started. */
   private static final class Attempt {
@@ -100,14 +85,6 @@ public final class MergeScheduler {
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
 
-    /** How many switches the view has whole, and since when. */
-    int available;
-
-    long availableSinceMs;
-
-    /** From the close, when the last provisional merge began; 0 if none has. */
-    long provisionalMs;
-
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
   }
@@ -119,6 +96,7 @@ public final class MergeScheduler {
   private final ReportLocations locations;
   private final EpochWatermark watermark;
   private final ExpectedSwitches expected;
+  private final FirstMergeTiming timing;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
   private final Counter failures;
@@ -147,6 +125,7 @@ public final class MergeScheduler {
     this.locations = locations;
     this.watermark = watermark;
     expected = new ExpectedSwitches(mesh, locations, keepingUp);
+    timing = new FirstMergeTiming(budget, mesh, expected);
     this.random = random;
     this.metrics = metrics;
 
@@ -296,39 +275,22 @@ public final class MergeScheduler {
       List<PlannedQuery> unanswered,
       BitSet available,
       long now) {
-    if (available.cardinality() != state.available) {
-      state.available = available.cardinality();
-      state.availableSinceMs = now;
-    }
+
     Attempt ahead =
         state.attempts.stream()
             .filter(each -> each.switches.equals(available) && isInView(each))
             .findAny()
             .orElse(null);
-    Trigger trigger = triggerOfFirstAnswers(epoch, catalog, available);
+    Trigger trigger = timing.trigger(epoch, catalog, available);
     if (trigger != null && ahead != null) {
       ahead.isProvisional = false;
       count(trigger);
       tellAllOrAbandon(ahead, MergeMessage.newBuilder().setRelease(true));
     } else if (trigger != null) {
       start(epoch, state, trigger, unanswered, available, now);
-    } else if (ahead == null && isProvisionalMergeDue(epoch, state, now)) {
-      state.provisionalMs = sinceCloseMs(epoch);
+    } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
       start(epoch, state, Trigger.PROVISIONAL, unanswered, available, now);
     }
-  }
-
-  /** Once when the seals have stopped coming, and once when only a failover can delay them. */
-  private boolean isProvisionalMergeDue(long epoch, EpochState state, long now) {
-    long sinceCloseMs = sinceCloseMs(epoch);
-    if (state.available == 0
-        || sinceCloseMs < budget.earliestCutoffMs()
-        || sinceCloseMs >= Math.min(budget.cutoffMs(), mesh.sinceOutageMs())) {
-      return false;
-    }
-    return sinceCloseMs >= budget.busyDeliveryMs()
-        ? state.provisionalMs < budget.busyDeliveryMs()
-        : state.provisionalMs == 0 && now - state.availableSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS;
   }
 
   /** An epoch whose answers have every switch is no longer held, so both sources are needed. */
@@ -349,35 +311,6 @@ public final class MergeScheduler {
       available.andNot(retired);
     }
     return available;
-  }
-
-  /** Returns null if it is not time yet. */
-  private @Nullable Trigger triggerOfFirstAnswers(long epoch, Catalog catalog, BitSet available) {
-
-    long steadyMs = mesh.sinceOutageMs();
-    BitSet awaited = expected.awaited(epoch, catalog, available);
-    if (awaited.isEmpty() && !available.isEmpty()) {
-      return Trigger.COMPLETE;
-    }
-    if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
-      return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
-    }
-    int cutoffMs = cutoffMs(epoch, catalog, awaited);
-
-    return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
-  }
-
-  private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
-    if (mesh.areLinksPaced()) {
-      return budget.pacedCutoffMs();
-    }
-    if (expected.areAlwaysLate(awaited, epoch, catalog)) {
-      return budget.earliestCutoffMs();
-    }
-    int lost = catalog.aggregators().size() - mesh.view().members().size();
-    return lost > 0 && expected.isAnySending(awaited)
-        ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
-        : budget.cutoffMs();
   }
 
   /** Whether this node has yet to make a revision of the epoch, for which the reports are in. */
@@ -433,7 +366,7 @@ public final class MergeScheduler {
             .addAllParticipants(attempt.participants)
             .setGroups(attempt.groupsLeft)
             .setProvisional(attempt.isProvisional)
-            .setWithinMs(attempt.isRevision ? 0 : timeToDecodeMs(epoch));
+            .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     queries.forEach(query -> request.addQueries(query.number()));
     locations
         .assign(epoch, attempt.participants, switches)
@@ -447,14 +380,6 @@ public final class MergeScheduler {
         switches.cardinality(),
         attempt.participants);
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRequest(request));
-  }
-
-  /** 0 where no deadline holds, or it is out of reach: a whole answer then matters more. */
-  private int timeToDecodeMs(long epoch) {
-    long leftMs = budget.lastResortMs(0) - sinceCloseMs(epoch);
-    return leftMs <= 0 || mesh.sinceOutageMs() < sinceCloseMs(epoch)
-        ? 0
-        : (int) Math.max(TimeBudget.PAUSE_TOLERANCE_MS, leftMs - TimeBudget.SOLO_MERGE_MS);
   }
 
   private void count(Trigger trigger) {

@@ -1,0 +1,97 @@
+package org.highwater.aggregation.publish;
+
+import java.util.BitSet;
+import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when the merges of an epoch's first answers begin, by the {@link TimeBudget}. */
+final class FirstMergeTiming {
+  /**
+   * After an outage, switches get this long to send what they kept of the overdue epochs. A full
+   * uplink sends one epoch in that time.
+   */
+  private static final int BACKLOG_MS = 5_000;
+
+  private final TimeBudget budget;
+  private final PeerMesh mesh;
+  private final ExpectedSwitches expected;
+
+  /** How many switches of the last closed epoch the view has whole. */
+  private int whole;
+
+  /** By the cluster's clock, when that last changed, and when a provisional merge was last due. */
+  private long wholeSinceMs;
+
+  private long provisionalMs;
+
+  FirstMergeTiming(TimeBudget budget, PeerMesh mesh, ExpectedSwitches expected) {
+    this.budget = budget;
+    this.mesh = mesh;
+    this.expected = expected;
+  }
+
+  /** Returns null if it is not time yet. */
+  @Nullable Trigger trigger(long epoch, Catalog catalog, BitSet available) {
+
+    long steadyMs = mesh.sinceOutageMs();
+    BitSet awaited = expected.awaited(epoch, catalog, available);
+    if (awaited.isEmpty() && !available.isEmpty()) {
+      return Trigger.COMPLETE;
+    }
+    if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
+      return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
+    }
+    int cutoffMs = cutoffMs(epoch, catalog, awaited);
+
+    return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
+  }
+
+  private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
+    if (mesh.areLinksPaced()) {
+      return budget.pacedCutoffMs();
+    }
+    if (expected.areAlwaysLate(awaited, epoch, catalog)) {
+      return budget.earliestCutoffMs();
+    }
+    int lost = catalog.aggregators().size() - mesh.view().members().size();
+    return lost > 0 && expected.isAnySending(awaited)
+        ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
+        : budget.cutoffMs();
+  }
+
+  /** 0 where no deadline holds, or it is out of reach: a whole answer then matters more. */
+  int timeToDecodeMs(long epoch) {
+    long leftMs = budget.lastResortMs(0) - sinceCloseMs(epoch);
+    return leftMs <= 0 || mesh.sinceOutageMs() < sinceCloseMs(epoch)
+        ? 0
+        : (int) Math.max(TimeBudget.PAUSE_TOLERANCE_MS, leftMs - TimeBudget.SOLO_MERGE_MS);
+  }
+
+  /** True once when the seals have stopped coming, and once when only a failover can delay them. */
+  boolean takeProvisionalTurn(long epoch, BitSet available) {
+    long nowMs = mesh.time().nowMs();
+    long closeMs = Epochs.closeMs(epoch);
+    if (available.isEmpty()
+        || nowMs - closeMs >= Math.min(budget.cutoffMs(), mesh.sinceOutageMs())) {
+      return false;
+    }
+    if (available.cardinality() != whole || wholeSinceMs < closeMs) {
+      whole = available.cardinality();
+      wholeSinceMs = nowMs;
+    }
+    long turnMs = closeMs + budget.busyDeliveryMs();
+    if (nowMs < turnMs && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS) {
+      turnMs = closeMs + budget.earliestCutoffMs();
+    }
+    boolean due = nowMs >= turnMs && (provisionalMs < turnMs || provisionalMs > nowMs);
+    provisionalMs = due ? nowMs : provisionalMs;
+    return due;
+  }
+
+  private long sinceCloseMs(long epoch) {
+    return mesh.time().nowMs() - Epochs.closeMs(epoch);
+  }
+}
