@@ -75,7 +75,7 @@ The original answers were not kept, so both kinds were made again from c's recor
 | c's two storm epochs in one process, with 70% of the room for keys and the switches in reverse order | 19 of 982: 16 ties and 3 sums | 0 | 0 of 19, with 21,409 keys |
 
 The new rule accepts a shorter list if its bound is wider or its reason says that it ran out of room at that many keys. A tied key may be swapped only where room ran out. The bound must still allow for every key left out.
-The one answer of run a was not made again.
+A second reader found it sound, except that it allowed any narrower epsilon. It now allows 1%, where the most seen was 0.26%. The one answer of run a was not made again.
 
 ## Why `growth` stalled
 

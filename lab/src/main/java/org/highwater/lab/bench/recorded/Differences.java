@@ -13,6 +13,9 @@ final class Differences {
   /** Variances are added up in any order, which changes the last digits. */
   private static final double TOLERANCE = 1e-6;
 
+  /** Four times the most that a raised cutoff has been seen to take off an epsilon. */
+  private static final double MOST_NARROWING = 0.01;
+
   private Differences() {}
 
   /**
@@ -105,7 +108,8 @@ final class Differences {
    * key's margin shrinks with its size.
    */
   private static boolean admitsLessRoom(Answer shorter, Answer longer) {
-    return shorter.epsilon() > longer.epsilon() || isOutOfRoom(shorter);
+    return shorter.epsilon() > longer.epsilon()
+        || (isOutOfRoom(shorter) && shorter.epsilon() >= (1 - MOST_NARROWING) * longer.epsilon());
   }
 
   private static boolean isOutOfRoom(Answer answer) {

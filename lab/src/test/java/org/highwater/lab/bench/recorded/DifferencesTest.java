@@ -47,8 +47,9 @@ class DifferencesTest {
   void anAnswerThatSaysItRanOutOfRoomNeedsNoWiderBoundButStillOneThatAllowsForTheRest() {
     Answer wide = answer("0-3", 10_000, 3, LARGE, SMALL);
 
-    assertThat(Differences.between(outOfRoom(2.9, LARGE), wide, false)).isEmpty();
-    assertThat(Differences.between(answer("0-3", 10_000, 2.9, LARGE), wide, false)).hasSize(1);
+    assertThat(Differences.between(outOfRoom(2.99, LARGE), wide, false)).isEmpty();
+    assertThat(Differences.between(outOfRoom(2.9, LARGE), wide, false)).hasSize(1);
+    assertThat(Differences.between(answer("0-3", 10_000, 2.99, LARGE), wide, false)).hasSize(1);
     assertThat(Differences.between(outOfRoom(0.15, LARGE), wide, false)).hasSize(1);
     assertThat(Differences.between(outOfRoom(9, SMALL), wide, false)).hasSize(1);
   }
