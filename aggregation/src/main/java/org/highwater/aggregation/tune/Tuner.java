@@ -1,14 +1,12 @@
 package org.highwater.aggregation.tune;
 
-import static java.util.Objects.requireNonNull;
-
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -313,8 +311,10 @@ public final class Tuner {
    */
   private void raiseLevels(EpochProgress now, Epoch known, double factor) {
     double spent = now.get(Quantity.REPORTS.key()).others;
-    Map<Long, Double> beyond = new TreeMap<>();
-    for (long id : distinctCounts.keySet()) {
+    long[] ids = distinctCounts.keySet().toLongArray();
+    double[] beyond = new double[ids.length];
+    for (int at = 0; at < ids.length; at++) {
+      long id = ids[at];
       int agreed = now.agreedLevel(id);
       if (agreed > 0) {
         known.levels.merge(id, Math.min(PairSampling.MAX_LEVEL, agreed), Math::max);
@@ -322,19 +322,17 @@ public final class Tuner {
       double kept = PairSampling.keptPart(known.levels.getOrDefault(id, 0));
       double reports = factor * now.get(Quantity.DEMAND.key(id)).others * kept;
       if (agreed >= 0 || now.get(Quantity.PAIRS.key(id)).others > distinctCounts.get(id)) {
-        beyond.put(id, reports);
+        beyond[at] = reports;
       } else {
         spent += reports;
       }
     }
     double allowed = Math.max(mergeCapacity - spent, LoadShedding.MIN_PART * mergeCapacity);
-    while (beyond.values().stream().mapToDouble(Double::doubleValue).sum() > allowed) {
-      long largest = Collections.max(beyond.entrySet(), Map.Entry.comparingByValue()).getKey();
-      beyond.put(
-          largest,
-          requireNonNull(beyond.get(largest))
-              * PairSampling.keptPart(PairSampling.LEVELS_PER_STEP));
-      known.levels.merge(largest, PairSampling.LEVELS_PER_STEP, Integer::sum);
+    while (Arrays.stream(beyond).sum() > allowed) {
+      int next =
+          LoadShedding.next(ids.length, at -> beyond[at], at -> known.levels.containsKey(ids[at]));
+      beyond[next] *= PairSampling.keptPart(PairSampling.LEVELS_PER_STEP);
+      known.levels.merge(ids[next], PairSampling.LEVELS_PER_STEP, Integer::sum);
     }
   }
 }

@@ -41,9 +41,6 @@ public final class PairPacker {
   /** In {@link #slotOf}, marks a pair that has been encoded or dropped. */
   private static final char WRITTEN = Character.MAX_VALUE;
 
-  /** A band of fewer pairs would not repay a pack of its own. */
-  private static final int MIN_BAND = 192;
-
   private static final int OCTAVES = PairSampling.MAX_LEVEL / PairSampling.LEVELS_PER_HALVING + 1;
 
   /** Enough to number {@link #MAX_CAPACITY} pairs. */
@@ -220,8 +217,8 @@ public final class PairPacker {
     dropWritten();
   }
 
-  /** Makes packs of each {@link Band} that has enough pairs. Other pairs wait on. */
-  public void takeBands(Slots slots, Consumer<EncodedPack> taker) {
+  /** Makes packs of each {@link Band} that has at least so many pairs. Other pairs wait on. */
+  public void takeBands(Slots slots, int leastPairs, Consumer<EncodedPack> taker) {
     sortAll(slots);
     long[] byBand = new long[size];
     for (int place = 0; place < size; place++) {
@@ -239,7 +236,7 @@ public final class PairPacker {
       }
       int slot = band / OCTAVES;
       int floorLevel = floorLevel(slots, slot, band % OCTAVES);
-      if (count >= MIN_BAND && floorLevel <= PairSampling.MAX_LEVEL) {
+      if (count >= leastPairs && floorLevel <= PairSampling.MAX_LEVEL) {
         encodeAll(slots, count, new Band(slot, band % OCTAVES, floorLevel), taker);
       }
     }

@@ -136,7 +136,7 @@ class PairPackTest {
     PairPacker packer = fullPacker(slots);
     List<EncodedPack> packs = new ArrayList<>();
 
-    packer.takeBands(slots, packs::add);
+    packer.takeBands(slots, 192, packs::add);
 
     assertThat(packer.waiting()).isLessThan(PairPacker.CAPACITY / 4);
     assertThat(packs).hasSizeGreaterThan(4);
@@ -280,7 +280,7 @@ class PairPackTest {
       packer.add(slot, key, batch, 0, sampling, coupon);
       while (packer.isFull()) {
         if (random.nextInt(3) == 0) {
-          packer.takeBands(slots, write);
+          packer.takeBands(slots, 32, write);
         } else {
           write.accept(packer.takeRun(slots));
         }

@@ -38,6 +38,19 @@ final class PackRelease {
 
   private static final int NONE_WAITS_FROM_MS = 4_600;
 
+  /**
+   * Bands of at least so many pairs take 13% and 27% more bytes than mixed packs. The small ones
+   * leave less that cannot be discarded, which pays once most pairs will be.
+   */
+  private static final int LARGE_BAND = 192;
+
+  private static final int SMALL_BAND = 32;
+
+  /**
+   * Different pairs grow as about this power of the time (Heaps' law). Fitted to the lab's traffic.
+   */
+  private static final double HEAPS_EXPONENT = 0.75;
+
   private static final int STEP_MS = 250;
   private static final int STEPS = Epochs.LENGTH_MS / STEP_MS;
 
@@ -51,15 +64,20 @@ final class PackRelease {
   /** What the last epoch's pairs below its final cuts took. */
   private double usualBytes;
 
+  /** So many are never a surge, and never wait. */
   private double cheapBytes;
+
   private long releasedBytes;
 
   PackRelease(ReportWriter writer) {
     this.writer = writer;
   }
 
-  void open(int switches) {
-    cheapBytes = (double) CHEAP_FLEET_BYTES / Math.max(1, switches);
+  /**
+   * @param newBytes what was reserved for the counts that the last epoch did not have
+   */
+  void open(int switches, double newBytes) {
+    cheapBytes = newBytes + (double) CHEAP_FLEET_BYTES / Math.max(1, switches);
     releasedBytes = 0;
     Arrays.fill(demandBy, 0);
   }
@@ -93,9 +111,19 @@ final class PackRelease {
     return bytes > Math.min(calm * usualPart(writer.elapsedMs()), fitting + WRITTEN_AHEAD_BYTES);
   }
 
+  /** How many pairs make a band worth a pack, in a surge of so many bytes so far. */
+  int leastBandPairs(double bytes) {
+    double uplinks = bytes / (Budgets.REPORT_BYTES_PER_EPOCH * usualPart(writer.elapsedMs()));
+    return (int) Math.clamp(LARGE_BAND / (uplinks * uplinks), SMALL_BAND, LARGE_BAND);
+  }
+
   /** New pairs come fastest at first, by how long flows last. */
   private double usualPart(int elapsedMs) {
-    return Math.max((step(elapsedMs) + 1.0) / STEPS, usualPartBy[step(elapsedMs)]);
+    double even = (step(elapsedMs) + 1.0) / STEPS;
+    // A few packs show when they were made, rather than when their pairs came.
+    return usualBytes > WRITTEN_AHEAD_BYTES
+        ? Math.max(even, usualPartBy[step(elapsedMs)])
+        : Math.pow(even, HEAPS_EXPONENT);
   }
 
   private static int step(int elapsedMs) {

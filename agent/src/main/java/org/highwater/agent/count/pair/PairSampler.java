@@ -97,7 +97,7 @@ public final class PairSampler {
     progressPairs = new float[slots.length];
     lastSumsNeed = sumsNeed;
     mostLent = Integer.MAX_VALUE;
-    sender.open(slots, switches);
+    sender.open(slots, previousSlot, switches);
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
     filterHash = new FilterHash(next, random);

@@ -1,6 +1,7 @@
 package org.highwater.agent.count.pair;
 
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.core.bound.PairSampling;
@@ -66,7 +67,7 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
     release = new PackRelease(writer);
   }
 
-  void open(PairSlot[] next, int switches) {
+  void open(PairSlot[] next, int[] previousSlot, int switches) {
     slots = next;
     levels = new short[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
@@ -78,7 +79,12 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
     reported = new int[slots.length];
     waiting.setCapacity(PairPacker.CAPACITY);
     throttle.open(slots.length, release.usualBytes());
-    release.open(switches);
+    release.open(
+        switches,
+        IntStream.range(0, slots.length)
+            .filter(slot -> previousSlot[slot] < 0)
+            .mapToDouble(slot -> slots[slot].reservedBytes())
+            .sum());
   }
 
   /** With the two words of a wide key, as {@link KeyLayout} describes them. */
@@ -99,7 +105,7 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
       }
     }
     if (isSurge()) {
-      waiting.takeBands(this, this::enqueue);
+      waiting.takeBands(this, release.leastBandPairs(bytesSoFar()), this::enqueue);
       if (waiting.isCrowded()) {
         pack();
       }
@@ -117,7 +123,12 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
   }
 
   private boolean isSurge() {
-    return release.isSurge(throttle.keptBytes(this) + USUAL_PAIR_BYTES * waiting.waiting());
+    return release.isSurge(bytesSoFar());
+  }
+
+  /** About what the epoch's pairs below the present cuts take. */
+  private double bytesSoFar() {
+    return throttle.keptBytes(this) + USUAL_PAIR_BYTES * waiting.waiting();
   }
 
   private boolean isUplinkBusy() {
@@ -277,7 +288,7 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
 
   private void packAll() {
     if (isSurge()) {
-      waiting.takeBands(this, this::enqueue);
+      waiting.takeBands(this, release.leastBandPairs(bytesSoFar()), this::enqueue);
     }
     pack();
   }
