@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.highwater.wire.frame.Band;
 import org.highwater.wire.frame.EncodedPack;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded packs that wait for the uplink, as part of the send buffer. None is ever read again, but
@@ -60,27 +59,11 @@ final class PackQueue {
   /** Discards a count's bands that have no pair below this level's cut. */
   void discardAbove(int slot, int level) {
     for (int at = packs.size() - 1; at >= 0; at--) {
-      Band band = bandOf(slot, packs.get(at));
-      if (band != null && band.floorLevel() <= level) {
+      Band band = packs.get(at).band();
+      if (band != null && band.slot() == slot && band.floorLevel() <= level) {
         remove(at);
       }
     }
-  }
-
-  /** The lowest level at which any of a count's bands is discarded; 0 if it has none. */
-  int nextDiscardLevel(int slot) {
-    for (EncodedPack pack : packs) {
-      Band band = bandOf(slot, pack);
-      if (band != null) {
-        return band.floorLevel();
-      }
-    }
-    return 0;
-  }
-
-  private static @Nullable Band bandOf(int slot, EncodedPack pack) {
-    Band band = pack.band();
-    return band != null && band.slot() == slot ? band : null;
   }
 
   int bytes() {

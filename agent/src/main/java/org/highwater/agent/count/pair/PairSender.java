@@ -212,8 +212,7 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
 
   @Override
   public void sampleLess(int slot) {
-    raiseLevel(
-        slot, Math.max(levels[slot] + PairSampling.LEVELS_PER_STEP, queue.nextDiscardLevel(slot)));
+    raiseLevel(slot, levels[slot] + PairSampling.LEVELS_PER_STEP);
     ownLevels[slot] = (short) (levels[slot] - slots[slot].level());
     hasNewLevel = true;
   }

@@ -78,9 +78,7 @@ final class PairThrottle {
     /** Adds about what the pairs that are not yet packed would take. */
     void addUnpackedTo(double[] bytes);
 
-    /**
-     * Lowers its probability by at least {@link PairSampling#LEVELS_PER_STEP} levels, if it can.
-     */
+    /** Lowers its probability by {@link PairSampling#LEVELS_PER_STEP} levels, if it can. */
     void sampleLess(int slot);
 
     /**
