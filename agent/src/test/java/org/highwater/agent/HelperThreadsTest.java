@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.sample.SampledBatch;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.QueryJson;
@@ -95,6 +98,32 @@ class HelperThreadsTest {
     meter.seal(InputQuality.EXACT);
     assertThat(meter.stats().getCountersNeeded())
         .isGreaterThanOrEqualTo(alone + Budgets.HELPER_COUNTERS);
+  }
+
+  @Test
+  void eachBatchComesWithItsOwnSelectionWhicheverThreadMadeIt() {
+    Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(1), false);
+    Plan plan = planOfDistinctCounts(1);
+    meter.open(1, plan, new PlanCompiler().compile(plan, 1, 0));
+    meter.makeRoomForHelpers();
+    HelperThreads threads = new HelperThreads(new Endless());
+    threads.startHelpers(3, meter::rules, meter::helperCounters, new SplittableRandom(2));
+    BatchSampler alone = new BatchSampler(new SplittableRandom(3));
+    SampledBatch expected = new SampledBatch();
+    try {
+      threads.next();
+      for (int number = 2; number < 3_000; number++) {
+        HelperThreads.Slot slot = threads.next();
+        alone.select(slot.batch, 0, slot.batch.size, meter.rules(), expected);
+
+        assertThat(slot.batch.srcLow[0]).isEqualTo(number);
+        assertThat(Arrays.copyOf(slot.selection.hashes, slot.selection.pairCount))
+            .isNotEmpty()
+            .isEqualTo(Arrays.copyOf(expected.hashes, expected.pairCount));
+      }
+    } finally {
+      threads.close();
+    }
   }
 
   private static Plan planOfDistinctCounts(int counts) {
