@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,12 +57,6 @@ public final class CompiledPlan {
 
   /** By unit, bytes first: the slots of the sums without a filter. */
   public final int[][] unfilteredSums;
-
-  /**
-   * The sums with no filter, whose key has only addresses, ports and the protocol. They are counted
-   * apart from the rest. The strictest, whose sampling threshold will be the lowest, comes first.
-   */
-  public final int[] unfilteredHeaderSums;
 
   public final SlotLists sumLists;
   public final PairShapes shapes;
@@ -165,14 +158,6 @@ public final class CompiledPlan {
             .flatMapToLong(sum -> LongStream.of(sum.key().headerMask, sum.key().v4Mask))
             .toArray();
     unfilteredSums = Arrays.copyOfRange(sumsOfFilter, 2 * unfiltered, 2 * filters);
-    unfilteredHeaderSums =
-        Arrays.stream(unfilteredSums)
-            .flatMapToInt(Arrays::stream)
-            .filter(slot -> sumIsWide[slot] == 0)
-            .boxed()
-            .sorted(Comparator.comparingDouble(slot -> sums[slot].typicalSamplingThreshold()))
-            .mapToInt(slot -> slot)
-            .toArray();
     classes = classifier.classes() + 1;
     classesOfFilter = new int[filters][0];
     int[][] sumsOfClass = new int[classes][];

@@ -25,20 +25,4 @@ public record SumSlot(
     }
     return most;
   }
-
-  /**
-   * Its sampling threshold in records, were there a billion of 1,000 bytes. It tells sums' costs
-   * apart.
-   */
-  double typicalSamplingThreshold() {
-    double weight = countsBytes ? 1e3 : 1;
-    double least = Double.POSITIVE_INFINITY;
-    for (ErrorBudgetAllocator allocator : allowances) {
-      least =
-          Math.min(
-              least,
-              allocator.recordThreshold(allocator.thresholdAtLeast(1e9 * weight, 1e9 * weight)));
-    }
-    return least / weight;
-  }
 }

@@ -18,9 +18,6 @@ public final class SamplingThresholds {
   /** A switch skips an epoch whose totals reach this, so no higher threshold is of use. */
   private static final double MAX_THRESHOLD = 0x1p50;
 
-  /** By unit: the slots without a filter, from the lowest threshold up. */
-  public final int[][] unfiltered = new int[2][];
-
   private final CompiledPlan compiled;
   private final long[] thresholds;
 
@@ -41,7 +38,6 @@ public final class SamplingThresholds {
     withUnits = new long[thresholds.length];
     Arrays.setAll(
         withUnits, slot -> thresholds[slot] << 1 | (compiled.sums[slot].countsBytes() ? 0 : 1));
-    Arrays.setAll(unfiltered, unit -> byThreshold(compiled.unfilteredSums[unit]));
   }
 
   Sieve sieve() {
@@ -56,15 +52,6 @@ public final class SamplingThresholds {
       sieve = made;
     }
     return made;
-  }
-
-  private int[] byThreshold(int[] slots) {
-    long[] order = new long[slots.length];
-    Arrays.setAll(order, i -> (long) LogScale.floor(thresholds[slots[i]]) << 32 | slots[i]);
-    Arrays.sort(order);
-    int[] sorted = new int[slots.length];
-    Arrays.setAll(sorted, i -> (int) order[i]);
-    return sorted;
   }
 
   /** Thresholds only ever rise, to values that a summary can state exactly. */
@@ -85,7 +72,16 @@ public final class SamplingThresholds {
 
   /** The lowest threshold of the sums without a filter that count this unit. */
   public long leastUnfiltered(int unit) {
-    return unfiltered[unit].length == 0 ? Long.MAX_VALUE : thresholds[unfiltered[unit][0]];
+    long least = Long.MAX_VALUE;
+    for (int slot : compiled.unfilteredSums[unit]) {
+      least = Math.min(least, thresholds[slot]);
+    }
+    return least;
+  }
+
+  /** How many sums have no filter. */
+  public int unfilteredSums() {
+    return compiled.unfilteredSums[0].length + compiled.unfilteredSums[1].length;
   }
 
   /** What a record that passed counts as. */

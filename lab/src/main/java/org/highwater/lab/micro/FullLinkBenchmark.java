@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
  *
  * <p>The switch runs in virtual time, on a {@link StoredEpoch}, and the real tuner hears it in
  * place of the whole fleet. Each poll is timed. The backlog is that of a link whose packets come on
- * time, while a poll cannot begin until the last has ended.
+ * time, while a poll cannot begin until the last has ended. Each epoch is taken to begin without
+ * one, which holds only if the one before had 12 million packets a second.
  */
 @Command(name = "FullLinkBenchmark", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class FullLinkBenchmark implements Callable<Integer> {
@@ -58,7 +59,7 @@ public final class FullLinkBenchmark implements Callable<Integer> {
         long pauseMs = node.poll();
         double tookMs = (System.nanoTime() - beganNs) / 1e6;
         int epoch = (int) Epochs.at(nowMs[0]);
-        freeMs = Math.max(freeMs, (double) nowMs[0]);
+        freeMs = Math.max(backlogMs[epoch] == 0 ? 0 : freeMs, (double) nowMs[0]);
         backlogMs[epoch] = Math.max(backlogMs[epoch], freeMs - lastPollMs);
         freeMs += tookMs;
         busyMs[(int) Epochs.at(nowMs[0] - 1)] += tookMs;

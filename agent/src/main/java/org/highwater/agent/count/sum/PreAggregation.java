@@ -67,7 +67,7 @@ public final class PreAggregation {
     cache.clear(byInterface);
     shown = 0;
     thins = true;
-    int unfiltered = thresholds.unfiltered[0].length + thresholds.unfiltered[1].length;
+    int unfiltered = thresholds.unfilteredSums();
     cached = unfiltered >= MIN_SUMS && !presuming ? PreAggregatedSums.ALL : PreAggregatedSums.NONE;
   }
 
