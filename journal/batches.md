@@ -31,6 +31,11 @@ The client is now looked for before a draft, a finished draft is saved regardles
 
 **The wait for the switches** was 1.5 s whatever was sent. After that the first epoch was fixed with or without them. A batch sends the whole mix at once, to every switch, so the wait now grows with the bytes (`PlanDelivery.queriesSendingMs`). This was found by reading.
 
+## Result
+
+On recorded `wide`, with 4,000 switches enrolled and a quiet machine of 32 cores, the 495 recorded queries were admitted in 1.5 s. That was one run.
+A recorded run submits before its switches connect, so the figure includes neither pricing on traffic nor delivery.
+
 ## Tests
 
 `BatchesTest` compares every status, body and audit entry with those of single requests to another cluster. It also has retries, lost replies, a race for the last room, and quotas.

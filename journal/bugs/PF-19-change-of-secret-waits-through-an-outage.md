@@ -29,3 +29,10 @@ The regular case was run again on real processes, and passed.
 ## Cost
 
 That of PF-18.
+
+## Later
+
+The reply to a revocation, a retirement or a removal now waits until the switches have the new secret, for at most 1 s. An outage that begins after the reply, as in the trials above, should then cost nothing. Those trials were not repeated.
+The window itself is the same, and the marked test still fails.
+
+A second entry just after the change would show that it was saved in time. But its absence shows nothing, so that only narrows the window to one commit. It was not built.

@@ -47,3 +47,8 @@ On real processes the scenario `list-outage` passed at all five delays (seed 740
 
 With 3 coordinators and 5 idle switches on three shared cores, replacing a small list took a median of about 105 ms, where it took about 40 ms. A reply waits for as long as its list takes to send, and some seconds just after a switch has failed.
 Lists have the new field `pending`. [K-13](K-13-first-epochs-lack-switches.md) has the changes of format.
+
+## Later
+
+A cheaper remedy was weighed, and not built. After the outage, the switches' statuses show that most never heard of the first epoch, so the log could postpone it, as no reply has named it yet.
+Every merge of the outage's epochs would have to wait for that decision, and the switches that did hear would be missing instead.
