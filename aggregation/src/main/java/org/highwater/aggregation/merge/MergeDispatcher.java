@@ -178,7 +178,8 @@ public final class MergeDispatcher {
     long now = host.clock().monotonicMs();
     running.forEach(
         (id, roles) -> {
-          if (now - requireNonNull(startedMs.get(id)) > TIMEOUT_MS) {
+          if (now - requireNonNull(startedMs.get(id)) > TIMEOUT_MS
+              || host.decoder().isEvicted(roles.merge.rows)) {
             roles.merge.fail();
           }
         });

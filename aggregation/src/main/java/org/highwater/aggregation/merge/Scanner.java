@@ -75,9 +75,15 @@ final class Scanner {
     while (waitingFor < given.size() && !merge.rows.isPending(given.get(waitingFor))) {
       waitingFor++;
     }
-    if (waitingFor == given.size() || merge.host.clock().monotonicMs() >= decodeByMs) {
+    if (waitingFor == given.size()
+        || (merge.host.clock().monotonicMs() >= decodeByMs && isAQuarterDecoded())) {
       declare(choose());
     }
+  }
+
+  /** Going on with fewer would give answers that are on time, but of no use. */
+  private boolean isAQuarterDecoded() {
+    return 4 * given.stream().filter(merge.rows::isDecoded).count() >= given.size();
   }
 
   /** Those that it leaves out come in a revision. */

@@ -17,6 +17,7 @@ final class FirstMergeTiming {
 
   private final TimeBudget budget;
   private final PeerMesh mesh;
+  private final ReportLocations locations;
   private final ExpectedSwitches expected;
 
   /** How many switches of the last closed epoch the view has whole. */
@@ -27,9 +28,11 @@ final class FirstMergeTiming {
 
   private long provisionalMs;
 
-  FirstMergeTiming(TimeBudget budget, PeerMesh mesh, ExpectedSwitches expected) {
+  FirstMergeTiming(
+      TimeBudget budget, PeerMesh mesh, ReportLocations locations, ExpectedSwitches expected) {
     this.budget = budget;
     this.mesh = mesh;
+    this.locations = locations;
     this.expected = expected;
   }
 
@@ -57,7 +60,7 @@ final class FirstMergeTiming {
       return budget.earliestCutoffMs();
     }
     int lost = catalog.aggregators().size() - mesh.view().members().size();
-    return lost > 0 && expected.isAnySending(awaited)
+    return lost > 0 && !isLarge(epoch) && expected.isAnySending(awaited)
         ? budget.extendedCutoffMs(lost < mesh.holders() - 1)
         : budget.cutoffMs();
   }
@@ -70,7 +73,10 @@ final class FirstMergeTiming {
         : (int) Math.max(TimeBudget.PAUSE_TOLERANCE_MS, leftMs - TimeBudget.SOLO_MERGE_MS);
   }
 
-  /** True once when the seals have stopped coming, and once when only a failover can delay them. */
+  /**
+   * True once when the seals have stopped coming, and, unless the epoch is large, once when only a
+   * failover can delay them.
+   */
   boolean takeProvisionalTurn(long epoch, BitSet available) {
     long nowMs = mesh.time().nowMs();
     long closeMs = Epochs.closeMs(epoch);
@@ -85,10 +91,16 @@ final class FirstMergeTiming {
     long turnMs = closeMs + budget.busyDeliveryMs();
     if (nowMs < turnMs && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS) {
       turnMs = closeMs + budget.earliestCutoffMs();
+    } else if (isLarge(epoch)) {
+      return false;
     }
     boolean due = nowMs >= turnMs && (provisionalMs < turnMs || provisionalMs > nowMs);
     provisionalMs = due ? nowMs : provisionalMs;
     return due;
+  }
+
+  boolean isLarge(long epoch) {
+    return locations.isLarge(epoch, mesh.view().members());
   }
 
   private long sinceCloseMs(long epoch) {

@@ -28,7 +28,10 @@ import org.slf4j.LoggerFactory;
  * the last safe moment it proposes those of them that are still lacking. That needs no peer and no
  * view. The log keeps the first answer that it is offered, and revisions add the other switches.
  *
- * <p>A provisional merge has nearly every switch, so its answers go ahead of all these.
+ * <p>A provisional merge has nearly every switch, so its answers go ahead of all these. A
+ * {@linkplain ReportLocations#isLarge large} epoch has no last resort: that would have a few
+ * percent of the switches, delay the merge, and make a revision necessary, whose load then makes
+ * the next epoch late too.
  *
  * <p>As a rule the log's leader goes first, since its proposal has the shortest way, and then the
  * others seldom need to add theirs to a full link. Last comes {@code no_data}, from a coordinator
@@ -119,6 +122,9 @@ public final class LastResort {
     // Once the deadline has passed, only an overload is a reason not to wait for a whole answer.
     if (lacking.isEmpty() || (sinceCloseMs >= Epochs.DEADLINE_MS && !overloaded)) {
       stop();
+      return;
+    }
+    if (solo == null && locations.isLarge(epoch, mesh.view().members())) {
       return;
     }
     if (solo == null) {

@@ -125,7 +125,7 @@ public final class MergeScheduler {
     this.locations = locations;
     this.watermark = watermark;
     expected = new ExpectedSwitches(mesh, locations, keepingUp);
-    timing = new FirstMergeTiming(budget, mesh, expected);
+    timing = new FirstMergeTiming(budget, mesh, locations, expected);
     this.random = random;
     this.metrics = metrics;
 
@@ -146,15 +146,7 @@ public final class MergeScheduler {
     epochs.headMap(watermark.windowStart()).values().removeIf(state -> state.attempts.isEmpty());
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
     // If another node answered in its place, a provisional merge would only hold the rows.
-    epochs
-        .subMap(lastClosed - 1, lastClosed)
-        .values()
-        .forEach(
-            state ->
-                state.attempts.stream()
-                    .filter(each -> each.isProvisional)
-                    .toList()
-                    .forEach(each -> end(state, each)));
+    epochs.subMap(lastClosed - 1, lastClosed).values().forEach(this::endProvisional);
     if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
       expected.onCutoff(lastClosed, catalog, () -> reported(lastClosed, catalog));
     }
@@ -258,7 +250,8 @@ public final class MergeScheduler {
     state.revisableSinceMs =
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
     if (!revisable.isEmpty()
-        && now - state.revisableSinceMs >= REVISION_DELAY_MS
+        && (now - state.revisableSinceMs >= REVISION_DELAY_MS
+            || DeviceSet.copyOf(available).containsAll(catalog.enrolled()))
         && mesh.disks().room().takesRevisions()
         && isQuiet()
         && (!isShort() || hasRoom())) {
@@ -287,6 +280,9 @@ public final class MergeScheduler {
       count(trigger);
       tellAllOrAbandon(ahead, MergeMessage.newBuilder().setRelease(true));
     } else if (trigger != null) {
+      if (timing.isLarge(epoch)) {
+        endProvisional(state);
+      }
       start(epoch, state, trigger, unanswered, available, now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
       start(epoch, state, Trigger.PROVISIONAL, unanswered, available, now);
@@ -454,6 +450,13 @@ public final class MergeScheduler {
             end(state, attempt);
           }
         });
+  }
+
+  private void endProvisional(EpochState state) {
+    state.attempts.stream()
+        .filter(each -> each.isProvisional)
+        .toList()
+        .forEach(each -> end(state, each));
   }
 
   private void end(EpochState state, Attempt attempt) {

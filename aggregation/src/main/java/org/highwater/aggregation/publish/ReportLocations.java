@@ -42,6 +42,7 @@ public final class ReportLocations {
   }
 
   private final ReportStore store;
+  private final long largeBytes;
 
   /** As they came, since a bit set is as long as its highest id. */
   private final NavigableMap<Long, Map<String, Holding>> epochs = new TreeMap<>();
@@ -52,7 +53,11 @@ public final class ReportLocations {
   /** By epoch, how many of its gaps the peers have been told. */
   private final Map<Long, Integer> gapsTold = new HashMap<>();
 
-  public ReportLocations(ReportStore store) {
+  /**
+   * @param largeBytes the most that this node can merge alone
+   */
+  public ReportLocations(ReportStore store, long largeBytes) {
+    this.largeBytes = largeBytes;
     this.store = store;
   }
 
@@ -92,6 +97,7 @@ public final class ReportLocations {
             .setWhole(SwitchSets.write(held.whole()))
             .setOwn(SwitchSets.write(held.own()))
             .setExcused(SwitchSets.write(held.excused()))
+            .setLarge(held.ownBytes() > largeBytes)
             .addAllGaps(takeGaps(held))
             .build();
     changes.add(holding);
@@ -141,6 +147,14 @@ public final class ReportLocations {
     BitSet whole = new BitSet();
     coordinators.forEach(each -> whole.or(SwitchSets.read(heldBy(each, epoch).getWhole())));
     return whole;
+  }
+
+  /**
+   * Whether one of these has more of the epoch than it could merge alone. Such an epoch's merge
+   * needs all the processors, so anything that is tried beside it only makes it late.
+   */
+  boolean isLarge(long epoch, List<String> coordinators) {
+    return coordinators.stream().anyMatch(each -> heldBy(each, epoch).getLarge());
   }
 
   /** The switches that are known never to contribute to the epoch. */

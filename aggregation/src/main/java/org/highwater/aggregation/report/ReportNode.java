@@ -113,7 +113,7 @@ public final class ReportNode {
     time = mesh.time();
     watermark = new EpochWatermark(log, store);
     awaited = new AwaitedReports(log);
-    locations = new ReportLocations(store);
+    locations = new ReportLocations(store, TimeBudget.soloMergeBytes(on.workerThreads()));
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());

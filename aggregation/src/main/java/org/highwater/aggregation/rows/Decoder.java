@@ -117,6 +117,16 @@ public final class Decoder {
     damaged.increment();
   }
 
+  /**
+   * Whether these rows' epoch has been dropped from the store, and the memory that they hold is
+   * needed.
+   */
+  public boolean isEvicted(EpochRows rows) {
+    return rows.frames().bytes() > 0
+        && store.epochs().get(rows.frames().epoch()) != rows.frames()
+        && pool.isLow();
+  }
+
   private EpochRows rowsOf(EpochReports held, Plan plan) {
     Cached cached = cache.get(held.epoch());
     if (cached == null || cached.checkedAgainst != plan) {
@@ -228,7 +238,7 @@ public final class Decoder {
       long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
       long taskBytes = rows.isAwaited() ? Math.min(FULL_BATCH_BYTES, share) : FULL_BATCH_BYTES;
       while (hasWorkerFor(priorityOf(rows, now))
-          && rows.references() > 0
+          && rows.isWanted()
           && rows.queuedBytes() >= minBytes) {
         rows.lastTaskMs = now;
         start(rows, rows.takeTask(taskBytes), now);

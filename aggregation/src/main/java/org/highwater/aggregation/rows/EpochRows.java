@@ -112,6 +112,7 @@ public final class EpochRows {
   private final AtomicInteger merges = new AtomicInteger();
 
   private int references = 1;
+  private int tasksRunning;
 
   EpochRows(EpochReports reports, Schema schema, ChunkPool pool) {
     this.reports = reports;
@@ -150,6 +151,11 @@ public final class EpochRows {
       arena.release();
       reports.arena().release();
     }
+  }
+
+  /** Whether anything but its own tasks holds it, so that decoding more is of any use. */
+  boolean isWanted() {
+    return references > tasksRunning;
   }
 
   int references() {
@@ -213,6 +219,7 @@ public final class EpochRows {
     }
     queuedBytes = queue.isEmpty() ? 0 : queuedBytes - taken;
     awaited &= !queue.isEmpty();
+    tasksRunning += task.inputs.isEmpty() ? 0 : 1;
     return task.inputs.isEmpty() ? null : task;
   }
 
@@ -221,6 +228,7 @@ public final class EpochRows {
    * @return how many contributions it found damaged
    */
   int finish(Task task, boolean kept) {
+    tasksRunning--;
     int damaged = 0;
     for (Input input : task.inputs) {
       Progress done = progressOf(input.from);

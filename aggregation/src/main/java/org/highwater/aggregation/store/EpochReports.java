@@ -51,6 +51,7 @@ public final class EpochReports {
   private ByteBuffer chunk = ByteBuffer.allocate(0);
   private int chunkUsed;
   private long bytes;
+  private long ownBytes;
   private int version;
 
   public EpochReports(long epoch, ChunkPool pool) {
@@ -102,6 +103,7 @@ public final class EpochReports {
     }
     if (own.get(device)) {
       framesToDecode.add(frame);
+      ownBytes += message.length;
     }
     if (fromSwitch) {
       takeOver(device);
@@ -177,6 +179,7 @@ public final class EpochReports {
     if (!own.get(device)) {
       own.set(device);
       runs.get(device).forEach(run -> framesToDecode.addAll(run.frames()));
+      ownBytes += bytesByDevice.get(device);
       version += whole.get(device) ? 1 : 0;
     }
   }
@@ -270,5 +273,10 @@ public final class EpochReports {
 
   public long bytes() {
     return bytes;
+  }
+
+  /** Of the {@link #framesToDecode}. */
+  public long ownBytes() {
+    return ownBytes;
   }
 }
