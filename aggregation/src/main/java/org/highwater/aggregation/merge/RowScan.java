@@ -60,6 +60,12 @@ final class RowScan {
     this.senders = senders;
     this.secretSeed = secretSeed;
     rows.declared().read(this::declare);
+    // As a rule a contributor has that level anyway. It is read last, so it covers all their
+    // frames.
+    int majorityLevel = rows.declared().majorityLevel();
+    if (senders.countsAny() && majorityLevel > declared.level()) {
+      declared.raiseLevel(majorityLevel, -1);
+    }
   }
 
   private void declare(int sender, int level, @Nullable Summary summary) {

@@ -65,12 +65,20 @@ final class FirstMergeTiming {
         : budget.cutoffMs();
   }
 
-  /** 0 where no deadline holds, or it is out of reach: a whole answer then matters more. */
+  /**
+   * 0 where no deadline holds, or it is out of reach: a whole answer then matters more. A large
+   * epoch gives up switches only so as to end before the next one closes.
+   */
   int timeToDecodeMs(long epoch) {
     long leftMs = budget.lastResortMs(0) - sinceCloseMs(epoch);
     return leftMs <= 0 || mesh.sinceOutageMs() < sinceCloseMs(epoch)
         ? 0
-        : (int) Math.max(TimeBudget.PAUSE_TOLERANCE_MS, leftMs - TimeBudget.SOLO_MERGE_MS);
+        : (int)
+            Math.max(
+                TimeBudget.PAUSE_TOLERANCE_MS,
+                isLarge(epoch)
+                    ? Epochs.DEADLINE_MS - sinceCloseMs(epoch)
+                    : leftMs - TimeBudget.SOLO_MERGE_MS);
   }
 
   /**

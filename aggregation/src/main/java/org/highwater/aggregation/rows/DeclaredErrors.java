@@ -1,5 +1,6 @@
 package org.highwater.aggregation.rows;
 
+import java.util.BitSet;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class DeclaredErrors {
   private static final int PAIRS_SHIFT = 37;
   private static final int BATCH_WORDS = 512;
 
+  /** So that a few switches cannot make the others' pairs be dropped. */
+  private static final int MIN_MAJORITY = 64;
+
   /** Takes declarations. */
   public interface Reader {
     void read(int sender, int level, @Nullable Summary summary);
@@ -34,6 +38,17 @@ public final class DeclaredErrors {
   private final Lane lane;
   private volatile int highestLevel;
   private double unsampledPairs;
+  private volatile int majorityLevel;
+
+  /**
+   * The senders that have passed the majority's level, how many they are, and the lowest level
+   * among them.
+   */
+  private final BitSet risen = new BitSet();
+
+  private int risenCount;
+  private int lowestRisen = PairSampling.MAX_LEVEL;
+  private int senders;
 
   DeclaredErrors(Pages pages) {
     lane = new Lane(pages, 1);
@@ -65,6 +80,10 @@ public final class DeclaredErrors {
     return (first & HAS_SUMMARY) == 0 ? 1 : MAX_WORDS;
   }
 
+  private static int senderOf(long first) {
+    return (int) (first & (HAS_SUMMARY - 1));
+  }
+
   private static int levelOf(long first) {
     return (int) (first >>> LEVEL_SHIFT) & LEVEL_MASK;
   }
@@ -74,6 +93,7 @@ public final class DeclaredErrors {
     int highest = highestLevel;
     for (int at = 0; at < length; at += lengthOf(words[at])) {
       highest = Math.max(highest, levelOf(words[at]));
+      followMajority(senderOf(words[at]), levelOf(words[at]));
       if ((words[at] & HAS_SUMMARY) == 0) {
         unsampledPairs +=
             (double) (words[at] >>> PAIRS_SHIFT)
@@ -82,6 +102,29 @@ public final class DeclaredErrors {
     }
     highestLevel = highest;
     return lane.append(words, 0, length);
+  }
+
+  private void followMajority(int sender, int level) {
+    senders = Math.max(senders, sender + 1);
+    if (level > majorityLevel && !risen.get(sender)) {
+      risen.set(sender);
+      lowestRisen = Math.min(lowestRisen, level);
+      if (++risenCount >= Math.max(MIN_MAJORITY, senders / 2)) {
+        majorityLevel = lowestRisen;
+        risen.clear();
+        risenCount = 0;
+        lowestRisen = PairSampling.MAX_LEVEL;
+      }
+    }
+  }
+
+  /**
+   * A level that half of the senders have reached, as when the tuner thins the whole fleet. It only
+   * rises. Pairs above its cut are no longer decoded, so no merge of these rows may count at a
+   * lower one.
+   */
+  public int majorityLevel() {
+    return majorityLevel;
   }
 
   /** Of any sender so far. */
@@ -102,7 +145,7 @@ public final class DeclaredErrors {
       int at = 0;
       for (; at < length && at + lengthOf(words[at]) <= length; at += lengthOf(words[at])) {
         long first = words[at];
-        int sender = (int) (first & (HAS_SUMMARY - 1));
+        int sender = senderOf(first);
         if ((first & HAS_SUMMARY) == 0) {
           reader.read(sender, levelOf(first), null);
         } else {

@@ -56,7 +56,7 @@ final class RowWriter {
     sender = ofSender;
     int reports = 0;
     Frame frame = Frame.fromSwitch(message);
-    UnpackedPairs pairs = frame.pairs();
+    UnpackedPairs pairs = frame.pairs(this::cutOf);
     steps += pairs.steps();
     for (int place = 0; place < pairs.measurements(); place++) {
       int index = schema.indexOf(pairs.id(place));
@@ -90,6 +90,13 @@ final class RowWriter {
     return steps;
   }
 
+  private long cutOf(long measurementId) {
+    int index = schema.indexOf(measurementId);
+    PairSampling sampling = index < 0 ? null : measurements.get(index).sampling;
+    int level = sampling == null ? 0 : measurements.get(index).declared().majorityLevel();
+    return sampling == null || level == 0 ? Long.MAX_VALUE : sampling.cut(level);
+  }
+
   private int addPairs(int index, UnpackedPairs pairs, int place) {
     if (!schema.isDistinct(index)) {
       throw new BadFrameException("pairs for the sum " + pairs.id(place));
@@ -107,9 +114,14 @@ final class RowWriter {
               : addLikePairs(index, schema.format(index, format.widerShape()), pairs, pair, end);
       words += (long) format.stride * (pair - first);
     }
+    int levelsBehind =
+        Math.max(0, measurements.get(index).declared().majorityLevel() - pairs.level(place));
+    double sent =
+        (end - pairs.first(place)) / (levelsBehind == 0 ? 1 : PairSampling.keptPart(levelsBehind));
     RowBuffer declared = bufferWithRoom(index, DECLARATIONS);
     declared.reserve(1)[declared.size++] =
-        DeclaredErrors.ofPack(sender, pairs.level(place), end - pairs.first(place));
+        DeclaredErrors.ofPack(
+            sender, pairs.level(place), (int) Math.min(sent, Character.MAX_VALUE));
     words++;
     return end - pairs.first(place);
   }

@@ -68,4 +68,8 @@ public final class Senders {
     return (int) ((format.value(words, at) - cut) >>> 63)
         & (~device(format.sender(words, at)) >>> 31);
   }
+
+  public boolean countsAny() {
+    return Arrays.stream(devices).anyMatch(device -> device != LEFT_OUT);
+  }
 }

@@ -49,6 +49,7 @@ class MergeTest {
   private static final long EPOCH = 20;
   private static final long ID = 3;
   private static final int SWITCHES = 12;
+  private static final int FLEET = 200;
   private static final String SOURCE = "['src_ip']";
   private static final String BOTH = "['src_ip', 'dst_ip']";
   private static final String DISTINCT = "{'distinct': ['dst_port']}";
@@ -132,6 +133,24 @@ class MergeTest {
     epoch.check(merge, device -> device <= absent);
   }
 
+  /** As when spare copies from before the fleet was thinned are decoded after a failover. */
+  @Example
+  void pairsAboveTheMajoritysCutAreNotDecodedAndNoAnswerCountsOnThem() {
+    Epoch epoch = new Epoch(SOURCE, DISTINCT, 300, new Random(7), FLEET);
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1, 5);
+    for (int device = 0; device < FLEET; device++) {
+      epoch.report(merge, device, 500, device < FLEET / 2 ? 128 : 0, 1);
+      merge.decode();
+    }
+
+    assertThat(epoch.check(merge, _ -> true).keys()).isNotEmpty();
+    assertThat(merge.reports()).isLessThan(FLEET * 500L);
+
+    // Without the thinned switches, the others' pairs are still only those below that cut.
+    epoch.leastLevel = 128;
+    assertThat(epoch.check(merge, device -> device >= FLEET / 2).keys()).isNotEmpty();
+  }
+
   @Example
   void aRevisionDecodesOnlyTheLateSwitch() {
     Epoch epoch = new Epoch(BOTH, BYTES, 200, new Random(4));
@@ -206,9 +225,11 @@ class MergeTest {
     /** A switch that declares the filter which its measurement does not have. */
     int withOtherFilter = -1;
 
+    int leastLevel;
+
     private final List<Report> reports = new ArrayList<>();
-    private final int[] levels = new int[SWITCHES];
-    private final long[] masses = new long[SWITCHES];
+    private final int[] levels = new int[FLEET];
+    private final long[] masses = new long[FLEET];
     private final PlannedQuery query;
     private final boolean distinct;
     private final KeyLayout layout;
@@ -216,6 +237,10 @@ class MergeTest {
     private final Random random;
 
     Epoch(String key, String measure, long threshold, Random random) {
+      this(key, measure, threshold, random, SWITCHES);
+    }
+
+    Epoch(String key, String measure, long threshold, Random random, int switches) {
       this.random = random;
       String json =
           "{'key': %s, 'measure': %s, 'threshold': {'absolute': %d}, 'epsilon': 0.5, 'name': 'q'}";
@@ -227,8 +252,8 @@ class MergeTest {
           new Measurement(
               ID, parsed.filter(), parsed.key(), parsed.measure(), kind == 0, kind == 1);
       query = new PlannedQuery(ID, parsed, measurement, new Envelope(1e6, 1e6), EPOCH, EPOCH, 1, 1);
-      Plan plan = new Plan(1, 1, 0, 7, SWITCHES, List.of(query));
-      catalog = new Catalog(plan, DeviceSet.parse("0-" + (SWITCHES - 1)), List.of(), Set.of());
+      Plan plan = new Plan(1, 1, 0, 7, switches, List.of(query));
+      catalog = new Catalog(plan, DeviceSet.parse("0-" + (switches - 1)), List.of(), Set.of());
       distinct = parsed.measure().isDistinct();
       layout = new KeyLayout(parsed.key());
       sampling = PairSampling.of(measurement);
@@ -326,6 +351,9 @@ class MergeTest {
     Answer expected(DeviceSet devices) {
       long seed = new Schema(catalog.plan(), EPOCH).couponSeed();
       ErrorSummary declared = new ErrorSummary();
+      if (leastLevel > 0) {
+        declared.raiseLevel(leastLevel, -1);
+      }
       devices.stream()
           .forEach(
               device -> {

@@ -15,12 +15,11 @@ import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 
 /**
- * The first node says that it has more than it can merge alone, and all workers stand still past
- * the deadline.
+ * The first node has more than it can merge alone, and all workers stand still past the deadline.
  */
 class LargeEpochTest {
   @Test
-  void itsFirstAnswersAreLateAndWholeAndNotEmpty() {
+  void itsFirstAnswersWaitForTheMergeAndAreWhole() {
     ReportNodeFixture cluster = new ReportNodeFixture();
     DeviceSet fleet = DeviceSet.parse("0-21");
     cluster.catalog =
@@ -33,7 +32,7 @@ class LargeEpochTest {
       sendAMegabyte(cluster, id);
     }
 
-    cluster.run(4_000);
+    cluster.run(3_700);
     assertThat(cluster.answers).isEmpty();
     cluster.workersStalled = false;
     cluster.run(3_000);
