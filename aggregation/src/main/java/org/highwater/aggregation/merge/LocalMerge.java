@@ -25,6 +25,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
@@ -115,7 +116,9 @@ public final class LocalMerge implements AutoCloseable {
    * Decodes the frames so far, as a coordinator does when they arrive. A merge does not need it.
    */
   public void decode() {
-    workAt(0);
+    // Less than a full batch waits for a heartbeat after the last task.
+    workAt(TimeBudget.HEARTBEAT_MS);
+    workAt(2 * TimeBudget.HEARTBEAT_MS);
   }
 
   /** Also sorts their rows, as a coordinator does ahead of a merge. That changes no answer. */

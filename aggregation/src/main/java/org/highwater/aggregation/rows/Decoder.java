@@ -233,7 +233,7 @@ public final class Decoder {
       long untilCloseMs = Epochs.closeMs(rows.frames().epoch()) - now;
       boolean neededSoon =
           untilCloseMs <= SORT_AHEAD_MS + TimeBudget.HEARTBEAT_MS
-              && now - rows.lastTaskMs >= TimeBudget.HEARTBEAT_MS;
+              && Math.abs(now - rows.lastTaskMs) >= TimeBudget.HEARTBEAT_MS;
       long minBytes = neededSoon || rows.isAwaited() ? 1 : FULL_BATCH_BYTES;
       long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
       long taskBytes = rows.isAwaited() ? Math.min(FULL_BATCH_BYTES, share) : FULL_BATCH_BYTES;

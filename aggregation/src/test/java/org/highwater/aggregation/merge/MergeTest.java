@@ -19,6 +19,7 @@ import java.util.function.IntPredicate;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
 import org.highwater.aggregation.store.ChunkPool;
@@ -100,7 +101,8 @@ class MergeTest {
   }
 
   /** With enough rows for three generations of partitions. One sorted switch may be left out. */
-  @Property(tries = 8)
+  @Property(tries = 16)
+  @Tag("slow")
   void sortingAheadChangesNoAnswer(@ForAll long seed) {
     Random random = new Random(seed);
     boolean distinct = random.nextInt(4) > 0;

@@ -15,7 +15,8 @@ import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 
 /**
- * The first node has more than it can merge alone, and all workers stand still past the deadline.
+ * The first node has more than it can merge alone, and all workers stand still until 2.9 s after
+ * the close.
  */
 class LargeEpochTest {
   @Test
