@@ -237,7 +237,7 @@ public final class Uplink implements Connection.Listener {
       }
       if (route.connection == null
           && now >= route.retryAtMs
-          && (homeless || slow || behind || mayDialStandby(route, now))
+          && (homeless || ((slow || behind) && route.failures <= 1) || mayDialStandby(route, now))
           && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
         route.dialedMs = now;
         route.retriesAtOnce = false;

@@ -91,11 +91,15 @@ final class FleetRegistry implements Fleet {
     BitSet wanted = new BitSet();
     homes.keySet().forEach(name -> wanted.or(switchesAt(name)));
     // A node that has just started does not wait to ask about the first switches that it hears of.
-    askAtMs = wanted.isEmpty() ? now : now + TimeBudget.SILENCE_MS;
+    boolean knowsOfNone = wanted.isEmpty();
     long epoch = Epochs.at(clusterTimeMs());
     for (int id = wanted.nextSetBit(0); id >= 0; id = wanted.nextSetBit(id + 1)) {
       wanted.set(id, !recentStats.of(id).isFreshIn(epoch));
     }
+    askAtMs =
+        knowsOfNone
+            ? now
+            : now + (wanted.isEmpty() ? TimeBudget.HOME_STATUS_MS : TimeBudget.SILENCE_MS);
     BitSet unknown = new BitSet();
     enrolled.stream().filter(id -> !recentStats.of(id).isRecentIn(epoch)).forEach(unknown::set);
     heartbeat.setStatsWanted(SwitchSets.write(wanted)).setStatsUnknown(SwitchSets.write(unknown));
