@@ -270,7 +270,9 @@ final class Merge {
     long current = Epochs.at(host.clusterTimeMs().getAsLong());
     host.workers()
         .submit(
-            Workers.Priority.of(request.getEpoch(), current),
+            request.getRevision()
+                ? Workers.Priority.OLDER_EPOCHS
+                : Workers.Priority.of(request.getEpoch(), current),
             weight,
             () -> isStopped() ? null : task.get(),
             result -> {

@@ -362,6 +362,7 @@ public final class MergeScheduler {
             .addAllParticipants(attempt.participants)
             .setGroups(attempt.groupsLeft)
             .setProvisional(attempt.isProvisional)
+            .setRevision(attempt.isRevision)
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     queries.forEach(query -> request.addQueries(query.number()));
     locations
