@@ -58,7 +58,8 @@ The old figures leave out the selection for unfiltered sums, which was part of c
 An unfiltered sum's update now passes through the general list, which costs about 4 ns more than the old runs did. With the old counting, which made several times as many updates,
 a whole epoch was therefore no faster: 227 to 263 ns a packet against 173 to 234. The gain needs the higher sampling thresholds that a fast link now begins with.
 A `kestrel` switch (`PacketPathBenchmark`, side by side, one run each) went from 2.9 to 3.7 million records a second, from 2.9 to 2.7 with AVX2, and stayed at 2.5 with 128 bits.
-The module adds nothing to a process's memory at its start, but the JVM prints a warning that cannot be turned off.
+The API costs memory: a warm-up peaked at 86 MB with it and 80 without, and a real `kestrel` switch at 101. So a switch with a process to itself takes it up only once an epoch has 3 million records,
+after another thread has had the loops compiled. Lighter ones keep the plain loops, and so forgo that 3.7 million. The JVM also prints a warning that cannot be turned off.
 
 ## What failed, and wrong guesses
 

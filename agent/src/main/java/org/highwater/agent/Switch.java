@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
 import org.highwater.agent.uplink.EventCounters;
@@ -317,9 +318,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void observe() {
     observedMs = cursor.readUntilMs();
-    if (helpers > 0
-        && !source.isHelped()
-        && meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS) {
+    boolean fast =
+        meter.records() * Epochs.forecastFactor(elapsedMs()) > TrafficStats.HELPED_RECORDS;
+    if (meter.records() > TrafficStats.HELPED_RECORDS) {
+      Lanes.demandVectors();
+    }
+    if (fast && helpers > 0 && !source.isHelped()) {
       meter.makeRoomForHelpers();
       source.startHelpers(helpers, meter::rules, meter::helperCounters, random.split());
     }

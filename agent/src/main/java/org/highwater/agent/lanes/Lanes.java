@@ -1,5 +1,7 @@
 package org.highwater.agent.lanes;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 /**
  * Loops that pick some items from a list. The JIT compiler turns the packet path's arithmetic into
  * vector instructions by itself, but not these, so {@link VectorLanes} has them in the Vector API.
@@ -17,17 +19,37 @@ public final class Lanes {
   static final int ROW = 0xff;
 
   /**
-   * The property makes these loops up to nine times as fast. It is off by default, because they are
-   * seventy times slower where the optimising compiler is not used, as in unit tests. Set it, with
-   * {@code --add-modules=jdk.incubator.vector}, for any other process that counts: switch.options
-   * does. journal/vector-loops.md has the figures.
+   * Vectors make these loops up to nine times as fast. They are off by default, because they are
+   * seventy times slower without the optimising compiler, as in unit tests. Any other process that
+   * counts should have {@code --add-modules=jdk.incubator.vector}, and set this to {@code true}; or
+   * to {@code on-demand}, which saves 5 MB until {@link #demandVectors}. journal/vector-loops.md
+   * has the figures.
    */
-  static final boolean VECTORS = Boolean.getBoolean("highwater.vectors") && VectorLanes.areFast();
+  private static final String MODE = System.getProperty("highwater.vectors", "false");
 
-  /** So many items take no longer than one. */
-  public static final int WIDTH = VECTORS ? VectorLanes.width() : 1;
+  private static final AtomicBoolean AWAITS_DEMAND = new AtomicBoolean(MODE.equals("on-demand"));
+  private static volatile boolean vectors = MODE.equals("true") && VectorLanes.areFast();
 
   private Lanes() {}
+
+  /** Returns at once. The loops change over when another thread has had the new ones compiled. */
+  public static void demandVectors() {
+    if (AWAITS_DEMAND.getAndSet(false)) {
+      Thread.ofPlatform().daemon().name("vector-warm-up").start(Lanes::changeOver);
+    }
+  }
+
+  private static void changeOver() {
+    if (VectorLanes.areFast()) {
+      VectorLanes.warmUp();
+      vectors = true;
+    }
+  }
+
+  /** So many items take no longer than one. */
+  public static int width() {
+    return vectors ? VectorLanes.width() : 1;
+  }
 
   /**
    * Copies the items that are not negative to the start of {@code out}, and returns their count.
@@ -44,7 +66,7 @@ public final class Lanes {
    */
   public static int keep(
       int[] items, int from, int to, int least, int mask, int tag, int[] out, int at) {
-    if (VECTORS) {
+    if (vectors) {
       return VectorLanes.keep(items, from, to, least, mask, tag, out, at);
     }
     int end = at;
@@ -66,7 +88,7 @@ public final class Lanes {
    */
   public static int expand(
       int[] hits, int from, int to, int[] starts, int[] tests, int[] levels, int[] out, int at) {
-    if (VECTORS) {
+    if (vectors) {
       return VectorLanes.expand(hits, from, to, starts, tests, levels, out, at);
     }
     int end = at;

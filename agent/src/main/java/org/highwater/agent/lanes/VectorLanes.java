@@ -19,6 +19,8 @@ final class VectorLanes {
 
   private static final int[] PLACES = IntStream.range(0, Lanes.PADDING).toArray();
 
+  private static final int WARM_UP_CALLS = 50_000;
+
   private VectorLanes() {}
 
   /**
@@ -26,6 +28,17 @@ final class VectorLanes {
    */
   static boolean areFast() {
     return INTS.vectorBitSize() >= 256;
+  }
+
+  /** Takes every branch, often enough to be compiled and long enough for that to end. */
+  static void warmUp() {
+    int[] starts = {0, 3, 9, 40};
+    int[] items = IntStream.range(0, 256 + Lanes.PADDING).map(i -> i % 3 << 8).toArray();
+    int[] out = new int[items.length];
+    for (int call = 0; call < WARM_UP_CALLS; call++) {
+      keep(items, 0, call % 257, 1, -1, 0, out, 0);
+      expand(items, 0, call % 16, starts, items, items, out, 0);
+    }
   }
 
   static int width() {

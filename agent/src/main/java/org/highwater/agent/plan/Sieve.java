@@ -105,7 +105,7 @@ public final class Sieve {
       int slot = test & BELOW_CUT & ~ROW;
       int before = candidates.size;
       candidates.size = Lanes.keep(left, 0, end, cut, ROW, slot, candidates.withRoom(end), before);
-      if (end > Lanes.WIDTH + 2 * (candidates.size - before)) {
+      if (end > Lanes.width() + 2 * (candidates.size - before)) {
         end = Lanes.keep(left, 0, end, cut, -1, 0, left, 0);
       }
     }

@@ -86,8 +86,11 @@ class LanesTest {
   }
 
   public static void main(String[] arguments) {
+    if (VectorLanes.areFast()) {
+      VectorLanes.warmUp();
+    }
     new LanesTest().keepAppendsTheItemsThatReachTheLeast();
     new LanesTest().expandAppendsTheTestsThatEachHitPasses();
-    System.out.println("vectors: " + Lanes.VECTORS);
+    System.out.println("vectors: " + (Lanes.width() > 1));
   }
 }
