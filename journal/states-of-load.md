@@ -18,7 +18,7 @@ Each overload had added a timer or a flag. `PeerMesh` had five overlapping hold-
 
 - A statement has four fields in place of eight flags: how its log stands, why it asks to be out, and a shortage each for its processors and its link. A shortage is brief or lasting. `strained` was only ever the union of others.
 - The timers for a hold-down, starved workers and a narrow link are one. The two for processors remain, as the times of the last brief and the last lasting shortage.
-- Every change of state is logged with the view.
+- The state is logged with the view, and when it leaves or regains `NORMAL`. Logging every change gave several lines a second on paced links.
 
 ## What was kept, and why
 

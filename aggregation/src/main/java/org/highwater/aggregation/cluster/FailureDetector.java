@@ -249,7 +249,7 @@ final class FailureDetector {
     reviewHoldDown(next, states, now);
     if (!next.working().equals(view.working())
         || next.congested() != view.congested()
-        || monitor.load() != before) {
+        || (monitor.load() == Load.NORMAL) != (before == Load.NORMAL)) {
       exclusions.increment(view.contains(name) && !next.contains(name) ? 1 : 0);
       LOG.info(
           "The view is {}{}; the load is {}; this node's late links: {}",
