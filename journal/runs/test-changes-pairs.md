@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | `SheddingTest.aSwitchThatHadToDiscardReportsContributesToNoAnswer` | Became `aBurstAfterTheEpochsTimeIsUpIsShedToo`, and `ReportWriterTest` | It relied on a hole: nothing was shed once the epoch's time was up. That burst is now shed, and no traffic that we know reaches the writer's last limit. So the limit is tested on the writer alone |
 | `PairThrottleTest.spareRoomAfterTheCloseIsUsedBeyondTheEnvelopeToo` | A load of 1.03 uplinks, for 1.1 | **Weaker, by design:** counts beyond their envelope now get 64 kB after the close, not 225 |
+| `PairThrottleTest.thoseBeyondItAreThinnedNoMoreThanTheRoomCallsFor` | Four halvings, for three | **Weaker, by design:** a degraded count now leaves room for the closing reports *before* the close. It keeps a twentieth of the uplink, where it kept 15% |
 | `PairThrottleTest`, the others | The fake keeps unpacked pairs when there is no room | So does the real sender. Loads and limits are unchanged |
 | `TunerTest.theLargestCountBeyondItsEnvelopeMakesRoomAtTheCoordinators` | Half an epoch may have half of the budget, not what the first half left | Pairs above the cut no longer count against the budget, so an epoch's *decoded* reports can pass it |
 | `EnvelopeMonitorTest`, `ArithmeticCoderTest` | Deleted with their classes | `HuffmanCodeTest` covers the new coder |

@@ -25,7 +25,10 @@ final class PackRelease {
    * Pairs beyond so many times the last epoch's are a surge. Fewer pass their envelopes too late in
    * the epoch for waiting to repay the larger packs.
    */
-  private static final double SURGE_FACTOR = 4;
+  private static final double SURGE_FACTOR = 2.5;
+
+  /** After an epoch that kept under this part of its pairs, any more than those are a surge. */
+  private static final double STORM_KEPT_PART = 0.8;
 
   /** A fleet's first so many bytes of pairs in an epoch never wait, as they cost little. */
   private static final long CHEAP_FLEET_BYTES = 100_000_000;
@@ -34,7 +37,7 @@ final class PackRelease {
    * The part of the pairs that may wait falls evenly from all to none between these times, so that
    * coordinators get no burst before the close.
    */
-  private static final int ALL_WAIT_UNTIL_MS = 1_600;
+  private static final int ALL_WAIT_UNTIL_MS = 2_400;
 
   private static final int NONE_WAITS_FROM_MS = 4_600;
 
@@ -67,6 +70,7 @@ final class PackRelease {
   /** So many are never a surge, and never wait. */
   private double cheapBytes;
 
+  private boolean afterStorm;
   private long releasedBytes;
 
   PackRelease(ReportWriter writer) {
@@ -95,6 +99,7 @@ final class PackRelease {
   /** Takes the epoch's bytes at the planned levels, and at the final ones. */
   void close(double demandBytes, double keptBytes) {
     usualBytes = keptBytes;
+    afterStorm = keptBytes < STORM_KEPT_PART * demandBytes;
     for (int step = 0; step < STEPS; step++) {
       usualPartBy[step] = (float) (demandBy[step] / Math.max(1, demandBytes));
     }
@@ -106,7 +111,7 @@ final class PackRelease {
 
   /** Whether so many bytes so far, at the present levels, are a surge. */
   boolean isSurge(double bytes) {
-    double calm = Math.max(cheapBytes, SURGE_FACTOR * usualBytes);
+    double calm = Math.max(cheapBytes, (afterStorm ? 1 : SURGE_FACTOR) * usualBytes);
     double fitting = Budgets.REPORT_BYTES_PER_EPOCH * usualPart(writer.elapsedMs());
     return bytes > Math.min(calm * usualPart(writer.elapsedMs()), fitting + WRITTEN_AHEAD_BYTES);
   }
@@ -142,10 +147,12 @@ final class PackRelease {
 
   private boolean mayWait(int elapsedMs, int queuedBytes) {
     int leftMs = NONE_WAITS_FROM_MS - elapsedMs;
+    // A short queue may wait longer, as little of the uplink goes unused for it.
+    double unhurried = PairThrottle.UNHURRIED_PART * sentIn(Math.max(0, leftMs));
     double waitingPart = (double) leftMs / (NONE_WAITS_FROM_MS - ALL_WAIT_UNTIL_MS);
     return releasedBytes > Math.max(cheapBytes, usualBytes) * usualPart(elapsedMs)
-        && queuedBytes < waitingPart * (releasedBytes + queuedBytes)
-        && queuedBytes < PairThrottle.UNHURRIED_PART * sentIn(leftMs);
+        && (afterStorm || queuedBytes < waitingPart * (releasedBytes + queuedBytes))
+        && queuedBytes < Math.clamp(Budgets.CLOSING_BYTES / 2.0, unhurried, 2 * unhurried);
   }
 
   private static double sentIn(int ms) {

@@ -36,8 +36,11 @@ final class PairThrottle {
    */
   private static final int BURST_AHEAD = 3;
 
-  /** Once it has to thin, it aims this low, since a cut that comes later has to be deeper. */
-  private static final double AIMED_PART = 0.8;
+  /**
+   * Of what counts beyond their envelope keep, degraded ones give up all but this for a prompt
+   * close.
+   */
+  private static final double DEGRADED_PART = 1.0 / 3;
 
   /**
    * A pack is begun up to this far beyond the limit. With that pack and a last full packer the
@@ -95,11 +98,17 @@ final class PairThrottle {
    *
    * @param pressure the backlog, as a part of what can yet be sent
    * @param spareRoom for more pairs, if some are beyond their envelope
-   * @param fairPart what those keep, whatever a failure has held up or sums want
+   * @param promptRoom the same, if some are degraded already
+   * @param fairPart what counts beyond their envelope keep, whatever a failure has held up or sums
+   *     want
    * @param promisedRoom for more pairs, before any inside an envelope is dropped
    */
   private record Limit(
-      double pressure, DoubleSupplier spareRoom, double fairPart, DoubleSupplier promisedRoom) {}
+      double pressure,
+      DoubleSupplier spareRoom,
+      DoubleSupplier promptRoom,
+      double fairPart,
+      DoubleSupplier promisedRoom) {}
 
   private final ReportWriter writer;
   private PairDemand demand = new PairDemand(0);
@@ -183,6 +192,12 @@ final class PairThrottle {
                   Budgets.CLOSING_BYTES);
           return (double) (writer.room() - closing - slots.queuedBytes());
         },
+        () ->
+            (double)
+                (drainedBytes()
+                    - writer.ownBacklog()
+                    - slots.closingBytes(false)
+                    - slots.queuedBytes()),
         fairBytes(),
         () -> promisedBytes(slots, slots.closingBytes(true)));
   }
@@ -200,6 +215,7 @@ final class PairThrottle {
     return new Limit(
         slots.queuedWords() / Math.max(1, spare),
         () -> spare - slots.queuedWords(),
+        () -> spare - slots.queuedWords() - WORDS_KEPT_BACK,
         LoadShedding.MIN_PART * (Math.max(0, writer.wordRoom()) + TOLERATED_WORDS),
         () -> promisedWords(slots));
   }
@@ -301,15 +317,22 @@ final class PairThrottle {
      */
     private void fitForecast(Limit limit, double[] discardable, double[] coming) {
       double[] amounts = plus(discardable, coming);
-      if (sum(slot -> ifBeyond(slot) * amounts[slot]) > limit.fairPart()) {
-        double room = limit.spareRoom().getAsDouble() + sum(slot -> discardable[slot]);
-        double excess = sum(slot -> amounts[slot]) - room;
-        if (excess > 0) {
-          excess = thin(amounts, this::ifLeaving, excess, limit.fairPart(), this::isBeyond);
-          // The margin costs no further answer.
-          IntToDoubleFunction ifDegraded = slot -> slots.keptPart(slot) < 1 ? ifBeyond(slot) : 0;
-          excess += (1 - AIMED_PART) * room;
-          thin(amounts, ifDegraded, excess, limit.fairPart(), this::isBeyond);
+      double least = DEGRADED_PART * limit.fairPart();
+      double beyond = sum(slot -> ifBeyond(slot) * amounts[slot]);
+      if (beyond > least) {
+        double wanted = sum(slot -> coming[slot]);
+        double excess = beyond > limit.fairPart() ? wanted - limit.spareRoom().getAsDouble() : 0;
+        thin(amounts, this::ifLeaving, excess, limit.fairPart(), this::isBeyond);
+        // A margin for the forecast and for a prompt close costs no further answer.
+        IntToDoubleFunction ifDegraded = slot -> slots.keptPart(slot) < 1 ? ifBeyond(slot) : 0;
+        if (sum(ifDegraded) > 0) {
+          findDiscardable();
+          double left = sum(slot -> amounts[slot] - discardable[slot]);
+          double late = left - limit.promptRoom().getAsDouble();
+          // Each later cut discards more than it saves, so a small lateness is left alone.
+          if (excess > 0 || late > limit.fairPart()) {
+            thin(amounts, ifDegraded, late, least, this::isBeyond);
+          }
         }
       }
     }

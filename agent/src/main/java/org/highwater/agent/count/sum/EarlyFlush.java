@@ -2,7 +2,6 @@ package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.ReportWriter;
-import org.highwater.core.time.Epochs;
 
 /**
  * Decides when, and for which sums, a switch reports most of an epoch ahead of the close.
@@ -21,6 +20,9 @@ final class EarlyFlush {
 
   private static final int LATEST_MS = 4_550;
 
+  /** Without room it looks again this much later, as a storm's pairs may be thinned by then. */
+  private static final int RETRY_MS = 200;
+
   /**
    * A switch that sends more than one second of its uplink in an epoch goes first, so that the
    * close has the sliding second to itself.
@@ -38,6 +40,7 @@ final class EarlyFlush {
   private final ReportWriter reporter;
   private final SplittableRandom random;
   private int dueMs;
+  private int notBeforeMs;
 
   EarlyFlush(
       ErrorBudget errorBudget, SumReports reports, ReportWriter reporter, SplittableRandom random) {
@@ -49,17 +52,19 @@ final class EarlyFlush {
 
   void open() {
     dueMs = random.nextInt(EARLIEST_MS, LATEST_MS);
+    notBeforeMs = 0;
   }
 
   /** In the epoch; beyond its end once it has been made. */
   int dueMs() {
     long bytes = Math.max(reporter.epochBytes(), reporter.lastEpochBytes());
-    return bytes > FULL_UPLINK_BYTES && dueMs < LATEST_MS ? EARLIEST_MS : dueMs;
+    return Math.max(
+        notBeforeMs, bytes > FULL_UPLINK_BYTES && dueMs < LATEST_MS ? EARLIEST_MS : dueMs);
   }
 
   /**
    * Reports what is worth it. That about halves those sums' closing reports, so it pays if at least
-   * half of it has left by the close, beside the uplink's usual load.
+   * half of it has left by the close, beside the pairs that are still to come.
    */
   void make(SumTables tables, int slots, int switches) {
     dueMs = Integer.MAX_VALUE;
@@ -71,10 +76,14 @@ final class EarlyFlush {
       }
     }
     long bytes = reports.roughBytes(quanta);
-    double stillToCome = reporter.epochBytes() * (Epochs.forecastFactor(reporter.elapsedMs()) - 1);
-    if (bytes * switches > HARMLESS_BYTES
-        && bytes / 2.0 + stillToCome < reporter.roomUntilClose()) {
+    if (bytes * switches <= HARMLESS_BYTES) {
+      return;
+    }
+    if (bytes / 2 + reporter.pairBytesToCome() < reporter.roomUntilClose()) {
       reports.reportEarly(quanta);
+    } else if (reporter.elapsedMs() + RETRY_MS < LATEST_MS) {
+      dueMs = EARLIEST_MS;
+      notBeforeMs = reporter.elapsedMs() + RETRY_MS;
     }
   }
 }

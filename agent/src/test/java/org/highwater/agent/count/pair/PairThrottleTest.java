@@ -92,7 +92,7 @@ class PairThrottleTest {
   void thoseBeyondItAreThinnedNoMoreThanTheRoomCallsFor() {
     backlogAtClose((ms, slot) -> slot == 0 ? 60 : 0.8, 2_000_000);
 
-    assertThat(levels[0]).isBetween(1, 3 * PairSampling.LEVELS_PER_HALVING);
+    assertThat(levels[0]).isBetween(1, 4 * PairSampling.LEVELS_PER_HALVING);
   }
 
   /** As when entry points have moved, and every query's busiest switch is now this one. */
