@@ -168,7 +168,7 @@ public final class Meter {
     budget.setAside(helperCounters);
     network.open(epoch, next, previousSums, plan.switches());
     SamplingThresholds thresholds = new SamplingThresholds(next);
-    preAggregation.open(thresholds, next.sumsReadInterface, network.isPresuming());
+    preAggregation.open(next, network.isPresuming());
     totals.open(next);
     pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0, plan.switches());
     sums.open(next, thresholds);
@@ -330,9 +330,6 @@ public final class Meter {
   /** Takes in what coordinators know of the network's traffic, if it is about the open epoch. */
   public void tune(Tuning tuning) {
     if (tuning.getEpoch() == epoch) {
-      if (wantsTuningFirst()) {
-        preAggregation.endWhenFull();
-      }
       network.hear(tuning);
       for (SamplingLevel level : tuning.getLevelsList()) {
         int slot = compiled.pairSlotOf(level.getMeasurement());

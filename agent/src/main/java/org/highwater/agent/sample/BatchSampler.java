@@ -36,28 +36,19 @@ public final class BatchSampler {
     }
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(batch, from, to, stages.classes, into.hitSink);
-    if (rules.cached != PreAggregatedSums.ALL && rules.compiled.sums.length > 0) {
-      stages.sums.select(
-          batch,
-          from,
-          to,
-          random.nextLong(),
-          !rules.cached.unfiltered,
-          !rules.cached.filtered,
-          into);
+    if (!rules.cached && rules.compiled.sums.length > 0) {
+      stages.sums.select(batch, from, to, random.nextLong(), into);
     }
     if (rules.compiled.pairs.length > 0) {
       stages.pairs.select(batch, from, to, into);
     }
   }
 
-  /** From flows that have waited, and only for these sums. */
-  public void selectCached(
-      RecordBatch flows, SamplingRules rules, PreAggregatedSums which, SampledBatch into) {
+  /** From flows that have waited, and only for sums. */
+  public void selectCached(RecordBatch flows, SamplingRules rules, SampledBatch into) {
     into.clear(rules);
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(flows, 0, flows.size, stages.classes, into.hitSink);
-    stages.sums.select(
-        flows, 0, flows.size, random.nextLong(), which.unfiltered, which.filtered, into);
+    stages.sums.select(flows, 0, flows.size, random.nextLong(), into);
   }
 }

@@ -16,14 +16,15 @@ public final class SamplingRules {
   /** Of the pairs' hash. Every switch has the same ones in an epoch. */
   final long[] secrets;
 
-  public final PreAggregatedSums cached;
+  /** Whether records wait in the flow cache, and so are not to be selected for sums. */
+  public final boolean cached;
 
   public SamplingRules(
       int device,
       CompiledPlan compiled,
       SamplingThresholds thresholds,
       long[] secrets,
-      PreAggregatedSums cached) {
+      boolean cached) {
     this.device = device;
     this.compiled = compiled;
     this.thresholds = thresholds;
@@ -31,7 +32,7 @@ public final class SamplingRules {
     this.cached = cached;
   }
 
-  public SamplingRules with(SamplingThresholds newThresholds, PreAggregatedSums nowCached) {
+  public SamplingRules with(SamplingThresholds newThresholds, boolean nowCached) {
     return new SamplingRules(device, compiled, newThresholds, secrets, nowCached);
   }
 

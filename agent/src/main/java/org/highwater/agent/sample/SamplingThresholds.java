@@ -70,20 +70,6 @@ public final class SamplingThresholds {
     return thresholds[slot];
   }
 
-  /** The lowest threshold of the sums without a filter that count this unit. */
-  public long leastUnfiltered(int unit) {
-    long least = Long.MAX_VALUE;
-    for (int slot : compiled.unfilteredSums[unit]) {
-      least = Math.min(least, thresholds[slot]);
-    }
-    return least;
-  }
-
-  /** How many sums have no filter. */
-  public int unfilteredSums() {
-    return compiled.unfilteredSums[0].length + compiled.unfilteredSums[1].length;
-  }
-
   /** What a record that passed counts as. */
   public static long lift(long threshold, long weight) {
     long lack = threshold - weight;

@@ -57,16 +57,8 @@ final class ThresholdSampler {
    * After the records have been classified.
    *
    * @param seed secret, and used once
-   * @param unfiltered whether the sums without a filter take part
    */
-  void select(
-      RecordBatch batch,
-      int from,
-      int to,
-      long seed,
-      boolean unfiltered,
-      boolean filtered,
-      SampledBatch into) {
+  void select(RecordBatch batch, int from, int to, long seed, SampledBatch into) {
     SamplingThresholds thresholds = requireNonNull(into.rules).thresholds;
     drawAll(seed, from, to, draws);
     putUpperHalves(draws, from, to, narrowed);
@@ -80,12 +72,8 @@ final class ThresholdSampler {
       addLevels(priorities, unit * FIELD_BITS, from, to, levels);
     }
     candidates.size = 0;
-    if (unfiltered) {
-      thresholds.sieve().siftAll(levels, from, to, spare, candidates);
-    }
-    if (filtered) {
-      thresholds.sieve().siftHits(levels, into.hits, into.hitCount, spare, candidates);
-    }
+    thresholds.sieve().siftAll(levels, from, to, spare, candidates);
+    thresholds.sieve().siftHits(levels, into.hits, into.hitCount, spare, candidates);
     into.makeRoomForSums(candidates.size);
     into.sumCount = pick(thresholds.withUnits, into.sums, into.sumWeights);
   }

@@ -84,7 +84,7 @@ class IngressAndLabelsTest {
   }
 
   /**
-   * More flows than fit the tally and the tables, so that wide keys are thinned, sifted, reported
+   * More flows than fit the tally and the tables, so that wide keys are cached, sifted, reported
    * early and coarsened.
    */
   @Test

@@ -196,9 +196,9 @@ class ObservedErrorTest {
     assertThat(results).allMatch(each -> each.closingBytes() < 0.6 * allAtTheClose);
   }
 
-  /** So few keys are reported exactly, which leaves only the errors of thinning and of the gate. */
+  /** So few keys are reported exactly, which leaves only the errors of sampling. */
   @Test
-  void sumsWhoseFlowsAreThinnedWhileTheyWait() {
+  void sumsWhoseFlowsWaitBeforeTheyAreSampled() {
     Scene scene = new Scene(1);
     for (int key = 0; key < 20; key++) {
       scene.addFlows(1 + key, key % 2 == 0 ? 22_000 : 18_000);
@@ -215,7 +215,7 @@ class ObservedErrorTest {
             .parallel()
             .mapToObj(seed -> Pipeline.run(queries, traffic, seed).answers().get(0))
             .toList();
-    assertHeldToBound("thinned sums", scene, answers);
+    assertHeldToBound("sums of cached flows", scene, answers);
   }
 
   @Test

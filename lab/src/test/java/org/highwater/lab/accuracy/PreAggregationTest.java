@@ -8,7 +8,6 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PlanCompiler;
-import org.highwater.agent.sample.PreAggregatedSums;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.flow.Header;
 import org.highwater.core.plan.Envelope;
@@ -34,8 +33,8 @@ class PreAggregationTest {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "they all fit, 10000, 0.5, false",
-    "the gates are too low to thin by, 100000, 0.1, false",
-    "they are thinned, 200000, 0.5, false",
+    "they overflow and are hardly sampled, 100000, 0.1, false",
+    "they overflow and are sampled, 200000, 0.5, false",
     "a filtered sum needs the counters back, 60000, 0.5, true"
   })
   void everyIntervalHoldsTheTruth(String how, int records, double epsilon, boolean crowded) {
@@ -83,8 +82,7 @@ class PreAggregationTest {
       for (int elapsedMs : new int[] {0, 3_800, 4_550, 4_900}) {
         meter.observe(elapsedMs, 0);
         Pipeline.measure(meter, List.of(Row.v4(1, 1, 100)), null);
-        assertThat(meter.rules().cached)
-            .isEqualTo(elapsedMs < 4_000 ? PreAggregatedSums.ALL : PreAggregatedSums.NONE);
+        assertThat(meter.rules().cached).isEqualTo(elapsedMs < 4_000);
       }
       meter.seal(InputQuality.EXACT);
     }

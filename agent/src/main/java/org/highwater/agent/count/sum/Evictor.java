@@ -60,11 +60,8 @@ final class Evictor implements SumTable.InsertPolicy {
   @SuppressWarnings("NullAway.Init")
   private SumSlot[] slots;
 
-  /** The filter number of the sums that have no filter. */
-  private int unfiltered;
-
-  private double filteredPart;
-  private double unfilteredPart;
+  /** Of the traffic so far. It is below 1 while the flow cache is being emptied. */
+  private double countedPart;
 
   /** Null for a slot that has none. */
   @SuppressWarnings("NullAway.Init")
@@ -89,8 +86,7 @@ final class Evictor implements SumTable.InsertPolicy {
 
   void open(CompiledPlan compiled, SamplingThresholds first) {
     slots = compiled.sums;
-    unfiltered = compiled.unfiltered;
-    noteCounted(1, 1);
+    countedPart = 1;
     buckets = new TokenBuckets[slots.length];
     bucketCounters = 0;
     thresholds = first;
@@ -98,9 +94,8 @@ final class Evictor implements SumTable.InsertPolicy {
   }
 
   /** See {@link SumCounter#noteCounted}. */
-  void noteCounted(double byFiltered, double byUnfiltered) {
-    filteredPart = byFiltered;
-    unfilteredPart = byUnfiltered;
+  void noteCounted(double part) {
+    countedPart = part;
   }
 
   /** Of the tables and the token buckets. */
@@ -172,14 +167,13 @@ final class Evictor implements SumTable.InsertPolicy {
   private void refill(int slot) {
     TokenBuckets own = buckets[slot];
     double granted =
-        errorBudget.pacedSlack(slot, own.remainder(), own.trafficAtRefill(), countedPart(slot));
+        errorBudget.pacedSlack(slot, own.remainder(), own.trafficAtRefill(), countedPart);
     long untilFull = own.capacity() - own.slack();
     if (granted < untilFull) {
       // No bucket can overflow yet, so there is nothing to gain by waiting.
       granted =
           Math.max(
-              granted,
-              (double) Math.min(untilFull, errorBudget.unspentSlack(slot, countedPart(slot))));
+              granted, (double) Math.min(untilFull, errorBudget.unspentSlack(slot, countedPart)));
     }
     grant(slot, granted);
     if (own.isReviewDue()) {
@@ -188,7 +182,7 @@ final class Evictor implements SumTable.InsertPolicy {
       int before = own.counters();
       own.review(
           thresholds.of(slot),
-          countedPart(slot) * errorBudget.affordableUndercount(slot),
+          countedPart * errorBudget.affordableUndercount(slot),
           before + Math.max(0, more));
       hold(own.counters() - before);
     }
@@ -197,18 +191,13 @@ final class Evictor implements SumTable.InsertPolicy {
   private void grant(int slot, double slack) {
     TokenBuckets own = buckets[slot];
     double useful = Math.min(slack, (double) Math.max(0, highestUndercount(slot) - own.slack()));
-    errorBudget.spendOnEviction(
-        slot, own.refill(useful, countedPart(slot) * errorBudget.matched(slot)));
+    errorBudget.spendOnEviction(slot, own.refill(useful, countedPart * errorBudget.matched(slot)));
   }
 
   private long highestUndercount(int slot) {
     return errorBudget.isDegraded(slot)
         ? EntryValue.MAX_LOSS
         : errorBudget.matched(slot) / MIN_TRAFFIC_PER_UNDERCOUNT;
-  }
-
-  private double countedPart(int slot) {
-    return slots[slot].filter() == unfiltered ? unfilteredPart : filteredPart;
   }
 
   private int freeCounters() {
@@ -294,7 +283,7 @@ final class Evictor implements SumTable.InsertPolicy {
     int room = Math.min(freeCounters(), entries);
     if (buckets[slot] == null && room >= TokenBuckets.MIN_COUNTERS) {
       double usualWeight = Math.min((double) light / entries, errorBudget.meanWeight(slot));
-      double firstSlack = countedPart(slot) * lightUpTo[slot];
+      double firstSlack = countedPart * lightUpTo[slot];
       buckets[slot] =
           new TokenBuckets(
               errorBudget.hasSinglePackets() ? TokenBuckets.Depth.SHALLOW : TokenBuckets.Depth.DEEP,

@@ -49,15 +49,6 @@ public final class SumCounter {
 
   private static final int FAST_GROWTH_COUNTERS = 4_096;
 
-  /**
-   * Entries are evicted once they take this part of what the flow cache leaves them. Chosen by
-   * judgement.
-   */
-  private static final double EVICT_FOR_CACHE_AT = 0.75;
-
-  /** The flow cache may stay if evicting brings them down to this part. Chosen by judgement. */
-  private static final double KEEP_CACHE_BELOW = 0.6;
-
   /** The closing reports are estimated this often. The uplink sends a fifth of them meanwhile. */
   private static final int CLOSE_CHECK_MS = 250;
 
@@ -134,19 +125,6 @@ public final class SumCounter {
     }
   }
 
-  /** Whether the {@link FlowCache} can have so many counters, for which it may evict. */
-  boolean canReserveForCache(int wanted) {
-    int left = limit + cacheCounters - wanted;
-    boolean fits = evictor.counters() <= EVICT_FOR_CACHE_AT * left;
-    if (!fits) {
-      budget.holdEntries(evictor.counters());
-      evictionPasses++;
-      evictor.evict(true);
-      fits = evictor.counters() <= KEEP_CACHE_BELOW * left;
-    }
-    return fits;
-  }
-
   /** Leaves so many counters to the {@link FlowCache}, which has seen that there is room. */
   void reserveForCache(int counters) {
     limit += cacheCounters - counters;
@@ -155,9 +133,9 @@ public final class SumCounter {
     budget.holdFlows(cacheCounters);
   }
 
-  /** Tells what part of the flows that waited the filtered and unfiltered sums have counted. */
-  void noteCounted(double byFiltered, double byUnfiltered) {
-    evictor.noteCounted(byFiltered, byUnfiltered);
+  /** Tells what part of the flows that waited the sums have counted. */
+  void noteCounted(double part) {
+    evictor.noteCounted(part);
   }
 
   /** Gives counters back, for the duplicate filters. */
