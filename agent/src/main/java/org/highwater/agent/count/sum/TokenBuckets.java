@@ -21,8 +21,8 @@ import org.highwater.core.flow.Hashing;
 final class TokenBuckets {
   /** A width of buckets, with the settings that suit it. */
   enum Depth {
-    SHALLOW(4, 1.9, 0.5),
-    DEEP(8, 2.2, 0.2);
+    SHALLOW(4, 1.9, 0.5, 0.1),
+    DEEP(8, 2.2, 0.2, 0.7);
 
     final int bits;
 
@@ -32,7 +32,15 @@ final class TokenBuckets {
     /** The unit over the usual weight. A finer one wastes less, but holds a shorter burst. */
     final double unitPart;
 
-    Depth(int bits, double sparseness, double unitPart) {
+    /**
+     * Buckets are sized for at least this part of the mean supply of slack, as more of them do not
+     * help while that stops. It is low for packets, since a fast link's head start inflates the
+     * mean.
+     */
+    final double minSupply;
+
+    Depth(int bits, double sparseness, double unitPart, double minSupply) {
+      this.minSupply = minSupply;
       this.bits = bits;
       this.sparseness = sparseness;
       this.unitPart = unitPart;
@@ -48,11 +56,8 @@ final class TokenBuckets {
   /** Shallow buckets that are many enough become deep if they refuse this part of the demand. */
   private static final double BURSTY_PART = 0.2;
 
-  /**
-   * Buckets are sized for at least this part of the mean supply of slack. When that stops for a
-   * while, more buckets would be as empty as these.
-   */
-  private static final double MIN_SUPPLY = 0.7;
+  /** Until the slack is so many full buckets, refusals are mostly of heavy keys as they turn up. */
+  private static final int SETTLED_CAPACITIES = 16;
 
   private static final int MAX_GROWTH = 4;
   private static final int MIN_WORDS = 4;
@@ -241,7 +246,8 @@ final class TokenBuckets {
     double recentPart = 1 - trafficAtReview / (double) trafficAtRefill;
     double supply =
         Math.max(
-            MIN_SUPPLY * recentPart * (double) slack, Math.min(slackGranted, recentPart * earned));
+            depth.minSupply * recentPart * (double) slack,
+            Math.min(slackGranted, recentPart * earned));
     trafficAtReview = trafficAtRefill;
     if (supply > 0) {
       resize(depth.sparseness * tokensAsked * (double) unit / supply, mostCounters);
@@ -266,7 +272,7 @@ final class TokenBuckets {
       size /= STEP;
     }
     if (wanted <= tokens.size()
-        && slack > capacity()
+        && slack / SETTLED_CAPACITIES > capacity()
         && tokensRefused > BURSTY_PART * tokensAsked) {
       depth = Depth.DEEP;
     }
