@@ -50,10 +50,10 @@ public record BudgetLimits(
   private static final double FULL_LINK_PAIRS = 1_000_000;
 
   /**
-   * A switch's connections, status and tuning cost the coordinators 3 ms an epoch, as much as these
-   * (journal/sharded-merge.md).
+   * A switch's connections, status and tuning cost the coordinators about 1.5 ms an epoch, as much
+   * as these.
    */
-  private static final long REPORTS_A_SWITCH = 30_000;
+  private static final long REPORTS_A_SWITCH = 15_000;
 
   public long of(Budget budget) {
     return switch (budget) {

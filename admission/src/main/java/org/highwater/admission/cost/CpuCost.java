@@ -18,51 +18,41 @@ import org.highwater.core.query.Query;
  * of every answer, so this only has to catch links that are near that. The costs are in nanoseconds
  * on a busy 32-core AMD EPYC VM; journal/packet-path.md holds them against a switch.
  *
- * <p>A switch's threads share the selecting, and the counting of sums that have no filter. The rest
- * is <em>serial</em>: only the switch's own thread can do it.
+ * <p>A switch's threads share the selecting. All counting is <em>serial</em>: only the switch's own
+ * thread can do it.
  */
 public final class CpuCost {
-  /** Selecting: reading a record, and looking up all of its fields. */
-  private static final double READ_RECORD = 45;
+  /**
+   * Selecting: reading a record, classifying it whatever the filters, and hashing its addresses.
+   */
+  private static final double SELECT_RECORD = 32;
 
-  private static final double TRY_FILTER = 0.08;
-  private static final double OFFER_RECORD = 2;
-  private static final double HASH_PAIR = 3;
+  /** Most counts share one of a few hashes, so this is their mean. */
+  private static final double HASH_PAIR = 0.5;
+
+  /** Listing an update or a pair that was sampled. */
+  private static final double SELECT_SAMPLED = 4;
 
   /** In a large prefix list, for a mix of both families. */
   private static final double LOOK_UP_LABEL = 25;
 
   private static final double HASH_WIDE_PAIR = 12;
 
-  /** A sum without a filter: its part of a record's draw, and one update. */
-  private static final double SAMPLE_RECORD = 0.2;
-
-  private static final double UPDATE_UNFILTERED = 19;
-
   /** Serial: a record's totals and samples. */
-  private static final double TAKE_RECORD = 12;
+  private static final double TAKE_RECORD = 7;
 
-  private static final double UPDATE_TABLE = 30;
-  private static final double LOOK_UP_PAIR = 25;
-  private static final double REPORT_PAIR = 250;
+  private static final double UPDATE_TABLE = 15;
+  private static final double LOOK_UP_PAIR = 10;
+  private static final double REPORT_PAIR = 150;
 
-  /**
-   * With helpers all work takes so much longer: records move between the cores' caches, and the
-   * threads slow each other down. It was 1.45 where the machine's other cores were idle and 2.1
-   * where they were busy. The rest is a margin for a busy host. Without it about as many queries
-   * are admitted, since counters then run out (journal/packet-path.md).
-   */
-  private static final double SHARING = 2.6;
-
-  /** The same for serial work, which waits for no other thread. */
-  private static final double SERIAL_SHARING = 2.1;
+  /** With helpers all work takes so much longer, since records move between the cores' caches. */
+  private static final double SHARING = 1.2;
 
   /**
-   * No record is sampled out for this part of an epoch. Then thresholds follow the traffic so far.
+   * A share's sampling threshold starts at a twentieth of its final value, and then follows the
+   * traffic so far. That passes this many times the records that the final one would.
    */
-  private static final double UNSAMPLED_PART = 0.06;
-
-  private static final double TIMES_FINAL_THRESHOLD = 4;
+  private static final double TIMES_FINAL_THRESHOLD = 1 + Math.log(20);
 
   /**
    * An absolute threshold's record threshold is known from the epoch's start, but is rounded down
@@ -106,7 +96,7 @@ public final class CpuCost {
     SwitchLoads load = new SwitchLoads(snapshot);
     for (int at : snapshot.places) {
       double records = measuredRecords(snapshot, at) * snapshot.recordGrowth(at, growth);
-      double sharedNs = (READ_RECORD + labels * LOOK_UP_LABEL) * records;
+      double sharedNs = (SELECT_RECORD + labels * LOOK_UP_LABEL) * records;
       charge(load, at, snapshot.helpers[at], sharedNs, TAKE_RECORD * records);
     }
     return load;
@@ -116,7 +106,7 @@ public final class CpuCost {
       SwitchLoads load, int at, int helpers, double sharedNs, double serialNs) {
     double allNs = (helpers > 0 ? SHARING : 1) * (sharedNs + serialNs);
     load.processorMicros[at] += allNs / (helpers + 1) / 1e3;
-    load.serialMicros[at] += (helpers > 0 ? SERIAL_SHARING : 1) * serialNs / 1e3;
+    load.serialMicros[at] += (helpers > 0 ? SHARING : 1) * serialNs / 1e3;
   }
 
   /** The labels that measurements with these filters need of every record. */
@@ -156,35 +146,22 @@ public final class CpuCost {
       double growth) {
     TrafficSnapshot snapshot = matching.snapshot;
     boolean distinct = query.measure().isDistinct();
-    boolean filtered = !query.effectiveFilter().onAnyDevice().equals(Filter.ALL);
-    boolean unfiltered =
-        !distinct && !filtered && query.key().stream().allMatch(KeyPart::isInHeader);
     double hashing = distinct ? ofHashing(query) : 0;
     double recordThreshold = distinct ? 1 : finalRecordThreshold(query, envelope, matching);
     for (int at : load.costed) {
-      double all = matching.draws[at] > 0 ? measuredRecords(snapshot, at) : 0;
       double records =
           matchingRecords(matching, at, distinct ? snapshot.flows[at] : snapshot.records[at]);
-      double selecting = filtered ? TRY_FILTER * all : 0;
       int helpers = snapshot.helpers[at];
       double times = snapshot.recordGrowth(at, growth);
       if (distinct) {
         double serial =
             probability
                 * (LOOK_UP_PAIR * records + REPORT_PAIR * Math.min(matching.mass[at], records));
-        charge(load, at, helpers, times * (selecting + hashing * records), times * serial);
-        continue;
-      }
-      double updates = times * updates(query, matching, at, recordThreshold);
-      if (unfiltered) {
-        charge(load, at, helpers, times * SAMPLE_RECORD * records + UPDATE_UNFILTERED * updates, 0);
+        double selecting = (hashing + probability * SELECT_SAMPLED) * records;
+        charge(load, at, helpers, times * selecting, times * serial);
       } else {
-        charge(
-            load,
-            at,
-            helpers,
-            times * (selecting + OFFER_RECORD * records),
-            UPDATE_TABLE * updates);
+        double updates = times * updates(query, matching, at, recordThreshold);
+        charge(load, at, helpers, SELECT_SAMPLED * updates, UPDATE_TABLE * updates);
       }
     }
   }
@@ -201,24 +178,8 @@ public final class CpuCost {
   private static double updates(Query query, FilteredTraffic matching, int at, double threshold) {
     double records = matchingRecords(matching, at, matching.snapshot.records[at]);
     double passing = matching.mass[at] / threshold;
-    return query.threshold().isShare()
-        ? updates(records, passing, matching.mass[at] / matching.total)
-        : Math.min(records, THRESHOLD_STEP * passing);
-  }
-
-  /**
-   * Until it hears of the network, a switch raises its record thresholds by its own traffic.
-   *
-   * @param passing the records that the final record threshold would pass
-   * @param ownPart of the network's matching traffic
-   */
-  private static double updates(double records, double passing, double ownPart) {
-    double early = UNSAMPLED_PART * records;
-    double open = ownPart > 0 ? passing / ownPart : early;
-    if (open > 0 && open < early) {
-      early = open * (1 + Math.log(early / open));
-    }
-    return Math.min(records, early + TIMES_FINAL_THRESHOLD * passing);
+    double times = query.threshold().isShare() ? TIMES_FINAL_THRESHOLD : THRESHOLD_STEP;
+    return Math.min(records, times * passing);
   }
 
   private static double finalRecordThreshold(

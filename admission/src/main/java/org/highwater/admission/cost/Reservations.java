@@ -21,7 +21,6 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.plan.Reservation;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 
@@ -107,7 +106,6 @@ public final class Reservations {
   private final Ledger ledger;
   private final ModelError error;
   private final int queries;
-  private final Reservation largestDistinct;
 
   private Reservations(
       CostModel model,
@@ -121,13 +119,7 @@ public final class Reservations {
     this.plan = plan;
     this.ledger = ledger;
     this.error = error;
-    List<PlannedQuery> standing = plan.standing();
-    queries = standing.size();
-    largestDistinct =
-        standing.stream()
-            .filter(each -> each.query().measure().isDistinct())
-            .map(each -> each.envelope().reserved())
-            .reduce(Reservation.UNKNOWN, Reservation::max);
+    queries = plan.standing().size();
     promised = ledger.promised.corrected(error.inside, MAX_PROMISED_TIMES_MODEL);
     held = ledger.held.corrected(error.all, Double.POSITIVE_INFINITY);
   }
@@ -243,11 +235,6 @@ public final class Reservations {
 
   public int queries() {
     return queries;
-  }
-
-  /** The most of each budget that any standing distinct count has reserved. */
-  public Reservation largestDistinct() {
-    return largestDistinct;
   }
 
   public int measurements() {

@@ -33,19 +33,42 @@ final class SumCost {
   /** With so many matching rows there is no such bias. */
   private static final int ENOUGH_ROWS = 20_000;
 
-  /** Behind a count-min filter, the table holds this part of the keys above the local threshold. */
+  /** Behind token buckets, the table holds this part of the keys above the local threshold. */
   private static final double HEAVY_PART = 0.7;
 
-  /** It also holds this part of the lighter keys, which found their cells in the filter full. */
+  /** It also holds this part of the lighter keys, which found their buckets empty. */
   private static final double COLLIDING_PART = 0.27;
 
-  /** The filter has so many cells for each lighter key that a table alone would hold. */
-  private static final double CELLS_EACH = 1.7;
+  /** There are so many buckets for each lighter key that a table alone would hold. */
+  private static final double BUCKETS_EACH = 1.7;
 
   /**
-   * A cell has so many bits more than it takes to count usual records up to the local threshold.
+   * A bucket has so many bits more than it takes to count usual records up to the local threshold.
    */
   private static final int FINE_BITS = 3;
+
+  // On a fast link, sampled packets all weigh the same, so a bucket has 4 bits and is seldom empty.
+  // The next three take the places of those above. They were fitted together, to the mix's totals
+  // on
+  // `dense` and `carrier` (journal/admission-refit.md).
+
+  private static final double FAST_LINK_HEAVY_PART = 0.95;
+  private static final double FAST_LINK_COLLIDING_PART = 0.1;
+  private static final double FAST_LINK_COUNTERS_EACH = 0.11;
+
+  /**
+   * An epoch's first moments have hardly any slack. A fast link of a small fleet cannot evict by
+   * sampling either, so its counters then peak this part above their later level.
+   */
+  private static final double FAST_LINK_START_PEAK = 0.55;
+
+  /** A fast link that flushes early sends this many times its entries, since most come back. */
+  private static final double FAST_LINK_FLUSHES = 1.7;
+
+  /**
+   * A flood there takes this part of the counters below, which is 2.6 buckets a local threshold.
+   */
+  private static final double FAST_LINK_FLOOD_PART = 0.65;
 
   /**
    * A table that overflows is reported early. With fewer records an epoch than this, that takes
@@ -76,16 +99,16 @@ final class SumCost {
   private static final double LEFT_BY_EARLY_FLUSH = 0.75;
 
   /**
-   * Times the margin, the counters for each local threshold's worth of a flood: the count-min
-   * filter's cells, and the keys that find theirs full. Fitted to floods of forged sources at two
-   * switches, where the margin is 2 (journal/bugs/Q-8-other-shape-inside-the-envelope.md).
+   * Times the margin, the counters for each local threshold's worth of a flood: the buckets, and
+   * the keys that find theirs empty. Fitted to floods of forged sources at two switches, where the
+   * margin is 2 (journal/bugs/Q-8-other-shape-inside-the-envelope.md).
    */
   private static final double FLOOD_COUNTERS_OF_PACKETS = 0.25;
 
-  /** Cells of bytes have more bits. */
+  /** Buckets of bytes have more bits. */
   private static final double FLOOD_COUNTERS_OF_BYTES = 0.38;
 
-  /** The filter absorbs a flood once the local threshold is so many of the usual records. */
+  /** Buckets absorb a flood once the local threshold is so many of the usual records. */
   private static final double ABSORBS_FROM = 2;
 
   /** A rounded count is a variable-length integer, mostly of one byte. */
@@ -111,7 +134,10 @@ final class SumCost {
   private final double localPart;
 
   /** From 1 to 2: what counters are multiplied by in a small fleet. See {@link #LARGE_FLEET}. */
-  private final double margin;
+  private final double smallFleetMargin;
+
+  /** From 1 for a small fleet to 0 for a large one. */
+  private final double fleetSmallness;
 
   /** 1 for a query that matches all the traffic. */
   private final double breadth;
@@ -144,9 +170,9 @@ final class SumCost {
     double sampleShortfall = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - SMALL_SAMPLE_BIAS * sampleShortfall);
     double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.snapshot.switches()));
-    double fleetSmallness = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
+    fleetSmallness = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
     breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
-    margin = 1 + fleetSmallness * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
+    smallFleetMargin = 1 + fleetSmallness * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
     transferRates =
         allocator.takesTransfers()
             ? matching.snapshot.transferRates(wholeGrowth)
@@ -181,10 +207,15 @@ final class SumCost {
         ErrorBudgetAllocator.evictionThresholdFor(
             ErrorBudgetAllocator.EVICTION_PART * errorBudget, price);
 
-    // Counters: the choice that Evictor makes, between sampling and a count-min filter.
+    boolean samples =
+        evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold;
+    boolean fastLink = matching.snapshot.isFastLink(at);
+    double margin = fastLink ? 1 : smallFleetMargin;
+
+    // Counters: the choice that Evictor makes, between sampling and token buckets.
     double entries;
-    double cells = 0;
-    if (evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold) {
+    double buckets = 0;
+    if (samples) {
       entries = Math.min(keysSeen, keysAt(mass, evictionThreshold));
     } else {
       double heavy = Math.min(keysSeen, matching.keys.keysAbove(localThreshold / mass));
@@ -194,17 +225,29 @@ final class SumCost {
       int bits =
           Math.min(
               16, Math.max(4, Math.getExponent(localThreshold / usualRecordWeight)) + FINE_BITS);
-      cells = CELLS_EACH * sampledKeys * bits / Long.SIZE;
+      buckets = BUCKETS_EACH * sampledKeys * bits / Long.SIZE;
+      if (fastLink) {
+        entries = FAST_LINK_HEAVY_PART * heavy + FAST_LINK_COLLIDING_PART * sampledKeys;
+        buckets = FAST_LINK_COUNTERS_EACH * sampledKeys;
+      }
     }
     entries = Math.min(keysSeen, margin * entries);
     double overflowing = Math.min(1, switchRecords / OVERFLOW_FREELY_RECORDS);
     double unevictable =
-        Math.min(keysSeen, unevictableKeys(at, mass, localThreshold, evictionThreshold));
+        Math.min(keysSeen, unevictableKeys(at, mass, localThreshold, evictionThreshold, orLess));
+    // A fast link that has fallen to a few thousand packets can report them all as they come.
+    double held =
+        fastLink
+            ? Math.min(
+                keysSeen, unevictableKeys(at, mass, localThreshold, evictionThreshold, false))
+            : unevictable;
     load.counters[at] =
         Math.max(
-            Math.min(keysSeen, (entries + margin * cells) / MAX_FILL_AFTER_EVICTION)
+            Math.min(keysSeen, (entries + margin * buckets) / MAX_FILL_AFTER_EVICTION)
                 * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin)),
-            unevictable * Math.max(overflowing, breadth));
+            held * Math.max(overflowing, breadth));
+
+    load.counters[at] *= fastLink ? 1 + FAST_LINK_START_PEAK * fleetSmallness : 1;
 
     // Uplink: a switch with few records has most of its error budget left for one coarse rounding
     // at the close. The factor 1.5 is that by which ErrorBudget.quantum prefers rounding down.
@@ -212,19 +255,25 @@ final class SumCost {
     double rounded = Math.min(keysSeen, keysAt(mass, quantum));
     double reports =
         quantum > 1.5 * localThreshold ? rounded + overflowing * (entries - rounded) : entries;
+    double atEnvelope = reports;
+    reports *= fastLink && enrolled >= EARLY_FLUSH_FLEET && !samples ? FAST_LINK_FLUSHES : 1;
     reports =
         Math.max(
-            reports, Math.min(unevictable, unevictableKeys(at, mass, localThreshold, quantum)));
+            reports,
+            Math.min(unevictable, unevictableKeys(at, mass, localThreshold, quantum, orLess)));
     double summaries = Math.min(1, records);
     load.uplinkBytes[at] =
         reports * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries;
     boolean flushesEarly = enrolled >= EARLY_FLUSH_FLEET && quantum > 1.5 * localThreshold;
     load.closingBytes[at] = load.uplinkBytes[at] * (flushesEarly ? LEFT_BY_EARLY_FLUSH : 1);
+    if (fastLink) {
+      load.closingBytes[at] =
+          Math.min(
+              load.closingBytes[at],
+              atEnvelope * (matching.keyBytes + COUNT_BYTES) + CostModel.SUMMARY_BYTES * summaries);
+    }
     load.mergeReports += (reports + summaries) * matching.multiplicity[at];
-    boolean samples =
-        evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold
-            && !allocator.standsAlone(enrolled);
-    if (orLess && !samples) {
+    if (orLess && (!samples || allocator.standsAlone(enrolled))) {
       addFlood(at, load, localThreshold);
     }
   }
@@ -232,7 +281,7 @@ final class SumCost {
   /**
    * Raises the load to what a flood takes: the envelope's traffic, in which every packet has a key
    * of its own. Packets that outweigh the local threshold are each reported, and since their keys
-   * do not come back, that can be done early and takes no counters. Lighter ones take cells.
+   * do not come back, that can be done early and takes no counters. Lighter ones take buckets.
    *
    * <p>No flood matches all filters at once, so a query is charged by the root of its part of the
    * records. A switch that evicts by sampling is not charged. It has so little of the network's
@@ -246,7 +295,8 @@ final class SumCost {
         matching.floodPacket > 1 ? FLOOD_COUNTERS_OF_BYTES : FLOOD_COUNTERS_OF_PACKETS;
     boolean absorbsSmall = localThreshold > matching.floodPacket;
     boolean absorbsUsual = localThreshold > ABSORBS_FROM * matching.mass[at] / matching.draws[at];
-    double counters = absorbsSmall ? margin * floodCounters * keys : 0;
+    double times = matching.snapshot.isFastLink(at) ? FAST_LINK_FLOOD_PART : smallFleetMargin;
+    double counters = absorbsSmall ? times * floodCounters * keys : 0;
     double bytes = absorbsUsual ? 0 : keys * (matching.keyBytes + COUNT_BYTES);
     load.floodCounters = Math.max(load.floodCounters, counters);
     load.floodBytes = Math.max(load.floodBytes, bytes);
@@ -263,7 +313,8 @@ final class SumCost {
    * @param step of random sampling at the envelope, which helps where it is coarser than that
    *     threshold
    */
-  private double unevictableKeys(int at, double mass, double localThreshold, double step) {
+  private double unevictableKeys(
+      int at, double mass, double localThreshold, double step, boolean orLess) {
     RecordWeights weights = matching.weights;
     double fall =
         orLess

@@ -40,10 +40,10 @@ public final class Admission implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
   /**
-   * By then the statistics messages are in and the epoch's answers are out, so a refresh delays
-   * nothing.
+   * By then the statistics messages are in and the epoch's answers are out, even in a storm, so a
+   * refresh delays nothing.
    */
-  private static final int REFRESH_AFTER_CLOSE_MS = 2_000;
+  private static final int REFRESH_AFTER_CLOSE_MS = Epochs.DEADLINE_MS;
 
   /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;

@@ -45,8 +45,7 @@ final class FreeCapacity {
     this.limits = limits;
     this.distinct = distinct;
     this.added = added;
-    allowance =
-        new QueryAllowance(limits, distinct, standing.queries(), standing.largestDistinct());
+    allowance = new QueryAllowance(limits, distinct, standing.queries());
   }
 
   /** What the query may take. */
@@ -85,7 +84,11 @@ final class FreeCapacity {
     double ordinary =
         Math.min(
             room(false, budget, place) - needed,
-            allowance.spare(budget, free(false, budget, place), needed));
+            allowance.spare(
+                budget,
+                free(false, budget, place),
+                standing.held.pairs().at(budget, place),
+                needed));
     if (needed > BudgetLimits.CHEAP_PART * limits.of(budget)) {
       return ordinary;
     }
@@ -123,7 +126,7 @@ final class FreeCapacity {
   private double allowed(boolean cheap, Budget budget, int place) {
     return Math.min(
         room(cheap, budget, place),
-        allowance.of(budget, free(cheap, budget, place), added.at(budget, place)));
+        allowance.of(budget, free(cheap, budget, place), account(cheap).pairs().at(budget, place)));
   }
 
   /**
@@ -156,7 +159,9 @@ final class FreeCapacity {
     return switch (budget) {
       case COUNTERS -> {
         double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
-        yield free + Math.max(0, spare) / bytesACounter(place);
+        // A fast link's heavy keys are back so soon that early reports free nothing.
+        boolean fastLink = !standing.snapshot.isIdle() && standing.snapshot.isFastLink(place);
+        yield fastLink ? free : free + Math.max(0, spare) / bytesACounter(place);
       }
       case UPLINK -> {
         double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);

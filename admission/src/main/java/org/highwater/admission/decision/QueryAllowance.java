@@ -2,7 +2,6 @@ package org.highwater.admission.decision;
 
 import org.highwater.admission.BudgetLimits;
 import org.highwater.core.budget.Budget;
-import org.highwater.core.plan.Reservation;
 
 /**
  * Keeps a few expensive distinct counts from crowding out hundreds of cheap queries, in whatever
@@ -23,70 +22,79 @@ final class QueryAllowance {
   /** One that takes more leaves this part of the budget for each query that is still expected. */
   private static final double PART_EACH = 0.0008;
 
+  /** Of counters it leaves more, since the mix's sums alone take two thirds of them. */
+  private static final double COUNTERS_PART_EACH = 0.0015;
+
+  /** And it may always take only so many times an even share of them. */
+  private static final double TIMES_EVEN_SHARE_OF_COUNTERS = 3;
+
   /** It also leaves room for one as large as itself among every so many of those. */
   private static final double ALIKE_ONE_IN = 250;
 
   /**
-   * A switch's budgets cannot be enlarged, so one query may take nearly all of one, if no standing
-   * query has more than this part of it.
+   * A switch's budgets cannot be enlarged, so one count may take nearly all of one, while distinct
+   * counts hold no more than this part of it.
    */
-  private static final double LARGE_PART = 0.1;
+  private static final double FEW_PART = 0.1;
 
-  /** That query leaves only this part for each one that is still expected. */
+  /** That count leaves only this part for each one that is still expected. */
   private static final double PART_EACH_BESIDE_LARGE = 0.0003;
 
   private final BudgetLimits limits;
-  private final Reservation largest;
 
   /** How many more queries this one must leave room for. */
   private final int expected;
 
-  /**
-   * @param largest the most of each budget that any standing distinct count has reserved
-   */
-  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries, Reservation largest) {
+  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries) {
     this.limits = limits;
-    this.largest = largest;
     expected = distinct ? Math.max(0, EXPECTED_QUERIES - 1 - standingQueries) : 0;
   }
 
-  /** What a query that needs so much may take of the free room. */
-  double of(Budget budget, double free, double needed) {
-    double even = free * evenPart(budget);
-    return Math.max(0, Math.max(even, (free - kept(budget, needed)) / alike(budget, needed)));
+  /**
+   * What the query may take of the free room.
+   *
+   * @param heldByCounts what distinct counts already hold there
+   */
+  double of(Budget budget, double free, double heldByCounts) {
+    double usual = Math.max(free * evenPart(budget), (free - kept(budget)) / alike(budget));
+    double large = mayBeLarge(budget, heldByCounts) ? free - keptBesideLarge(budget) : 0;
+    return Math.max(0, Math.max(usual, large));
   }
 
-  /** How much of the free room others may take, before such a query is no longer allowed. */
-  double spare(Budget budget, double free, double needed) {
-    double least =
-        Math.min(needed / evenPart(budget), kept(budget, needed) + alike(budget, needed) * needed);
-    // Two queries that are assessed at once must not both be the large one.
-    return isTheLargeOne(budget, needed)
-        ? Math.min(free - least, LARGE_PART * limits.of(budget))
-        : free - least;
+  /** How much of the free room others may take, before the query no longer gets what it needs. */
+  double spare(Budget budget, double free, double heldByCounts, double needed) {
+    double usual =
+        free - Math.min(needed / evenPart(budget), kept(budget) + alike(budget) * needed);
+    double large =
+        Math.min(
+            free - keptBesideLarge(budget) - needed, FEW_PART * limits.of(budget) - heldByCounts);
+    return mayBeLarge(budget, heldByCounts) ? Math.max(usual, large) : usual;
   }
 
   private double evenPart(Budget budget) {
     return switch (budget) {
-      case COUNTERS, UPLINK, MERGE -> Math.min(1, TIMES_EVEN_SHARE / (expected + 1));
+      case COUNTERS -> Math.min(1, TIMES_EVEN_SHARE_OF_COUNTERS / (expected + 1));
+      case UPLINK, MERGE -> Math.min(1, TIMES_EVEN_SHARE / (expected + 1));
       default -> 1;
     };
   }
 
-  private double kept(Budget budget, double needed) {
-    double each = isTheLargeOne(budget, needed) ? PART_EACH_BESIDE_LARGE : PART_EACH;
-    return expected * each * limits.of(budget);
+  private double kept(Budget budget) {
+    return expected
+        * (budget == Budget.COUNTERS ? COUNTERS_PART_EACH : PART_EACH)
+        * limits.of(budget);
+  }
+
+  private double keptBesideLarge(Budget budget) {
+    return expected * PART_EACH_BESIDE_LARGE * limits.of(budget);
   }
 
   /** For how many queries of its size a switch must have room, itself included. */
-  private double alike(Budget budget, double needed) {
-    return budget.isPerSwitch() && !isTheLargeOne(budget, needed) ? 1 + expected / ALIKE_ONE_IN : 1;
+  private double alike(Budget budget) {
+    return budget.isPerSwitch() ? 1 + expected / ALIKE_ONE_IN : 1;
   }
 
-  private boolean isTheLargeOne(Budget budget, double needed) {
-    double large = LARGE_PART * limits.of(budget);
-    return needed > large
-        && ((budget == Budget.COUNTERS && largest.counters() <= large)
-            || (budget == Budget.UPLINK && largest.uplinkBytes() <= large));
+  private boolean mayBeLarge(Budget budget, double heldByCounts) {
+    return budget.isPerSwitch() && heldByCounts <= FEW_PART * limits.of(budget);
   }
 }

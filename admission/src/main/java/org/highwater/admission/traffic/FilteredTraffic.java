@@ -2,6 +2,7 @@ package org.highwater.admission.traffic;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.FilterSelectivity.Matches;
 import org.highwater.core.flow.Header;
@@ -183,9 +184,10 @@ public final class FilteredTraffic {
       whole = everywhere.highest;
       wholeSums = everywhere.sums;
       SwitchFigure included = snapshot.onlyAt(filter, everywhere);
-      double meanWeight = unfiltered ? 0 : meanWeight(rows, inBytes);
-      mass = unfiltered ? included.highest : volumes(draws, included.highest, meanWeight);
-      massSums = unfiltered ? included.sums : volumes(drawSums, included.sums, meanWeight);
+      double[] meanWeights = unfiltered ? null : meanWeights(rows, inBytes);
+      mass = meanWeights == null ? included.highest : volumes(draws, included.highest, meanWeights);
+      massSums =
+          meanWeights == null ? included.sums : volumes(drawSums, included.sums, meanWeights);
     }
     double sum = 0;
     double wholeSum = 0;
@@ -289,12 +291,39 @@ public final class FilteredTraffic {
     return pairs;
   }
 
-  private static double[] volumes(double[] draws, double[] whole, double meanWeight) {
+  private static double[] volumes(double[] draws, double[] whole, double[] meanWeights) {
     double[] volumes = new double[draws.length];
     for (int at = 0; at < volumes.length; at++) {
-      volumes[at] = draws[at] * meanWeight < whole[at] ? draws[at] * meanWeight : whole[at];
+      volumes[at] = Math.min(draws[at] * meanWeights[at], whole[at]);
     }
     return volumes;
+  }
+
+  /**
+   * By place. The sample mixes all switches' records, and a flow's record is far heavier than any
+   * at a switch that sees packets one by one.
+   */
+  private double[] meanWeights(int[] rows, boolean inBytes) {
+    double ofRecords = meanWeight(rows, inBytes);
+    double[] weights = new double[draws.length];
+    Arrays.fill(weights, ofRecords);
+    if (snapshot.allPackets > snapshot.allRecords
+        && IntStream.of(snapshot.places).anyMatch(snapshot::hasSinglePackets)) {
+      double ofPackets = Math.min(ofRecords, inBytes ? meanPacketBytes(rows) : 1);
+      Arrays.setAll(weights, at -> snapshot.hasSinglePackets(at) ? ofPackets : ofRecords);
+    }
+    return weights;
+  }
+
+  /** One made-up packet of the usual size decides when there are no others. */
+  private double meanPacketBytes(int[] rows) {
+    double bytes = snapshot.allBytes / snapshot.allPackets;
+    double packets = 1;
+    for (int row : rows) {
+      bytes += sample.bytes[row];
+      packets += sample.packets[row];
+    }
+    return bytes / packets;
   }
 
   /**

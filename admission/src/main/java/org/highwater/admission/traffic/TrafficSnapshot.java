@@ -228,6 +228,21 @@ public final class TrafficSnapshot {
         .mapToInt(TrafficStats::device);
   }
 
+  /** Whether each record of the place's switches is one packet. */
+  boolean hasSinglePackets(int place) {
+    return switchPackets.sums[place] <= switchRecords.sums[place];
+  }
+
+  /**
+   * Whether they also come so fast that most are sampled, and so weigh the same. Traffic that is
+   * only expected may come as flow records.
+   */
+  public boolean isFastLink(int place) {
+    return newest[place] != null
+        && records[place] >= TrafficStats.HELPED_RECORDS
+        && hasSinglePackets(place);
+  }
+
   public boolean isIdle() {
     return switches() == 0;
   }

@@ -264,12 +264,12 @@ class AdmissionPolicyTest {
   @Test
   void theSwitchesThemselvesTakeSomeOfTheCoordinatorsTime() {
     TestNetwork slow =
-        new TestNetwork(new AdmissionSettings(2, ExpectedLoad.NONE, 100_000)).carry(100_000);
+        new TestNetwork(new AdmissionSettings(2, ExpectedLoad.NONE, 52_000)).carry(100_000);
     Verdict.Refused refused = (Verdict.Refused) slow.assess(spreaders(0.5));
     assertThat(refused.budget()).isEqualTo(Budget.MERGE);
     assertThat(Math.round(refused.available() + refused.kept()))
         .as("all but the reserve")
-        .isEqualTo((5 * 100_000 - 30_000 * TestNetwork.SWITCHES) * 96 / 100);
+        .isEqualTo((5 * 52_000 - 15_000 * TestNetwork.SWITCHES) * 96 / 100);
   }
 
   @Test

@@ -170,7 +170,7 @@ public final class Meter {
     SamplingThresholds thresholds = new SamplingThresholds(next);
     preAggregation.open(next, network.isPresuming());
     totals.open(next);
-    pairs.open(next, previousPairs, sums.evictionPasses() > 0 ? sums.needed() : 0, plan.switches());
+    pairs.open(next, previousPairs, expectedNeedOfSums(next, previousSums), plan.switches());
     sums.open(next, thresholds);
     secret = plan.secrets().inForce(epoch);
     long minuteSecret = secret.valueIn(epoch);
@@ -305,6 +305,18 @@ public final class Meter {
   /** Uses fewer counters from the next epoch on, so that the lab can test a reservation. */
   public void limitCounters(int counters) {
     budget.setLimit(Math.min(Budgets.COUNTERS, counters));
+  }
+
+  /**
+   * The counters that sums needed in the last epoch. On a fast link they need most in an epoch's
+   * first moments, too soon for pairs to give any back, so new ones count with their reservations.
+   */
+  private int expectedNeedOfSums(CompiledPlan next, int[] previousSlot) {
+    long need = sums.evictionPasses() > 0 ? sums.needed() : 0;
+    for (int slot = 0; network.isPresuming() && slot < previousSlot.length; slot++) {
+      need += previousSlot[slot] < 0 ? next.sums[slot].reserved().counters() : 0;
+    }
+    return (int) Math.min(need, Budgets.COUNTERS);
   }
 
   /** When in the epoch {@link #observe} is next due. */
