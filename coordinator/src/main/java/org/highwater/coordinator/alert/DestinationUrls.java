@@ -1,6 +1,6 @@
 package org.highwater.coordinator.alert;
 
-import java.net.URI;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.highwater.state.message.AlertDestination;
 
@@ -20,13 +20,16 @@ public final class DestinationUrls {
       Pattern.compile(
           "(?<=(?i:token|key|secret|sig|signature|password|auth|code)=)[^&#]+|(?<![\\w%+~-])(?=[\\w%+~-]*[A-Z0-9])[\\w%+~-]{16,}");
 
+  private static final Pattern SERVER = Pattern.compile("https?://[^/?#]*");
+
   private static final Pattern PRIVATE =
       Pattern.compile("https://.*|http://(localhost|127(\\.\\d+){3}|\\[::1])([:/?].*)?");
 
   private DestinationUrls() {}
 
   public static String masked(String url) {
-    int end = url.indexOf("//") + 2 + URI.create(url).getRawAuthority().length();
+    Matcher server = SERVER.matcher(url);
+    int end = server.lookingAt() ? server.end() : 0;
     return url.substring(0, end) + SECRET.matcher(url.substring(end)).replaceAll(MASK);
   }
 
