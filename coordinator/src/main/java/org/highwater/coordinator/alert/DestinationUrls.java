@@ -28,9 +28,14 @@ public final class DestinationUrls {
   private DestinationUrls() {}
 
   public static String masked(String url) {
-    Matcher server = SERVER.matcher(url);
-    int end = server.lookingAt() ? server.end() : 0;
+    int end = serverOf(url).length();
     return url.substring(0, end) + SECRET.matcher(url.substring(end)).replaceAll(MASK);
+  }
+
+  /** The part before the path; all of a text that is no URL. */
+  public static String serverOf(String url) {
+    Matcher server = SERVER.matcher(url);
+    return server.lookingAt() ? server.group() : url;
   }
 
   public static boolean hasSecret(String url) {

@@ -57,12 +57,13 @@ public final class BackupFile {
             one.getName(),
             ByteString.copyFrom(AuthorityCipher.encrypt(one.getBearerToken(), authority)));
       }
+      AlertDestination.Builder open = one.toBuilder().clearBearerToken();
       if (DestinationUrls.hasSecret(one.getUrl())) {
+        open.setUrl(DestinationUrls.serverOf(one.getUrl()) + "/" + DestinationUrls.MASK);
         locked.putLockedUrls(
             one.getName(), ByteString.copyFrom(AuthorityCipher.encrypt(one.getUrl(), authority)));
       }
-      alerts.addDestinations(
-          one.toBuilder().clearBearerToken().setUrl(DestinationUrls.masked(one.getUrl())));
+      alerts.addDestinations(open);
     }
     return locked.setAlerts(alerts).build();
   }

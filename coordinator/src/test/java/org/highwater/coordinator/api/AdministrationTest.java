@@ -160,7 +160,7 @@ class AdministrationTest extends TwoNodes {
         assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getBearerToken())
             .isEqualTo(key.isPresent() ? "s3cret" : "");
         assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getUrl())
-            .endsWith(key.isPresent() ? "=s3cret" : "=REDACTED");
+            .endsWith(key.isPresent() ? "=s3cret" : ":1/REDACTED");
       }
     }
   }
