@@ -57,10 +57,10 @@ final class SumCost {
   private static final double FAST_LINK_COUNTERS_EACH = 0.11;
 
   /**
-   * An epoch's first moments have hardly any slack. A fast link of a small fleet cannot evict by
+   * A sum's first epoch begins with hardly any slack. A fast link of a small fleet cannot evict by
    * sampling either, so its counters then peak this part above their later level.
    */
-  private static final double FAST_LINK_START_PEAK = 0.55;
+  private static final double FAST_LINK_START_PEAK = 0.33;
 
   /** A fast link that flushes early sends this many times its entries, since most come back. */
   private static final double FAST_LINK_FLUSHES = 1.7;
