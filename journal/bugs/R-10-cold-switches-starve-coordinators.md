@@ -1,6 +1,6 @@
 # R-10. Coordinators that are short of processors miss the deadline
 
-**Open.** In the first two or three epochs of a shortage of processor time, answers have few switches or none, can be late, and some switches move. A stream's comments can stop for a second or two. While it lasts, first answers have at most one coordinator's share of the switches, an epoch is now and then late or has no switch, and revisions can take over 10 s. If brief stalls go on after it, first answers can keep to one share for six more epochs. With less time than taking in the reports needs, or if the log's leader is lost amid the stalls, it is worse: in one run the epochs of an earlier outage stayed unpublished for as long as the shortage lasted. Where merges are merely slow, at about a second each, the revision for the second of two late switches can also take over 10 s.
+**Open.** If coordinators get so little processor time that no merge ends within about 2 s, a small fleet's first answers have one coordinator's share of the switches or none, and a large fleet's are late. Revisions can then take over 10 s. So it can be in the first epoch after a cold start, and when the log's leader is lost amid stalls.
 
 ## How it showed
 
@@ -60,3 +60,9 @@ In an overload, a coordinator that really has frozen keeps its switches for 2.25
 Heartbeats have new fields.
 In a general shortage a failed coordinator leaves the view after 750 ms, and `no_data` comes up to 275 ms later. While merges are skipped, revisions get two seconds in five, and first answers keep to one share.
 Raising priorities needs `CAP_SYS_NICE` or `LimitNICE`, and without that none is changed. With it the compilers take longer on a busy machine, and the JVM warns at the start unless it is root.
+
+## After the merge's redesign
+
+[Merging ahead](../merge-ahead.md#the-remedies) removed `MergeTimes` and the skipping of merges, and with them the six epochs at one share after a shortage: `mergesAreTriedAgainThoughStallsAndSlowRevisionsGoOn` now has every switch in the next epoch.
+Merges that are merely slow no longer need the last resort. The three marked tests still fail, since no design can merge without processors.
+Three cold coordinators on one shared core each, with 400 switches of `kestrel`, did not get a whole first answer in 18 epochs. One's worker got a fifth of its core, and most of its Java samples were in code that C2 had not compiled.
