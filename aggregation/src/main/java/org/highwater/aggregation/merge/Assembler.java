@@ -254,6 +254,7 @@ final class Assembler {
 
   private void answer() {
     note("counted");
+    merge.isNearlyDone = true;
     merge.run(
         this::propose,
         decided -> {

@@ -70,6 +70,12 @@ final class Merge {
   /** Completes when its answers may be proposed, which is at once unless it is provisional. */
   final CompletableFuture<Void> released = new CompletableFuture<>();
 
+  /**
+   * Whether it has come to its last steps here, so that a provisional one is likely to have
+   * answers.
+   */
+  boolean isNearlyDone;
+
   private int tasksRunning;
   private volatile boolean stopped;
 

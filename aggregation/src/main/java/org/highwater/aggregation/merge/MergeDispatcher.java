@@ -196,17 +196,25 @@ public final class MergeDispatcher {
     }
   }
 
+  /** Whether a provisional merge of the epoch has come to its last steps here. */
+  public boolean hasProvisionalAnswers(long epoch) {
+    return provisional(epoch).stream().anyMatch(merge -> merge.isNearlyDone);
+  }
+
+  private List<Merge> provisional(long epoch) {
+    return running.values().stream()
+        .map(roles -> roles.merge)
+        .filter(merge -> merge.request.getEpoch() == epoch && merge.request.getProvisional())
+        .toList();
+  }
+
   /**
    * Proposes the answers that the epoch's provisional merges have made here, and will make.
    *
    * @return whether there is such a merge
    */
   public boolean releaseProvisional(long epoch) {
-    List<Merge> provisional =
-        running.values().stream()
-            .map(roles -> roles.merge)
-            .filter(merge -> merge.request.getEpoch() == epoch && merge.request.getProvisional())
-            .toList();
+    List<Merge> provisional = provisional(epoch);
     // The latest has the most switches, and the log keeps what it is offered first.
     provisional.reversed().forEach(merge -> merge.released.complete(null));
     return !provisional.isEmpty();

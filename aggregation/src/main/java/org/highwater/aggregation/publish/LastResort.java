@@ -55,6 +55,13 @@ public final class LastResort {
   private long epoch;
   private @Nullable SoloMerge solo;
   private long soloSinceMs;
+
+  /**
+   * Whether provisional answers were all but made when the solo merge began. They get two turns,
+   * which is a whole commit.
+   */
+  private boolean provisionalWasReady;
+
   private boolean done;
 
   /** The last epoch around whose close this node's log was current. */
@@ -131,6 +138,7 @@ public final class LastResort {
       long maxBytes = TimeBudget.soloMergeBytes(host.workers().threads());
       solo = new SoloMerge(host, epoch, lacking, maxBytes, random.nextLong());
       soloSinceMs = now;
+      provisionalWasReady = merges.hasProvisionalAnswers(epoch);
     }
     solo.scan();
     // After an election, the answers of a merge that waited for the log go first.
@@ -172,7 +180,8 @@ public final class LastResort {
     if (overdueMs < 0) {
       return;
     }
-    int turn = Math.max(turn(from.catalog()), merges.releaseProvisional(epoch) ? 1 : 0);
+    int turnsOfProvisional = !merges.releaseProvisional(epoch) ? 0 : provisionalWasReady ? 2 : 1;
+    int turn = Math.max(turn(from.catalog()), turnsOfProvisional);
     if (overdueMs < (long) turn * TimeBudget.LAST_RESORT_TURN_MS) {
       return;
     }
