@@ -6,6 +6,7 @@ import org.highwater.core.bound.SampledVolume.Stratum;
 import org.highwater.core.bound.SumNoise;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.ExactSum;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;

@@ -219,7 +219,12 @@ public final class LastResort {
     Predicate<String> holdsEnough = name -> 2 * switchesAt(name) >= switchesAt(fullest);
     String first =
         reached.stream().filter(host.log()::isLeader).filter(holdsEnough).findAny().orElse(fullest);
-    return first.equals(host.name()) ? 0 : holdsEnough.test(host.name()) ? 1 : 2;
+    return first.equals(host.name()) ? 0 : holdsEnough.test(host.name()) && !isLeftOut() ? 1 : 2;
+  }
+
+  /** It then cannot know whether the view has provisional answers. */
+  private boolean isLeftOut() {
+    return !mesh.view().members().isEmpty() && !mesh.view().members().contains(host.name());
   }
 
   private int switchesAt(String coordinator) {

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.rows;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.BadFrameException;
@@ -25,6 +26,23 @@ final class RowWriter {
   private static final int BUFFERS_EACH = DECLARATIONS + 1;
   private static final ThreadLocal<List<RowBuffer>> BUFFERS =
       ThreadLocal.withInitial(ArrayList::new);
+
+  /**
+   * A thread's new rows of one measurement and shape, or its new declarations. A block has about 30
+   * rows, which is too few to be worth a lock that other threads take.
+   */
+  private static final class RowBuffer {
+    long[] words = {};
+    int size;
+
+    /** Returns {@link #words}, with room for so many more. */
+    long[] reserve(int more) {
+      if (words.length - size < more) {
+        words = Arrays.copyOf(words, Math.max(2 * words.length, size + more));
+      }
+      return words;
+    }
+  }
 
   private final Schema schema;
   private final List<MeasurementRows> measurements;

@@ -1,15 +1,13 @@
-package org.highwater.aggregation.merge;
+package org.highwater.wire.codec;
 
 import java.math.BigInteger;
 import java.util.Arrays;
-import org.highwater.wire.codec.ByteSink;
-import org.highwater.wire.codec.ByteSource;
 
 /**
  * Adds up multiples of a quarter without rounding, so that the result does not depend on their
  * order. It is a fixed-point accumulator whose 32-bit digits each have room for their carries.
  */
-final class ExactSum {
+public final class ExactSum {
   private static final int DIGIT_BITS = 32;
   private static final long DIGIT = (1L << DIGIT_BITS) - 1;
   private static final int SIGNIFICAND_BITS = 52;
@@ -20,7 +18,7 @@ final class ExactSum {
   /**
    * @param value a multiple of a quarter from 0 to 2^127. At most 2^31 may be added
    */
-  void add(double value) {
+  public void add(double value) {
     int shift = Math.max(0, Math.getExponent(4 * value) - SIGNIFICAND_BITS);
     long significand = (long) (shift == 0 ? 4 * value : Math.scalb(4 * value, -shift));
     int first = shift / DIGIT_BITS;
@@ -30,12 +28,12 @@ final class ExactSum {
     digits[first + 2] += upper >>> DIGIT_BITS;
   }
 
-  void add(ExactSum others) {
+  public void add(ExactSum others) {
     Arrays.setAll(digits, place -> digits[place] + others.digits[place]);
   }
 
   /** The nearest double. */
-  double value() {
+  public double value() {
     BigInteger quarters = BigInteger.ZERO;
     for (int place = digits.length - 1; place >= 0; place--) {
       quarters = quarters.shiftLeft(DIGIT_BITS).add(BigInteger.valueOf(digits[place]));
@@ -43,11 +41,11 @@ final class ExactSum {
     return quarters.doubleValue() / 4;
   }
 
-  void write(ByteSink sink) {
+  public void write(ByteSink sink) {
     Arrays.stream(digits).forEach(sink::varint);
   }
 
-  void read(ByteSource source) {
+  public void read(ByteSource source) {
     Arrays.setAll(digits, _ -> source.varint());
   }
 }

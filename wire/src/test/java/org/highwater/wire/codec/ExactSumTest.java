@@ -1,4 +1,4 @@
-package org.highwater.aggregation.merge;
+package org.highwater.wire.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,8 +6,6 @@ import java.math.BigDecimal;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import org.highwater.wire.codec.ByteSink;
-import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.Block;
 
 class ExactSumTest {
