@@ -48,4 +48,4 @@ Sums can use more of the uplink in a lasting storm. A large fleet with few queri
 ## A storm's last epoch, for distinct counts
 
 That is fixed too. A count is beyond its envelope only by this epoch's pairs, and the last epoch decides only [what waits](../pair-bands.md). `theEpochInWhichAStormEndsIsAnsweredAsAsked` passes unchanged, and so do both simulations that failed before.
-The price is that every epoch of a tripled storm on `kestrel` sends about 190 million pairs, where the second sent 114.
+The price is that the second epoch of a tripled storm on `kestrel` sends about 130 million pairs, where it sent 114.

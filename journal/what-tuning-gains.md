@@ -1,0 +1,16 @@
+# What the coordinators' re-tuning gains
+
+Switches derive their local thresholds from the network's traffic, which coordinators tell them during each epoch. That is the design's central idea, and had not been measured alone against fixed thresholds.
+
+Each row is one run in virtual time at `ca2190d2`, on a seed that nothing was tuned on. `ok` is by each answer's stated bound; the oracle was not run.
+*Fixed* thresholds are the highest that keep the bound, dealt evenly over the switches, and sized by the last epoch. They cannot answer a distinct count, so only the mix's 420 sums take part.
+
+`highwater lab study policies --workload wide,switches=200,seed=3301 --policy ours,no-tuning,fixed --epochs 1 --unchecked`
+
+| 200 switches | `ok` of 420 | MB an epoch | kB, busiest switch | counters needed there |
+| --- | ---: | ---: | ---: | ---: |
+| re-tuned | 420 | 9.4 | 289 | 54,000 |
+| each switch follows only its own traffic | 420 | 10.1 | 261 | 56,500 |
+| fixed thresholds | 305 | 8.7 | 1,002 | 63,400 |
+
+Against fixed thresholds, ours keep 115 more answers `ok`, with under a third of the busiest uplink. But at this size nearly all of that comes from what a switch does alone, which includes random rounding. The coordinators' word saves 7% of the bytes.
