@@ -61,3 +61,8 @@ without it, 137 answers of 2,420 were `degraded` by floods inside their envelope
 
 `PairPackWriter` now puts each key's bits down to the measurements that report it, so a count no longer pays for others' long keys. `aSteadyCountIsAnsweredAsAskedWhenOthersKeysTurnToIpv6` passes unchanged.
 One case became slightly worse, by reasoning: a sudden surge inside the envelopes is [packed in bands](../pair-bands.md), which take about a sixth more bytes, and in a fleet of over 100 may leave a quarter of the uplink unused.
+
+## With token buckets
+
+`aLateBurstOfLongKeysIsAnsweredAsAsked` passes: [the buckets](../token-buckets.md) absorb that burst. A late burst of packets that each outweigh the slack can still exceed the close's 225 kB. Two attempts at a failing test of that passed, so it has none.
+Before it degrades a query inside its envelope, a switch now also reports early in the room that was kept for the close. The botnet and the move to one switch remain.

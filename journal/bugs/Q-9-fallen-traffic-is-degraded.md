@@ -49,3 +49,8 @@ Sums can use more of the uplink in a lasting storm. A large fleet with few queri
 
 That is fixed too. A count is beyond its envelope only by this epoch's pairs, and the last epoch decides only [what waits](../pair-bands.md). `theEpochInWhichAStormEndsIsAnsweredAsAsked` passes unchanged, and so do both simulations that failed before.
 The price is that the second epoch of a tripled storm on `kestrel` sends about 130 million pairs, where it sent 114.
+
+## Sums: late switches, and too few samples
+
+A switch that opened an epoch late counted on a fifth of the last epoch's traffic, or of an earlier one's, whatever its own rate. It now presumes only what promise 5 allows (`PresumptionTest`).
+The limit of too few samples is now a passing test of two histories, `aShareOfTooFewSamplesIsTrueOfBothHistoriesThatGiveThem`. A lost fleet under a full plan remains.

@@ -1,0 +1,44 @@
+# The start of an epoch on a full link
+
+**Outcome.** A packet in the first 300 ms makes 4 updates where it made over 30. **That is not yet a link carried by one core:** on a loaded machine the backlog still reached about 20 million packets.
+
+Figures are for the 420 sums at a full link of `carrier`, through the meter alone, tuned 250 to 500 ms late. They are single runs of a scratch harness, on three shared cores at a load of 15 to 50. Counts are reliable, and times vary twofold.
+
+## The problem
+
+A share's sampling threshold follows the traffic so far, and so does its slack. Both begin at 0. The flow cache held 2 ms of a full link.
+
+## What was built
+
+1. A switch with over a million records a second presumes a twentieth of the last epoch's totals, and caches no flows.
+2. It has a head start of slack, or its first samples would all need entries. Presuming its own traffic would overspend when traffic moves between switches.
+   So the head start comes from the 3% of the error that was spare. Switches divide 2% by their traffic in the last epoch, which adds up wherever this one's enters.
+
+| seed 1 | updates a packet: to 320 ms; to 600; to 2,000; later | counters needed |
+| --- | --- | ---: |
+| nothing presumed, as in a first epoch | 32; 12; 1.5; 0.51 | 45,100 |
+| presuming, with no head start | 4.0; 3.9; 1.5; 0.51 | 53,700 |
+| with the head start (`d86f09d0`) | the same | 43,500 |
+| **with buckets sized past it** (`1893c0e5`) | the same | 36,800 |
+| and coarse sampling from 600,000 updates, for 2 million | not read | 41,900 |
+| from 200,000 | 1.9; 1.8; 0.77; 0.28 | 46,000 |
+
+With seed 41, which nothing was tuned on, three presuming epochs needed 37,200 to 37,700 counters and 166 to 179 kB. They took 105 to 144 ns a packet, with longest backlogs of 23 to 42 million packets.
+The first epoch took 284 ns, with 162 million. Coarse sampling from 200,000 took 101 to 156 ns, with 19 to 60 million: the load hid its gain.
+
+A switch's first epoch, and the one after a skipped epoch, may presume nothing. After an outage of the coordinators it can presume only its own traffic.
+
+## The flow cache
+
+| `wide,switches=200` for five epochs; `kestrel,switches=110,load=0.5` for three; seed 2 | processor seconds, with generator and merge |
+| --- | --- |
+| **half of the counters** | 105; 160 |
+| a fifth | 115; cut off |
+| none | 145; 185 |
+
+So it stays for slower switches. Thinning its flows changed no count of updates at the busiest switch of `wide`, and was deleted. It is at `d86f09d0`.
+
+## What to try next
+
+Updates stay at their peak until 600 ms, though the traffic passes the presumption at 250. Earlier tuning would shorten the backlog, but not lower the peak. Only coarser sampling does that, and it costs counters in the first 20 ms.
+Holding the first 16,000 packets as well might pay for those.
