@@ -73,6 +73,9 @@ public final class Classifier {
    */
   public Classifier(List<Filter> filters, Map<String, PrefixList> lists) {
     allFields = FilterField.allFor(filters, lists);
+    if (allFields.size() > Long.SIZE) {
+      throw new IllegalArgumentException("the filters test more fields than a word has bits");
+    }
     testedFields =
         filters.stream()
             .mapToLong(filter -> fieldsWhere(field -> field.isTestedBy().test(filter)))
