@@ -125,3 +125,12 @@ of three dead, and the other follower stopped for 550 ms, ten times:
 
 After 9 cuts of the leader, the worst wait for an acknowledgement was 590 ms before and 670 ms after.
 The first column of that page's table, and its figures for the whole product, predate this change.
+
+## Two slow-disk tests that ran out of time
+
+Both failed in the same minutes of one CI run, on a machine that was slower than usual. Neither test was changed.
+
+- **Five disks that sync in 500 ms.** Eight terms in a row timed out, after 0.25 to 0.72 s. The backoff raised only the upper end of the range from which a round's length is drawn. A candidate's lower end now rises by half as much.
+  The JVMs' start and the roll call had already taken 45 of the test's 60 s, so it stays close to its limit on two cores.
+- **A copy of a snapshot.** The follower that writes it answers no heartbeat, so the leader's majority rested on one other node. That was 240 ms late once, the leader stepped down, and its successor began the copy again after 28 s.
+  A leader now waits a second longer while it sends a snapshot. Counting the chunks' replies as heartbeats would not have helped, since each took about 0.9 s.

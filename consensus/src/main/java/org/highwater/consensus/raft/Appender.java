@@ -59,6 +59,7 @@ final class Appender extends LogAppenderBase {
 
   private final RatisServer server;
   private final HeartbeatSender heartbeats;
+  private final ElectionBackoff backoff;
   private final Semaphore wake = new Semaphore(0);
   private final Deque<Sent> unanswered = new ArrayDeque<>();
   private int unansweredBytes;
@@ -83,6 +84,7 @@ final class Appender extends LogAppenderBase {
       FollowerInfo follower) {
     super(division, leader, follower);
     this.server = server;
+    this.backoff = votes.backoff();
     this.heartbeats = new HeartbeatSender(server, votes, followers, this);
     this.next = division.getRaftLog().getNextIndex();
   }
@@ -208,6 +210,7 @@ final class Appender extends LogAppenderBase {
     LogDisk disk = server.context().disk();
     disk.holds().hold(heartbeats.name(), snapshot.getIndex());
     Snapshots.Snapshot files = disk.snapshots().at(LogPosition.of(snapshot.getTermIndex()));
+    backoff.onSnapshotBegun();
     try {
       SnapshotSender.send(
           SnapshotSender.checked(
@@ -229,6 +232,8 @@ final class Appender extends LogAppenderBase {
     } catch (IOException | ExecutionException e) {
       LOG.debug("{}: {}", this, e.toString());
       Thread.sleep(SNAPSHOT_RETRY_MS);
+    } finally {
+      backoff.onSnapshotEnded();
     }
     // Even after a failure, since the follower may only have been slow to check the last chunk.
     probeFrom(snapshot.getIndex() + 1);

@@ -1,5 +1,6 @@
 package org.highwater.consensus.raft;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.highwater.core.time.Epochs;
@@ -39,6 +40,7 @@ final class ElectionBackoff {
   private long countedTerm;
   private int leaderlessTerms;
   private volatile int patienceMs;
+  private final AtomicInteger snapshotsInTransit = new AtomicInteger();
 
   void setPatience(int ms) {
     patienceMs = ms;
@@ -46,6 +48,22 @@ final class ElectionBackoff {
 
   int patienceMs() {
     return patienceMs;
+  }
+
+  void onSnapshotBegun() {
+    snapshotsInTransit.incrementAndGet();
+  }
+
+  void onSnapshotEnded() {
+    snapshotsInTransit.decrementAndGet();
+  }
+
+  /**
+   * How much longer than usual a leader waits for a majority's replies. A follower that is writing a
+   * snapshot answers no heartbeat, and a new leader would begin its copy again.
+   */
+  int leadersPatienceMs() {
+    return Math.max(patienceMs, snapshotsInTransit.get() > 0 ? MAX_EXTRA_MS : 0);
   }
 
   /** This node is in that term. */

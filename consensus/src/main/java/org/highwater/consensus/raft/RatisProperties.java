@@ -74,7 +74,7 @@ final class RatisProperties {
   }
 
   /**
-   * Has the upper end of the election timeout follow the backoff. Ratis uses that timeout for a
+   * Has the election timeout follow the backoff. Ratis uses that timeout for a
    * round of voting as well, and has no way to change it while it runs, so this replaces the object
    * that it asks. Call it before the server starts.
    */
@@ -83,18 +83,26 @@ final class RatisProperties {
     DivisionProperties fixed = division.properties();
     DivisionProperties growing =
         new DivisionProperties() {
-          // This never changes, since Ratis reads the two ends one after the other.
+          // Ratis reads the lower end and then the upper, which must not have fallen below it.
+          @SuppressWarnings("ThreadLocalUsage") // there is one for each server, which ends with its threads
+          private final ThreadLocal<Integer> raisedMs = ThreadLocal.withInitial(() -> 0);
+
           @Override
           public TimeDuration minRpcTimeout() {
-            return fixed.minRpcTimeout();
+            // A round's length is drawn between the ends, and a short one wastes a term.
+            raisedMs.set(division.getInfo().isCandidate() ? extraMs() / 2 : 0);
+            return fixed.minRpcTimeout().add(raisedMs.get(), MILLISECONDS);
           }
 
           @Override
           public TimeDuration maxRpcTimeout() {
-            int extraMs = backoff.extraRoundMs(division.getInfo().getCurrentTerm());
             // A leader that wakes may look at its followers' replies before any has been read.
-            int patienceMs = division.getInfo().isLeader() ? backoff.patienceMs() : 0;
-            return fixed.maxRpcTimeout().add(extraMs + patienceMs, MILLISECONDS);
+            int patienceMs = division.getInfo().isLeader() ? backoff.leadersPatienceMs() : 0;
+            return fixed.maxRpcTimeout().add(Math.max(raisedMs.get(), extraMs() + patienceMs), MILLISECONDS);
+          }
+
+          private int extraMs() {
+            return backoff.extraRoundMs(division.getInfo().getCurrentTerm());
           }
 
           @Override

@@ -41,4 +41,16 @@ class ElectionBackoffTest {
     assertThat(backoff.extraRoundMs(14)).isZero();
     assertThat(backoff.extraRoundMs(15)).isZero();
   }
+
+  @Test
+  void aLeaderIsPatientOnlyWhileItSendsASnapshot() {
+    backoff.onSnapshotBegun();
+    backoff.onSnapshotBegun();
+    backoff.onSnapshotEnded();
+    assertThat(backoff.leadersPatienceMs()).isEqualTo(1_000);
+    assertThat(backoff.withholdsPreVote(0)).isFalse();
+
+    backoff.onSnapshotEnded();
+    assertThat(backoff.leadersPatienceMs()).isZero();
+  }
 }
