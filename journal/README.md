@@ -14,6 +14,13 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## Counting on a switch
 
+- [Token buckets in place of count-min cells](token-buckets.md)
+- [The start of an epoch on a full link](epoch-start.md)
+- [Vector loops](vector-loops.md)
+- [Dividing packets among threads](dividing-packets-among-threads.md)
+- [Pairs that were sent only to be discarded](pair-bands.md)
+- [Pairs that are cheap to decode, in fewer bits](pair-decoding.md)
+- [What the coordinators' re-tuning gains](what-tuning-gains.md)
 - [Error as a budget that switches earn](error-as-a-budget.md), and how it compares with simpler policies
 - [Light keys: a count-min filter, or sampling](light-keys.md)
 - [What a distinct count costs the uplink](distinct-counts.md)
@@ -24,6 +31,8 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## Admission
 
+- [Admission, refitted](admission-refit.md)
+- [Batches: many queries, one log entry](batches.md)
 - [What admission reserves, and how much of the mix fits](admission-cost-model.md)
 - [Admission decides on fresh statistics, and quickly](admission-decisions.md)
 - [Why first envelopes were too low](envelope-coverage.md)
@@ -31,6 +40,12 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## Merging and publishing
 
+- [Merging ahead of the close](merge-ahead.md)
+- [Fewer messages](fewer-messages.md)
+- [What a failover may cost](failover.md)
+- [The states of load](states-of-load.md)
+- [Voters apart from aggregators](roles.md)
+- [An ahead-of-time cache for coordinators](aot-cache.md)
 - [Store, then ask: a report path that survives a storm](store-then-ask.md)
 - [A merge in shards: partition by key while decoding](sharded-merge.md)
 - [A failover on a full uplink](failover-on-a-full-uplink.md), and a storm that begins in an outage
@@ -52,6 +67,8 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## Real input, and attackers
 
+- [Revisions wait up to 90 s for flow exports](late-exports.md)
+- [How many routers one process carries](many-routers.md)
 - [Epochs from live exports](live-exports.md)
 - [Answers from routers' packet samples](sampled-input.md)
 - [The switch's own capture](own-capture.md), and [one path for each pipe](one-path-for-each-pipe.md)
@@ -62,6 +79,8 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## For operators
 
+- [One user's load and another's answers](isolation-between-users.md)
+- [Secrets in alert destinations](secrets-in-destinations.md)
 - [Customers by name: prefix lists, devices and interfaces](prefix-lists.md)
 - [One validator for two forms of a query](query-language.md)
 - [The console: 500 live queries in one tab](console.md)

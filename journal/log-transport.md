@@ -138,7 +138,7 @@ On the whole product (`lab up --isolate`, `lab cut`, polling `/readyz`):
 **Outcome:** one way to cause this was reproduced and removed, and a coordinator in that state now says that it is
 out of touch, whatever the cause. That it was the cause of the failed run is inferred, not shown.
 
-A [fault test](../docs/how-to/fault-tests.md#live-input) broke the deadline: answers came 21.9 s after the close. From the moment that a paused
+A [fault test](../docs/how-to/fault-tests.md) broke the deadline: answers came 21.9 s after the close. From the moment that a paused
 leader resumed, every append and every read of the log at it timed out, until it was killed 20 s later. It
 applied entries, said that it was ready, and logged no error. It was given a third of the answers to propose.
 

@@ -21,7 +21,7 @@ These were reasoned, not measured.
 
 ## Trying the recipe
 
-[The steps for adding a field](../CONTRIBUTING.md#add-a-field) were followed in a copy of the tree, once for `dscp` and once for `tcp_flags` as a key. Both passed `DifferentialTest`,
+[The steps for adding a field](../CONTRIBUTING.md#add-a-field-or-a-measure) were followed in a copy of the tree, once for `dscp` and once for `tcp_flags` as a key. Both passed `DifferentialTest`,
 which compares real switches and coordinators with a naive count. The decoders' step, the filter and the third sum were only checked by reading.
 
 - **Our first draft said to put the new field after `PROTO`,** because `KeyLayout` packed keys in the order of `Field`, and took every field from `DEVICE` on to be outside the header.

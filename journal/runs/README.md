@@ -108,3 +108,38 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Testing the fixes for NetFlow's clocks, and for views](testing-the-fixes-for-clocks-and-views.md)
 - [Testing the fixes for parted logs and moved members](testing-the-fixes-for-parted-logs.md)
 - [Testing the fix for a move back](testing-the-fix-for-a-move-back.md)
+
+## The redesign of the report path and the packet path
+
+- [Two clusters of the fault campaign, with fixed seats](campaign-with-fixed-seats.md)
+- [The first chaos runs with fixed seats](chaos-with-fixed-seats.md)
+- [The last limits of live input that lacked a proof](last-limits-of-live-input.md)
+- [Results before the report path and the packet path were redesigned](results-before-the-redesigns.md)
+- [A second reading of the refit of admission](second-reading-admission.md)
+- [Second reading: the switches' links](second-reading-links.md)
+- [Second reading of the merge ahead](second-reading-merge.md)
+- [A second reading of the packet path's front end](second-reading-packet-path.md)
+- [A second reading of the new path for pairs](second-reading-pairs.md)
+- [A second reading of batches, roles and streams](second-reading-roles.md)
+- [A second reading of late exports and the checks of probes](second-reading-routers.md)
+- [A second reading of the token buckets](second-reading-sums.md)
+- [Tests that changed with the refit of admission](test-changes-admission.md)
+- [Tests that changed with the switch's own capture](test-changes-captures.md)
+- [Tests that changed with the chaos faults for fixed seats](test-changes-chaos.md)
+- [Tests of flow exports that were restated or deleted](test-changes-flow-exports.md)
+- [Tests restated with the switches' links](test-changes-links.md)
+- [Tests that changed with the merge](test-changes-merge.md)
+- [Tests restated for new clusters](test-changes-new-clusters.md)
+- [Tests that the vector loops and the threads changed](test-changes-packet-path.md)
+- [Tests restated with the new path for pairs](test-changes-pairs.md)
+- [Tests that changed with query edits](test-changes-query-edits.md)
+- [Tests restated with restores, placement and batches](test-changes-roles.md)
+- [Tests that changed with late exports and the checks of probes](test-changes-routers.md)
+- [Tests that changed with the rules for routes](test-changes-routes.md)
+- [Tests of `consensus` that changed with fixed seats](test-changes-seats.md)
+- [Tests that changed with the checks of sFlow](test-changes-sflow.md)
+- [Tests that changed with the token buckets](test-changes-sums.md)
+- [Tests that changed with the rules for time and for full disks](test-changes-time-and-disks.md)
+- [The redesigned report path and packet path, at full size](the-redesigned-paths.md)
+- [Trying for a wrong answer from live input](trying-for-a-wrong-answer.md)
+- [An hour of trying to lose data](trying-to-lose-data.md)

@@ -200,7 +200,7 @@ All ten have new comments, and five have new private names. No statement changed
 **Passed.** The field was `ecn`, of two bits, in a commit that was thrown away: 12 files and 41 added lines. It was decoded in `IpParser` and `NetflowV5Stream`, but not for IPFIX or sFlow's decoded records, and no decoder's test was added. Step 8 was skipped.
 Step 7's command passed the existing tests at the first try, in 31 s on three cores. In a new case, `SELECT ecn HAVING SUM(bytes) > 50% WITHIN 10%` listed exactly the right key. No real process was run.
 
-| [the page](../../CONTRIBUTING.md#add-a-field) was | about | now |
+| [the page](../../CONTRIBUTING.md#add-a-field-or-a-measure) was | about | now |
 | --- | --- | --- |
 | wrong | its example query, which lacked `WITHIN`. A query of that form does not parse, and that was the trial's only failure | fixed |
 | misleading | "real switches and coordinators": step 7 runs their counting and merging in one process, and no decoder | reworded |
@@ -259,7 +259,7 @@ With comments removed, each file has the same tokens as before, apart from those
 It was decoded in `IpParser` alone, no test tried that decoding, and step 8 was skipped. Step 7's command passed at the first try, in 30 s on three cores, with a new case in which `SELECT ecn HAVING SUM(bytes) > 50% WITHIN 10%` listed exactly the right key.
 The first tier's unit tests of `traffic`, `agent`, `admission` and `language` passed too. No real process was run.
 
-| [the page](../../CONTRIBUTING.md#add-a-field) was | about | now |
+| [the page](../../CONTRIBUTING.md#add-a-field-or-a-measure) was | about | now |
 | --- | --- | --- |
 | wrong | "the compiler points to none of these": `Projection`, `NaiveCount` and `ModelRecord` have exhaustive `switch` expressions | corrected |
 | silent | `ModelRecord`'s new component, `number` and `bytes`; and that the range in `RandomCase.parts` stops at `PROTO` | added |

@@ -1,8 +1,8 @@
 package org.highwater.consensus.raft;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.core.time.Epochs;
 
 /**
@@ -59,8 +59,8 @@ final class ElectionBackoff {
   }
 
   /**
-   * How much longer than usual a leader waits for a majority's replies. A follower that is writing a
-   * snapshot answers no heartbeat, and a new leader would begin its copy again.
+   * How much longer than usual a leader waits for a majority's replies. A follower that is writing
+   * a snapshot answers no heartbeat, and a new leader would begin its copy again.
    */
   int leadersPatienceMs() {
     return Math.max(patienceMs, snapshotsInTransit.get() > 0 ? MAX_EXTRA_MS : 0);

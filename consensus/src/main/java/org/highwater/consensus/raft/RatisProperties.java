@@ -74,9 +74,9 @@ final class RatisProperties {
   }
 
   /**
-   * Has the election timeout follow the backoff. Ratis uses that timeout for a
-   * round of voting as well, and has no way to change it while it runs, so this replaces the object
-   * that it asks. Call it before the server starts.
+   * Has the election timeout follow the backoff. Ratis uses that timeout for a round of voting as
+   * well, and has no way to change it while it runs, so this replaces the object that it asks. Call
+   * it before the server starts.
    */
   static void followBackoff(RaftServer.Division division, ElectionBackoff backoff)
       throws IOException {
@@ -84,7 +84,8 @@ final class RatisProperties {
     DivisionProperties growing =
         new DivisionProperties() {
           // Ratis reads the lower end and then the upper, which must not have fallen below it.
-          @SuppressWarnings("ThreadLocalUsage") // there is one for each server, which ends with its threads
+          @SuppressWarnings(
+              "ThreadLocalUsage") // there is one for each server, which ends with its threads
           private final ThreadLocal<Integer> raisedMs = ThreadLocal.withInitial(() -> 0);
 
           @Override
@@ -98,7 +99,9 @@ final class RatisProperties {
           public TimeDuration maxRpcTimeout() {
             // A leader that wakes may look at its followers' replies before any has been read.
             int patienceMs = division.getInfo().isLeader() ? backoff.leadersPatienceMs() : 0;
-            return fixed.maxRpcTimeout().add(Math.max(raisedMs.get(), extraMs() + patienceMs), MILLISECONDS);
+            return fixed
+                .maxRpcTimeout()
+                .add(Math.max(raisedMs.get(), extraMs() + patienceMs), MILLISECONDS);
           }
 
           private int extraMs() {

@@ -78,7 +78,7 @@ public record TrafficStats(
 
   /**
    * A switch with this many records an epoch starts its helper threads. It is about an eighth of
-   * what one core was measured to carry with 500 queries (docs/performance.md).
+   * what one core was measured to carry with 500 queries (journal/packet-path.md).
    */
   public static final long HELPED_RECORDS = 3_000_000;
 
