@@ -35,6 +35,7 @@ The client is now looked for before a draft, a finished draft is saved regardles
 
 On recorded `wide`, with 4,000 switches enrolled and a quiet machine of 32 cores, the 495 recorded queries were admitted in 1.5 s. That was one run.
 A recorded run submits before its switches connect, so the figure includes neither pricing on traffic nor delivery.
+With live switches, which has both, 497 were admitted in 2.8 s, also in one run. The p99 of a single submission was not measured apart.
 
 ## Tests
 
