@@ -1,6 +1,6 @@
 # I-17. softflowd keeps its switch `missing` on a quiet link
 
-**Fixed, as far as exports come within the 90 s that a revision waits.** softflowd on a link with under about 50 packets a second kept its switch `missing`.
+**Narrowed, and still open.** On a link with under about 20 packets a second, softflowd exports too seldom, and its switch is often `missing`. No answer is wrong.
 
 ## How it showed
 
@@ -34,7 +34,7 @@ One more process beside softflowd, and up to 3 kB in the switch's `.streams` fil
 
 The guide now sends Linux hosts to [the switch's own capture](../own-capture.md), whose empty rings prove an idle link (`CaptureIT.anIdleLinkIsProvenIdle`). softflowd's own test stays marked. Its exports come once a minute, so it can pass only once revisions wait that long.
 
-## How it was closed
+## With revisions up to 90 s late
 
 [Revisions now wait 90 s](../late-exports.md). That alone did not help: each export ended a long silence and was overdue, so it passed for a stall and never raised the delay. A long silence that follows on another is now a habit.
 A probe that exports every 30 s and is otherwise silent, which by the measurement above is about 20 packets a second, is in every epoch. So is one that exports once a minute and repeats its templates between. Both were run in virtual time only.
