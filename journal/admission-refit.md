@@ -11,7 +11,8 @@ The same 25 queries held 7,415 counters before the greedy ones came and 11,864 a
 One greedy sum takes 11,611 counters, and no longer fitted. Once such a query was out, later refusals also named the wrong budget: the uplink, which was short only because it stood in for counters.
 
 A standing query now holds the reservation that was saved with it. A new sample only says how that is spread over the switches, unless the price has moved more than fourfold.
-A larger envelope carries its own reservation through the log. What switches really use still corrects the total.
+A larger envelope carries its own reservation through the log. What switches really use beyond the newest price still corrects the total.
+The price of this is that a real rise of under fourfold inside an envelope, as from more varied keys, is taken for noise, and later queries can be given that room.
 
 | | histories | failed the check | counters of the 25 queries, after against before |
 | --- | ---: | ---: | --- |
@@ -37,7 +38,7 @@ The first three were judged from the queries' prices, and only the first and las
 - It first applied to sums too (`b9b455ad`). Users could then no longer fill a switch with sums, `InsideEnvelopeTest` failed, and `ScenariosIT` took 47 epochs to fill its switch with 127 small counts.
 - The one large count was first the only one over a tenth of a budget. A count of 9% could then be refused where one of 11% fitted. Now any count may be large while counts hold under a tenth.
 
-Counters needed a stricter figure than the uplink, since sums take most of them. With counts allowed 2, 4 and 8 times an even share, an early cost model admitted 431, 431 and 407 on `dense`, and 460, 455 and 455 on `carrier`. It is 3.
+A fast link's counters needed a stricter figure than the uplink, since sums take most of them. Applied to every switch, it refused one of the mix's first 50 on four light ones, and `StudiesTest` failed. With counts allowed 2, 4 and 8 times an even share, an early cost model admitted 431, 431 and 407 on `dense`, and 460, 455 and 455 on `carrier`. It is 3.
 The other figures were chosen by arithmetic on the mix's prices at seed 1, and were not searched. The price is that a second large count is refused while room is free.
 
 ## A rare filter's envelope was mostly sampling error
@@ -84,6 +85,8 @@ A switch costs the coordinators 1.5 ms an epoch, not 3, by arithmetic on its 19 
 | `growth`, of 2,000 | 1,166 | 1,994 | | the merge | no |
 
 The links' checks used the seeds that the constants were fitted on. They show that the switch degraded nothing, and merged no answers. With only a switch's very first statistics, `carrier` admitted 313.
+
+**At full size both were worse** (`3d1644f6`, other seeds). Recorded `carrier` admitted 295. `dense` on real processes admitted 223, and its switches fell behind: 15 ns for a table update was too low. So the table's figures for those two are what counters allow in virtual time, and no more.
 
 **Spare uplink cannot stand in for a fast link's counters.** A few thousand short, it reports 1,200 kB in the first 750 ms where 300 would do for the epoch, and degrades dozens of sums. So there is a cliff, and the constants stay well back from it.
 

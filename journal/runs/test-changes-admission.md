@@ -6,7 +6,7 @@
 
 | test | change | why |
 | --- | --- | --- |
-| `Readmission`, the check in `ScenariosIT` | The room that must hold 90% of the whole cost now includes the 422's `kept_for_cheaper`. The room for the refused query itself must still be 95% of what it was | `available` is no longer all that is free. With nothing kept it is the old check. `ReadmissionTest.roomThatIsKeptForCheaperQueriesIsNoLossButHidesNone` shows that both kinds of loss still fail |
+| `Readmission`, the check in `ScenariosIT` | None, in the end | For a while it counted a 422's `kept_for_cheaper` as room. [A second reader](second-reading-admission.md) found that weaker, so it is as it was. It passed 177 of 177 histories in virtual time |
 | `EnvelopeIT`, and four tests that fill the network before a storm or an edit | They go on with counts of 4 and 16 times the threshold | One size of count now fills half of a budget, so the storm would have overloaded nothing. `EnvelopeIT` also submits until a 422, and no longer asks `explain` first |
 | `theSwitchesThemselvesTakeSomeOfTheCoordinatorsTime` | The same figure is `available + kept`. Since `3d1644f6` a switch costs 15,000 reports, and the rate is lowered to leave the same 20,000 | as above |
 | `OverbookingTest.aCountIsChargedForTheWordsThatItsPairsAreDecodedInto` | A count's part of the uplink is at least its part of the planned words | The cap of 87% that it read is gone, and a word costs 1.11 bytes instead of 1. It implies the same bound |

@@ -32,7 +32,8 @@ final class FreeCapacity {
 
   private final Reservations standing;
   private final BudgetLimits limits;
-  private final QueryAllowance allowance;
+  private final QueryAllowance usualAllowance;
+  private final QueryAllowance fastLinkAllowance;
   private final boolean distinct;
   private final SwitchLoads added;
 
@@ -45,7 +46,8 @@ final class FreeCapacity {
     this.limits = limits;
     this.distinct = distinct;
     this.added = added;
-    allowance = new QueryAllowance(limits, distinct, standing.queries());
+    usualAllowance = new QueryAllowance(limits, distinct, standing.queries(), false);
+    fastLinkAllowance = new QueryAllowance(limits, distinct, standing.queries(), true);
   }
 
   /** What the query may take. */
@@ -84,11 +86,12 @@ final class FreeCapacity {
     double ordinary =
         Math.min(
             room(false, budget, place) - needed,
-            allowance.spare(
-                budget,
-                free(false, budget, place),
-                standing.held.pairs().at(budget, place),
-                needed));
+            allowanceAt(place)
+                .spare(
+                    budget,
+                    free(false, budget, place),
+                    standing.held.pairs().at(budget, place),
+                    needed));
     if (needed > BudgetLimits.CHEAP_PART * limits.of(budget)) {
       return ordinary;
     }
@@ -126,7 +129,8 @@ final class FreeCapacity {
   private double allowed(boolean cheap, Budget budget, int place) {
     return Math.min(
         room(cheap, budget, place),
-        allowance.of(budget, free(cheap, budget, place), account(cheap).pairs().at(budget, place)));
+        allowanceAt(place)
+            .of(budget, free(cheap, budget, place), account(cheap).pairs().at(budget, place)));
   }
 
   /**
@@ -147,6 +151,14 @@ final class FreeCapacity {
     return Math.max(0, free);
   }
 
+  private QueryAllowance allowanceAt(int place) {
+    return isFastLink(place) ? fastLinkAllowance : usualAllowance;
+  }
+
+  private boolean isFastLink(int place) {
+    return !standing.snapshot.isIdle() && standing.snapshot.isFastLink(place);
+  }
+
   private ReservedCapacity account(boolean cheap) {
     return cheap ? standing.promised : standing.held;
   }
@@ -160,8 +172,7 @@ final class FreeCapacity {
       case COUNTERS -> {
         double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
         // A fast link's heavy keys are back so soon that early reports free nothing.
-        boolean fastLink = !standing.snapshot.isIdle() && standing.snapshot.isFastLink(place);
-        yield fastLink ? free : free + Math.max(0, spare) / bytesACounter(place);
+        yield isFastLink(place) ? free : free + Math.max(0, spare) / bytesACounter(place);
       }
       case UPLINK -> {
         double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);

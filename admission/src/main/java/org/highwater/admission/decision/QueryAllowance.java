@@ -22,7 +22,10 @@ final class QueryAllowance {
   /** One that takes more leaves this part of the budget for each query that is still expected. */
   private static final double PART_EACH = 0.0008;
 
-  /** Of counters it leaves more, since the mix's sums alone take two thirds of them. */
+  /**
+   * Of a fast link's counters it leaves more, since no uplink stands in for them, and the mix's
+   * sums alone take two thirds of them.
+   */
   private static final double COUNTERS_PART_EACH = 0.0015;
 
   /** And it may always take only so many times an even share of them. */
@@ -41,11 +44,13 @@ final class QueryAllowance {
   private static final double PART_EACH_BESIDE_LARGE = 0.0003;
 
   private final BudgetLimits limits;
+  private final boolean fastLink;
 
   /** How many more queries this one must leave room for. */
   private final int expected;
 
-  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries) {
+  QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries, boolean fastLink) {
+    this.fastLink = fastLink;
     this.limits = limits;
     expected = distinct ? Math.max(0, EXPECTED_QUERIES - 1 - standingQueries) : 0;
   }
@@ -73,7 +78,9 @@ final class QueryAllowance {
 
   private double evenPart(Budget budget) {
     return switch (budget) {
-      case COUNTERS -> Math.min(1, TIMES_EVEN_SHARE_OF_COUNTERS / (expected + 1));
+      case COUNTERS ->
+          Math.min(
+              1, (fastLink ? TIMES_EVEN_SHARE_OF_COUNTERS : TIMES_EVEN_SHARE) / (expected + 1));
       case UPLINK, MERGE -> Math.min(1, TIMES_EVEN_SHARE / (expected + 1));
       default -> 1;
     };
@@ -81,7 +88,7 @@ final class QueryAllowance {
 
   private double kept(Budget budget) {
     return expected
-        * (budget == Budget.COUNTERS ? COUNTERS_PART_EACH : PART_EACH)
+        * (fastLink && budget == Budget.COUNTERS ? COUNTERS_PART_EACH : PART_EACH)
         * limits.of(budget);
   }
 

@@ -22,8 +22,8 @@ final class Readmission {
   /**
    * One query can be over a tenth of the whole cost. Its refusal shows no loss of capacity if the
    * room that it found, with what was taken before it, is this fraction of what there had been.
-   * That room, with what is kept for cheaper queries, must also hold {@link #SHARE_BACK} of the
-   * whole, since later queries can fill it and hide a loss.
+   * That room must also hold {@link #SHARE_BACK} of the whole, since later queries can fill it and
+   * hide a loss.
    */
   private static final double ROOM_BACK = 0.95;
 
@@ -59,8 +59,7 @@ final class Readmission {
         && free > 0
         && free <= problem.path("needed").asDouble()
         && room >= ROOM_BACK * before
-        && room + problem.path("kept_for_cheaper").asDouble()
-            >= SHARE_BACK * reserved(first, budget);
+        && room >= SHARE_BACK * reserved(first, budget);
   }
 
   private static double reserved(List<Submission> submissions, String budget) {

@@ -67,8 +67,7 @@ class ChurnThenGreedTest {
     if (verdict instanceof Verdict.Refused refused) {
       json.put("budget", refused.budget().label())
           .put("needed", refused.needed())
-          .put("available", refused.available())
-          .put("kept_for_cheaper", refused.kept());
+          .put("available", refused.available());
       return new Submission(Purpose.PROBE, 0, query, 0, null, 422, json);
     }
     ObjectNode cost = json.putObject("cost");

@@ -45,19 +45,6 @@ class ReadmissionTest {
   }
 
   @Test
-  void roomThatIsKeptForCheaperQueriesIsNoLossButHidesNone() {
-    assertThat(passes(costing(50, 30, 20), withTheSecondRefused(28, 22))).isTrue();
-    assertThat(passes(costing(50, 30, 20), withTheSecondRefused(28, 10))).isFalse();
-    assertThat(passes(costing(50, 30, 20), withTheSecondRefused(24, 26))).isFalse();
-  }
-
-  private static List<Submission> withTheSecondRefused(int available, int kept) {
-    Submission second = refusal(30, available);
-    ((ObjectNode) second.problem()).put("kept_for_cheaper", kept);
-    return List.of(submission(50), second, submission(20));
-  }
-
-  @Test
   void aQueryThatHadRoomMustNotBeRefused() {
     assertThat(passes(costing(80, 20), List.of(submission(80), refusal(20, 25)))).isFalse();
   }
