@@ -4,7 +4,7 @@
 
 | test | change | why |
 | --- | --- | --- |
-| `SheddingTest.aSwitchThatHadToDiscardReportsContributesToNoAnswer` | Became `aBurstAfterTheEpochsTimeIsUpIsShedToo`, and `ReportWriterTest` | It relied on a hole: nothing was shed once the epoch's time was up. That burst is now shed, and no traffic that we know reaches the writer's last limit. So the limit is tested on the writer alone |
+| `SheddingTest.aSwitchThatHadToDiscardReportsContributesToNoAnswer` | Fills the meter's writer directly, with the same assertions. Its burst is now `aBurstAfterTheEpochsTimeIsUpIsShedToo` | It relied on a hole: nothing was shed once the epoch's time was up. That burst is now shed, and no traffic that we know reaches the writer's last limit |
 | `PairThrottleTest.spareRoomAfterTheCloseIsUsedBeyondTheEnvelopeToo` | A load of 1.03 uplinks, for 1.1 | **Weaker, by design:** counts beyond their envelope now get 64 kB after the close, not 225 |
 | `PairThrottleTest.thoseBeyondItAreThinnedNoMoreThanTheRoomCallsFor` | Four halvings, for three | **Weaker, by design:** a degraded count now leaves room for the closing reports *before* the close. It keeps a twentieth of the uplink, where it kept 15% |
 | `PairThrottleTest`, the others | The fake keeps unpacked pairs when there is no room | So does the real sender. Loads and limits are unchanged |

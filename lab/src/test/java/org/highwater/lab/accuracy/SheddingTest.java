@@ -2,6 +2,7 @@ package org.highwater.lab.accuracy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.lang.reflect.Field;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.store.ChunkPool;
@@ -26,6 +28,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.accuracy.Pipeline.Row;
 import org.highwater.language.QueryText;
 import org.highwater.traffic.InputQuality;
+import org.highwater.wire.frame.BlockBuilder;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -97,6 +100,29 @@ class SheddingTest {
   void aBurstAfterTheEpochsTimeIsUpIsShedToo() throws UnknownHostException {
     everyBoundHoldsAndTheBystanderIsAnsweredAsAsked(1, true, Epochs.LENGTH_MS, 0);
     assertThat(meter.problem()).isEmpty();
+  }
+
+  /** No known traffic reaches the writer's last limit, so this writes to it directly. */
+  @Test
+  void aSwitchThatHadToDiscardReportsContributesToNoAnswer() throws ReflectiveOperationException {
+    Query query = QueryText.parse("SELECT src_ip HAVING SUM(packets) > 500 WITHIN 20%");
+    Plan plan = Pipeline.planOf(List.of(query), _ -> new Envelope(2e4, 1e4), 3, 7);
+    Catalog catalog = new Catalog(plan, DeviceSet.parse("0"), List.of(), Set.of());
+    LocalMerge merge = new LocalMerge(EPOCH, catalog, 1, 1);
+    meter = new Meter(0, (_, frame, _) -> merge.add(0, frame), new SplittableRandom(1), false);
+    meter.open(EPOCH, plan, new PlanCompiler().compile(plan, EPOCH, 0));
+    Field field = Meter.class.getDeclaredField("reporter");
+    field.setAccessible(true);
+    ReportWriter writer = (ReportWriter) field.get(meter);
+    BlockBuilder empty = new BlockBuilder();
+    for (int block = 0; block < Budgets.DECODED_WORDS / 4; block++) {
+      writer.report(1, empty, 1, null);
+    }
+
+    meter.seal(InputQuality.EXACT);
+
+    assertThat(meter.problem()).contains("more reports than coordinators would decode");
+    assertThat(merge.merge().getFirst().status()).isEqualTo(Answer.Status.NO_DATA);
   }
 
   private List<Answer> flood(int counts, boolean v6, int packets, int fromMs, int lengthMs) {
