@@ -26,7 +26,7 @@ import org.xml.sax.SAXException;
  */
 final class Census {
   private static final Pattern OPEN_BUG = Pattern.compile("TestAbortedException: [A-Z]+-[0-9]+: ");
-  private static final String NEEDS_CAPTURES = ".RealCapturesIT#";
+  private static final String NEEDS_CAPTURES = "RealCapturesIT#";
   private static final int CAUSE_LINES = 8;
 
   private final Map<String, Set<Path>> reportsByMethod = new HashMap<>();
