@@ -41,7 +41,12 @@ public final class CpuCost {
   /** Serial: a record's totals and samples. */
   private static final double TAKE_RECORD = 7;
 
-  private static final double UPDATE_TABLE = 15;
+  /**
+   * Profiles give about 30. The rest is a margin, since six real switches fell behind with what 35
+   * admits (journal/dividing-packets-among-threads.md).
+   */
+  private static final double UPDATE_TABLE = 60;
+
   private static final double LOOK_UP_PAIR = 10;
   private static final double REPORT_PAIR = 150;
 
