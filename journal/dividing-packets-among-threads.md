@@ -34,6 +34,19 @@ Answers were not merged or checked in these runs.
 The rings hold 12 to 27 ms. With two threads, a profile had the counting thread spend 55 ns a packet on sums and about 20 on totals, statistics and pairs, while the helper idled for 19. Copying a batch between cores cost 10.
 So counting sums is the bottleneck. A first epoch has no last one to presume from.
 
+## What it costs a small fleet of full links
+
+On `dense` each link has a sixth of the traffic, so its sampling thresholds are low, and table updates are most of the work. Three threads used to share those, and now one does them all.
+Admission first charged 15 ns for each. Six real switches on an idle machine then admitted 223 queries and **fell behind for good.** So it charges 60, which is about twice what profiles show.
+
+| ns charged | queries admitted | million packets a second, epochs 2 to 4 |
+| ---: | ---: | --- |
+| 15 | 269 | 5.2, 6.9, 6.9 |
+| **60** | 152 | 15.4, 14.5, 11.8 |
+
+That is `FullLinkBenchmark --workload dense,switches=6,seed=1 --threads 3`, at a load of 42. The counting thread, and not counters, is now what limits `dense`.
+One real switch, alone in its fleet and with 54 queries, kept up with its full link in 100 MB, with every answer `ok`.
+
 ## Pauses that no rate shows
 
 Timing the backlog found three. A live switch opened each epoch 60 ms late, read every 10 ms, and compiled a changed plan on its own thread, which took 40 to 120 ms.
