@@ -28,6 +28,11 @@ The first epoch took 284 ns, with 162 million. Coarse sampling from 200,000 took
 
 A switch's first epoch, and the one after a skipped epoch, may presume nothing. After an outage of the coordinators it can presume only its own traffic.
 
+## Was it right?
+
+On `dense,seed=41,switches=2,load=0.1`, the oracle recounted a presuming epoch, and one that fell to 6%. All 420 answers were `ok` in both, with 4,410 and 4,049 keys listed, and none was wrong. `PresumedTrafficTest` keeps a small form of this.
+Those links, at 1.2 million packets a second, needed 63,000 counters and sent 458 kB. Their head start is ten times smaller, which may be why. Six full links were not recounted here.
+
 ## The flow cache
 
 | `wide,switches=200` for five epochs; `kestrel,switches=110,load=0.5` for three; seed 2 | processor seconds, with generator and merge |
