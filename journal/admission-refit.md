@@ -79,14 +79,14 @@ A switch costs the coordinators 1.5 ms an epoch, not 3, by arithmetic on its 19 
 | --- | ---: | ---: | ---: | --- | --- |
 | `wide` | 495 | 494 to 495 | 500 | the busiest uplink | seed 77, whole: 494 `ok` in one epoch, not recounted |
 | `kestrel` | 472 | 487 | 500 | counters, then the uplink | no |
-| `dense`, after 2 and 16 epochs of traffic | 145 | 325, 374 | 460 | counters | one link at 1.25 times the traffic, with nearly the same constants: none degraded of 337, 345 and 387 |
-| `carrier` | 181 | 460 | 485 | counters | one link: none degraded of 458, or of 483 at 1.25 times |
+| `dense`, after 2 and 16 epochs of traffic | 145 | about 150 to 190; by counters alone, 325 and 374 | 460 | the processor | one link at 1.25 times the traffic, with nearly the same constants: none degraded of 337, 345 and 387 |
+| `carrier` | 181 | 460; 295 on another seed | 485 | counters | one link: none degraded of 458, or of 483 at 1.25 times |
 | `full` | 226 | 492 | 480 | listed keys, and the merge | no |
 | `growth`, of 2,000 | 1,166 | 1,994 | | the merge | no |
 
 The links' checks used the seeds that the constants were fitted on. They show that the switch degraded nothing, and merged no answers. With only a switch's very first statistics, `carrier` admitted 313.
 
-**At full size both were worse** (`3d1644f6`, other seeds). Recorded `carrier` admitted 295. `dense` on real processes admitted 223, and its switches fell behind: 15 ns for a table update was too low. So the table's figures for those two are what counters allow in virtual time, and no more.
+**At full size both were worse** (`3d1644f6`, other seeds). Recorded `carrier` admitted 295. `dense` on real processes admitted 223, and its switches fell behind: 15 ns for a table update was too low. It is now 60, so the processor limits `dense` to about 150 to 190. So the table's figures for those two are what counters allow in virtual time, and no more.
 
 **Spare uplink cannot stand in for a fast link's counters.** A few thousand short, it reports 1,200 kB in the first 750 ms where 300 would do for the epoch, and degrades dozens of sums. So there is a cliff, and the constants stay well back from it.
 
