@@ -16,6 +16,14 @@ Reading the code showed work that nobody needed, all of it at the worst moment. 
 
 `SwitchLinksTest` holds the first, second and last in the simulation.
 
+## Results
+
+These are single recorded runs of `lab bench storm-up --profile kestrel --fault kill-two`, on 32 cores. No change above was measured alone.
+
+- At `8235c20a`, with most of them, the view held and nobody was left out. At least 3,958 switches were whole by 1.47 s in each of the four epochs from the kill, in a repeat with logs. **The answers still collapsed,** because several merges shared the survivors' cores. So the waste above was not the main cause.
+- At `3d1644f6`, with [one merge for a large epoch](merge-ahead.md) and smaller closing reports, every epoch had all switches. Waits were 1.0 to 1.6 s, but 2.5 s at the kill and 3.5 s four epochs later. **The target of 1.5 s is missed.**
+  The 3.5 s is probably the first merge of the two cold processes: they get their switches gradually, but a full share of partitions at once. That run kept no log.
+
 ## Options
 
 - **Acknowledge a frame only when two holders have it.** That bounds what a switch must send again (PF-4). It was not built, for three reasons.

@@ -28,6 +28,11 @@ These are reasoned from the earlier runs in [the deadline](deadline.md), and wer
 - **Three brakes on spare copies.** The window handles long queues, the rate handles queues shorter than two frames, and the overdue rule handles lost heartbeats.
 - **Paced links beside the state.** A cluster can be paced and congested at once, and the cutoff follows the first.
 
+## Runs
+
+`lab/narrow-links 9 3` ran twice, on a machine with a load of about 45. On five cores no epoch was late, and each had all 60 switches.
+On two, where epochs on ample links already took 1.3 to 2 s, none was late but 8 had too few switches. Each run left a coordinator out once.
+
 ## What remains
 
 Load can still make healthy coordinators leave each other out, for as long as they have not yet told each other of it: the first stalls (R-10), and the first second of a link that has become narrow (K-3).

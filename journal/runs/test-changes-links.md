@@ -6,7 +6,7 @@ A stream of delays for each link would not have helped: any change of timing als
 | before | now | why |
 | --- | --- | --- |
 | `aSecondPausedSwitchIsRevisedInTimeToo`, `soIsItWhileTheDiskIsFilling`, and the marked `soIsItWheneverItReturns` | All three cases, over ten seeds, are the marked `verySlowMergesReviseASecondPausedSwitchInTime` (R-10). `slowMergesReviseASecondPausedSwitchInTime` passes with tasks of 110 ms, in 16 runs | The first two failed in both variants, and the third passed in one. The product did not keep the claim with tasks of 184 ms |
-| `failuresOnFullLinksCostOnlyContributors` and `...InSeeds49To64` | One test of the same 32 seeds. **Looser:** two may break `LateNotLost` | K-11 does that in about one seed of a hundred. K-17's marked test allows none |
+| `failuresOnFullLinksCostOnlyContributors` and `...InSeeds49To64` | One test of the same 32 seeds, with the same assertion | It first let two seeds break `LateNotLost`, as K-11 does in about one of a hundred. [The second reader](second-reading-links.md) called that eased, and it was undone. So a change of timing can still flip it |
 | the marked `lateReportsAreRevisedInTimeOnFullLinks` | Part of `lateReportsAreRevisedWithoutExcuses`, which asks more of the same 400 seeds | It searched about a hundred seeds after any change |
 | the two marked tests of PF-4, and that of K-17 | Each begins with a case that fails whatever the delays, and then has its old range of seeds | The same |
 | the marked `aLeaderThatFreezesOnPacedLinksCostsNoDeadline` | Every election takes the longest time that was measured | It is about those elections, and had to find one by chance |

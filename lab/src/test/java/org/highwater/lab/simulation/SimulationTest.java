@@ -74,12 +74,7 @@ class SimulationTest {
     List<String> violations = new ArrayList<>(violationsOnFullLinks(1, 16));
     violations.addAll(violationsOnFullLinks(49, 64));
 
-    // K-11 keeps a late report out of its revision in about one seed of a hundred. Three of these
-    // 32 would be chance once in 250 times. KnownGapsTest has the marked test that allows none.
-    assertThat(violations)
-        .filteredOn(violation -> !isOfContributors(violation))
-        .allMatch(violation -> violation.startsWith("LateNotLost"))
-        .hasSizeLessThan(3);
+    assertThat(violations).allMatch(SimulationTest::isOfContributors);
   }
 
   @Test
