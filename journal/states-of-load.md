@@ -33,6 +33,9 @@ These are reasoned from the earlier runs in [the deadline](deadline.md), and wer
 `lab/narrow-links 9 3` ran twice, on a machine with a load of about 45. On five cores no epoch was late, and each had all 60 switches.
 On two, where epochs on ample links already took 1.3 to 2 s, none was late but 8 had too few switches. Each run left a coordinator out once.
 
+`lab/overload` needs eight cores, and ran once on five. **It did not finish.** The mix was still being submitted when the links were capped, and at the storm's start no coordinator led the log, so the script had nobody to kill.
+The log had its majority back about 2 s later. Whether too few cores explain that, or it is a regression, is not known. Run it on eight.
+
 ## What remains
 
 Load can still make healthy coordinators leave each other out, for as long as they have not yet told each other of it: the first stalls (R-10), and the first second of a link that has become narrow (K-3).
