@@ -68,6 +68,10 @@ After the kill all 4,000 were whole at 1.93 s. But a provisional merge had begun
 The next epoch's decoding had waited meanwhile, so it went the same way, until starved merges held the whole pool. Three survivors have little to spare: workers got two fifths of their time.
 So a large epoch now gets one merge and nothing beside it, revisions yield to decoding, and an evicted epoch's merges end. The price is that such an epoch is late, and not partial, if its merge cannot end in time.
 
+That, with the switches' smaller closing reports, ended the collapse. One run at `3d1644f6`, on a quiet machine, had every switch and 99% `ok` in every epoch, and no wrong answer.
+The storm's answers took 1.0 to 1.6 s, but 2.5 s at the kill, and 3.5 s when the two came back. Calm `kestrel` took 400 ms and 27 to 32 CPU-seconds. **The targets of 1.5 s, 250 ms and 18 s are missed.**
+The 3.5 s is probably the first merge of two cold JVMs, which reduce a full share of partitions at once; no log of that run was kept. One that returned while the other was still out also took over spare copies for nothing, which has been mended since.
+
 ## What is left
 
 - A key a hundred times above its threshold brings a hundred times the coupons that it needs. Counting each heavy key at a level of its own would cut them about fourfold (arithmetic, for Zipf 1.1). `DistinctBound` already pays for a union over levels, but intervals would widen.

@@ -24,4 +24,4 @@ No way to a wrong answer or a lost frame was found.
 - A switch that moves back is not adopted, so its closed epoch stays with the home that has decoded it.
 
 One finding is the merge's. `ReportNode` asks `inherits` at every change of the view. So an aggregator that returns while another is still out decodes, for one or two epochs, spare copies of switches that have long had a new home.
-That costs time only. It should ask only when the view has lost a member.
+That costs time only. It now asks only when the view has lost a member.

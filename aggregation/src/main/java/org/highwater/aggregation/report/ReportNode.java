@@ -205,7 +205,7 @@ public final class ReportNode {
       adviseLog();
       workers.limitOlderEpochs(mesh.isBehindSwitches() ? 1 : Integer.MAX_VALUE);
       boolean viewChanged = !mesh.view().members().equals(viewBefore);
-      if (viewChanged) {
+      if (viewChanged && !mesh.view().members().containsAll(viewBefore)) {
         takeOverLostSwitches();
       }
       sendHeartbeatIfDue(now, viewChanged);

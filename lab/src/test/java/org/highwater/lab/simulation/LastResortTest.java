@@ -9,6 +9,7 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.cluster.Observations.Revision;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
@@ -69,8 +70,15 @@ class LastResortTest {
     for (List<Revision> revisions : revisions()) {
       assertOnTime(revisions.get(0));
       assertThat(revisions.get(0).answer().contributors().size()).isPositive();
+      assertThat(String.valueOf(revisions.get(0).answer().reason())).doesNotContain("alone");
       assertThat(revisions.getLast().answer().missing().size()).isZero();
     }
+    int momentMs = TimeBudget.DEFAULT.lastResortMs(0);
+    assertThat(revisions())
+        .as("held answers are proposed in the first tick of the last resort")
+        .map(revisions -> revisions.get(0).answer())
+        .map(first -> first.publishedAtMs() - Epochs.closeMs(first.epoch()) - momentMs)
+        .anyMatch(afterMs -> afterMs >= 0 && afterMs <= TimeBudget.HEARTBEAT_MS);
   }
 
   @Test
