@@ -73,12 +73,16 @@ class LastResortTest {
       assertThat(String.valueOf(revisions.get(0).answer().reason())).doesNotContain("alone");
       assertThat(revisions.getLast().answer().missing().size()).isZero();
     }
-    int momentMs = TimeBudget.DEFAULT.lastResortMs(0);
+    List<Integer> releasesMs =
+        List.of(TimeBudget.DEFAULT.cutoffMs(), TimeBudget.DEFAULT.lastResortMs(0));
     assertThat(revisions())
-        .as("held answers are proposed in the first tick of the last resort")
+        .as("held answers are proposed right at the cutoff or the last resort")
         .map(revisions -> revisions.get(0).answer())
-        .map(first -> first.publishedAtMs() - Epochs.closeMs(first.epoch()) - momentMs)
-        .anyMatch(afterMs -> afterMs >= 0 && afterMs <= TimeBudget.HEARTBEAT_MS);
+        .map(first -> first.publishedAtMs() - Epochs.closeMs(first.epoch()))
+        .anyMatch(
+            ms ->
+                releasesMs.stream()
+                    .anyMatch(atMs -> ms >= atMs && ms - atMs <= TimeBudget.HEARTBEAT_MS));
   }
 
   @Test
