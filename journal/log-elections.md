@@ -128,9 +128,17 @@ The first column of that page's table, and its figures for the whole product, pr
 
 ## Two slow-disk tests that ran out of time
 
-Both failed in the same minutes of one CI run, on a machine that was slower than usual. Neither test was changed.
+Both failed in the same minutes of one CI run, on a machine that was slower than usual. Their limits, delays and workloads are unchanged.
 
 - **Five disks that sync in 500 ms.** Eight terms in a row timed out, after 0.25 to 0.72 s. The backoff raised only the upper end of the range from which a round's length is drawn. A candidate's lower end now rises by half as much.
   The JVMs' start and the roll call had already taken 45 of the test's 60 s, so it stays close to its limit on two cores.
 - **A copy of a snapshot.** The follower that writes it answers no heartbeat, so the leader's majority rested on one other node. That was 240 ms late once, the leader stepped down, and its successor began the copy again after 28 s.
   A leader now waits a second longer while it sends a snapshot. Counting the chunks' replies as heartbeats would not have helped, since each took about 0.9 s.
+
+The first test then still failed in two runs of three. A winner was deposed after 2 s, since hearing a leader ended the backoff at once, and four more terms passed. Doubled rounds now last until the term has lasted 7.5 s.
+Both tests are also tagged `timed` now, which gives them five cores in CI where the lanes had given two. That makes them easier, since five JVMs then start sooner. What each change gains alone was not measured.
+
+## A leader that never stepped down
+
+In the same run, one of two voters was killed before the last entry of a change of members was committed. The leader stayed leader for the whole minute that `MembershipIT` waited, though it said that it had no majority and was not ready.
+Why Ratis did not depose it was not found, and it was not reproduced. The supervisor now makes such a leader step down after 10 s. No test stages that.

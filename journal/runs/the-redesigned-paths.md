@@ -37,3 +37,13 @@ The two fixes were measured only together. In the last run the host withheld 34 
 | `3d1644f6` | `--profile carrier --coordinators 5 R` | 295 | 100% | 100% | 203; 257 ms | 20 s |
 
 With real switches, one query during churn took 119 ms at the median, and 950 ms at worst of 55.
+
+## Calm `kestrel`, before and after
+
+`lab bench --profile kestrel --coordinators 5 --warm-up 4 --epochs 5 --recorded --seed 590231 --oracle-seconds 0`, a new seed, three times each and alternately. All answers were `ok`.
+The host withheld 51 to 415 CPU-seconds from the old code's runs and 1 to 131 from the new, which flatters the new.
+
+| | admitted | wait: median, ms | slowest, ms | CPU an epoch, s |
+| --- | ---: | --- | --- | --- |
+| `daf08ce4` | 496 | 578; 677; 518 | 1,408; 786; 592 | 53; 50; 40 |
+| `fe405432` | 495 | 479; 481; 392 | 632; 638; 630 | 36; 36; 29 |

@@ -78,10 +78,13 @@ final class ElectionBackoff {
   synchronized void onLeaderHeard(long ofTerm, long nowMs) {
     onTerm(ofTerm, nowMs);
     countedTerm = Math.max(countedTerm, ofTerm);
-    leaderlessTerms = 0;
     heardMs = nowMs;
     if (!termsBeganMs.isEmpty() && nowMs - termsBeganMs.getLast() > STABLE_MS) {
       termsBeganMs.clear();
+    }
+    // A winner that needed doubled rounds needs as long to hear from its followers.
+    if (leaderlessTerms <= FREE_TERMS + 1 || termsBeganMs.isEmpty()) {
+      leaderlessTerms = 0;
     }
   }
 

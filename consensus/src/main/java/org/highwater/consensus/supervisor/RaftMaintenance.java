@@ -39,6 +39,9 @@ final class RaftMaintenance {
   /** So does one that applies nothing of what is committed for this long. */
   private static final int STUCK_MS = 1_500;
 
+  /** Ratis should depose a leader without a majority long before this, and once did not. */
+  private static final int NO_MAJORITY_MS = 10_000;
+
   private static final int TRANSFER_GAP_MS = 15_000;
   private static final int CHANGE_GAP_MS = 250;
   private static final int REPAIR_GAP_MS = 1_000;
@@ -55,6 +58,7 @@ final class RaftMaintenance {
   private @Nullable Throwable damage;
   private long nextRepairMs;
   private long keptUpMs;
+  private long followedMs;
   private long lastApplied;
   private long appliedMs;
   private long nextTransferMs;
@@ -67,6 +71,7 @@ final class RaftMaintenance {
     nextChangeMs = nowMs;
     nextRepairMs = nowMs;
     keptUpMs = nowMs;
+    followedMs = nowMs;
     appliedMs = nowMs;
     nextTransferMs = nowMs;
   }
@@ -88,6 +93,7 @@ final class RaftMaintenance {
    * The one part of the work that a node needs before it has caught up, since it may be elected.
    */
   void giveWayIfSlow() throws IOException {
+    stepDownWithoutMajority();
     if (server.info().isLeaderReady()) {
       transferIfSlow();
     } else if (server.info().isLeader()) {
@@ -190,6 +196,17 @@ final class RaftMaintenance {
       LOG.warn("This node is holding up the log, so another is asked to lead");
       nextTransferMs = now + TRANSFER_GAP_MS;
       node.transferLeadership();
+    }
+  }
+
+  private void stepDownWithoutMajority() throws IOException {
+    long now = clock.monotonicMs();
+    if (!server.info().isLeaderReady() || node.contact().inContact()) {
+      followedMs = now;
+    } else if (now - followedMs > NO_MAJORITY_MS) {
+      LOG.warn("No majority follows this node, so it steps down");
+      followedMs = now;
+      node.resign();
     }
   }
 

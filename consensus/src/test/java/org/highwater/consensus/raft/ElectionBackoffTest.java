@@ -53,4 +53,16 @@ class ElectionBackoffTest {
     backoff.onSnapshotEnded();
     assertThat(backoff.leadersPatienceMs()).isZero();
   }
+
+  @Test
+  void doubledRoundsLastUntilTheirWinnerHasLedForAWhile() {
+    for (int term = 1; term <= 5; term++) {
+      backoff.extraRoundMs(term);
+    }
+    backoff.onLeaderHeard(5, 0);
+    assertThat(backoff.extraRoundMs(5)).isEqualTo(1_000);
+
+    backoff.onLeaderHeard(5, 8_000);
+    assertThat(backoff.extraRoundMs(5)).isZero();
+  }
 }
