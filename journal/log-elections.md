@@ -136,7 +136,8 @@ Both failed in the same minutes of one CI run, on a machine that was slower than
   A leader now waits a second longer while it sends a snapshot. Counting the chunks' replies as heartbeats would not have helped, since each took about 0.9 s.
 
 The first test then still failed in two runs of three. A winner was deposed after 2 s, since hearing a leader ended the backoff at once, and four more terms passed. Doubled rounds now last until the term has lasted 7.5 s.
-Both tests are also tagged `timed` now, which gives them five cores in CI where the lanes had given two. That makes them easier, since five JVMs then start sooner. What each change gains alone was not measured.
+Both tests were briefly tagged `timed`, for five cores in place of two. A second reader called that an easing, so the tags are gone and the tests are as they were. What each fix gains alone was not measured.
+The reader also gave the price: after four leaderless terms, a winner that dies within 7.5 s is noticed 1 to 4 s later.
 
 ## A leader that never stepped down
 

@@ -47,3 +47,10 @@ The host withheld 51 to 415 CPU-seconds from the old code's runs and 1 to 131 fr
 | --- | ---: | --- | --- | --- |
 | `daf08ce4` | 496 | 578; 677; 518 | 1,408; 786; 592 | 53; 50; 40 |
 | `fe405432` | 495 | 479; 481; 392 | 632; 638; 630 | 36; 36; 29 |
+
+## At `9c66c775`
+
+- The storm with two killed, on the new seed 590231, passed: 495 admitted, 99.0% `ok` and every switch. Its first epoch took 1,513 ms, the kill 1,606, and the others 660 to 976. The host withheld 134 CPU-seconds.
+  Seed 408117 was not run again, so whether its 3.5 s is gone is unknown.
+- `dense` keeps up again, with a table update priced at 60 ns in place of 15: 175 admitted, all `ok`.
+- `storm-up --seed 774013` with real switches passed again, in 2,072 ms. But up to 2.6% of the switches missed revision 0, and on average 21% of the traffic. The generators share the machine.
