@@ -135,9 +135,9 @@ Both failed in the same minutes of one CI run, on a machine that was slower than
 - **A copy of a snapshot.** The follower that writes it answers no heartbeat, so the leader's majority rested on one other node. That was 240 ms late once, the leader stepped down, and its successor began the copy again after 28 s.
   A leader now waits a second longer while it sends a snapshot. Counting the chunks' replies as heartbeats would not have helped, since each took about 0.9 s.
 
-The first test then still failed in two runs of three. A winner was deposed after 2 s, since hearing a leader ended the backoff at once, and four more terms passed. Doubled rounds now last until the term has lasted 7.5 s.
+The first test then still failed in two runs of three. A winner was deposed after 2 s, since hearing a leader ended the backoff at once, and four more terms passed. Such a winner now waits 4 s longer for its followers, until its term has lasted 7.5 s.
 Both tests were briefly tagged `timed`, for five cores in place of two. A second reader called that an easing, so the tags are gone and the tests are as they were. What each fix gains alone was not measured.
-The reader also gave the price: after four leaderless terms, a winner that dies within 7.5 s is noticed 1 to 4 s later.
+Keeping the followers' longer timeouts for that time too was tried first. It would have slowed the next failover, and a unit test forbids it.
 
 ## A leader that never stepped down
 

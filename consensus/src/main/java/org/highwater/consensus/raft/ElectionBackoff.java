@@ -39,6 +39,7 @@ final class ElectionBackoff {
   private long heardMs;
   private long countedTerm;
   private int leaderlessTerms;
+  private volatile boolean wonSlowly;
   private volatile int patienceMs;
   private final AtomicInteger snapshotsInTransit = new AtomicInteger();
 
@@ -63,6 +64,9 @@ final class ElectionBackoff {
    * a snapshot answers no heartbeat, and a new leader would begin its copy again.
    */
   int leadersPatienceMs() {
+    if (wonSlowly) {
+      return STEP_MS << MAX_DOUBLINGS;
+    }
     return Math.max(patienceMs, snapshotsInTransit.get() > 0 ? MAX_EXTRA_MS : 0);
   }
 
@@ -82,10 +86,9 @@ final class ElectionBackoff {
     if (!termsBeganMs.isEmpty() && nowMs - termsBeganMs.getLast() > STABLE_MS) {
       termsBeganMs.clear();
     }
-    // A winner that needed doubled rounds needs as long to hear from its followers.
-    if (leaderlessTerms <= FREE_TERMS + 1 || termsBeganMs.isEmpty()) {
-      leaderlessTerms = 0;
-    }
+    // A winner that needed longer rounds needs longer to hear from its followers too.
+    wonSlowly = !termsBeganMs.isEmpty() && (wonSlowly || leaderlessTerms > FREE_TERMS);
+    leaderlessTerms = 0;
   }
 
   synchronized boolean withholdsPreVote(long nowMs) {

@@ -55,14 +55,14 @@ class ElectionBackoffTest {
   }
 
   @Test
-  void doubledRoundsLastUntilTheirWinnerHasLedForAWhile() {
+  void theWinnerOfLongRoundsIsPatientUntilItHasLedForAWhile() {
     for (int term = 1; term <= 5; term++) {
       backoff.extraRoundMs(term);
     }
     backoff.onLeaderHeard(5, 0);
-    assertThat(backoff.extraRoundMs(5)).isEqualTo(1_000);
+    assertThat(backoff.leadersPatienceMs()).isEqualTo(4_000);
 
     backoff.onLeaderHeard(5, 8_000);
-    assertThat(backoff.extraRoundMs(5)).isZero();
+    assertThat(backoff.leadersPatienceMs()).isZero();
   }
 }
