@@ -143,3 +143,9 @@ Keeping the followers' longer timeouts for that time too was tried first. It wou
 
 In the same run, one of two voters was killed before the last entry of a change of members was committed. The leader stayed leader for the whole minute that `MembershipIT` waited, though it said that it had no majority and was not ready.
 Why Ratis did not depose it was not found, and it was not reproduced. The supervisor now makes such a leader step down after 10 s. No test stages that.
+
+## Open: the copy of a snapshot can still run out of time
+
+`aCopyThatOutlastsTwoSnapshotsEnds` failed once more, on five cores, for another reason. On the follower, Ratis threw "Failed to updateIncreasingly for commitIndex: 20111 -> 20109".
+It takes its lock there with a timeout, and seems to go on without it, so two threads can race on a slow disk. The log restarted and rejoined, but too late for the test. This is not fixed.
+The copy itself takes 55 of the test's 120 s, since each megabyte costs about three syncs.
