@@ -38,3 +38,7 @@ Those that are tagged `timed` now run one by one, after the rest. Their limits, 
 ## Cost
 
 The system tests take about 7 minutes longer on 32 cores.
+
+## Two milliseconds in `softflowdExportsIntoAListener`
+
+It failed once, over NetFlow v9: flows were placed 3 ms late, where it allows 1. Their counts were right. The export probably fell in the first milliseconds of a second, where v9's whole seconds do not absorb the path's delay. That was not traced, and nothing was changed.
