@@ -319,6 +319,16 @@
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.11.0</version>
+          <executions>
+            <!-- The provider for SignOnIT: mvn -N dependency:unpack@keycloak -->
+            <execution>
+              <id>keycloak</id>
+              <configuration>
+                <artifact>org.keycloak:keycloak-quarkus-dist:26.7.3:zip</artifact>
+                <outputDirectory>${maven.multiModuleProjectDirectory}/target/keycloak</outputDirectory>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
@@ -360,6 +370,20 @@
           <groupId>org.codehaus.mojo</groupId>
           <artifactId>exec-maven-plugin</artifactId>
           <version>3.5.1</version>
+          <executions>
+            <!-- The modules that gather jars give this a phase. -->
+            <execution>
+              <id>save-version</id>
+              <goals>
+                <goal>exec</goal>
+              </goals>
+              <configuration>
+                <executable>${maven.multiModuleProjectDirectory}/deploy/print-version</executable>
+                <commandlineArgs>${project.version}</commandlineArgs>
+                <outputFile>${project.build.directory}/lib/version</outputFile>
+              </configuration>
+            </execution>
+          </executions>
         </plugin>
       </plugins>
     </pluginManagement>

@@ -1,19 +1,31 @@
 # Journal
 
-Each file records one design decision. It opens with the outcome, and then gives the problem, every option that was tried with its numbers,
+Each file records one design decision. It gives the problem, every option that was tried with its numbers,
 what failed, and our wrong guesses. [The design](../docs/design.md) is the short version, and [the results](../docs/performance.md) have the current figures.
 
 Entries describe the code as it was at the commits that they name. Older ones use [earlier names](earlier-names.md) for some classes and ideas.
 `wide`, `kestrel`, `dense` and "the mix" are [the benchmark's workloads](../docs/reference/workloads.md).
 
-## Bugs
+## The main decisions
 
-[bugs/](bugs/) has one file for each bug that was known at `71beb445` or has been found since: how it showed, its cause, its fix, its test and what the fix cost. Those that are still open say so under
-their titles, and are in [the known issues](../docs/known-issues.md). An id's letters name the area: L the log, I input, R reports and the merge, S the switch, Q admission and the clients,
-A the API and alerts, PF promises under faults, and K what the documents had admitted.
+| question | decision |
+| --- | --- |
+| How much may each switch leave out? | It [earns error in proportion to its own traffic](error-as-a-budget.md), so the errors add up to the bound wherever traffic enters |
+| How do hundreds of sums fit in 64,000 counters? | Small keys take no entry, and draw on [token buckets](token-buckets.md) |
+| How do distinct counts fit in 2 Mbps? | Pairs are [sampled by a shared hash, sorted and packed](distinct-counts.md) into under 30 bits each |
+| How does the merge survive a storm? | [Reports stay where they arrive](store-then-ask.md), and only sketches and heavy keys cross between coordinators. Relaying every report missed the deadline |
+| What if a link is full? | It is paced, and [the deadline rests on one commit of the log](deadline.md) |
+| Which queries are admitted? | Those that fit at [the most expensive traffic inside their envelope](admission-cost-model.md) |
+| How can a coordinator start from an old disk? | [Voters have fixed seats](recovery-with-seats.md), and one that may have forgotten does not vote until it has caught up |
+| How is a router's export trusted? | Each fact about it is [stated or proven](router-facts.md), and [counted losses go into the bound](counted-losses.md) |
+| How do we know that it works? | Clients [record what they see during faults](fault-tests.md), and [an exact oracle](benchmark-method.md) counts the same traffic |
+
+The sections below list every decision.
 
 ## Counting on a switch
 
+- [Looking keys up on any thread](looking-up-on-any-thread.md)
+- [Prompt seals in a storm](prompt-seals.md)
 - [Token buckets in place of count-min cells](token-buckets.md)
 - [The start of an epoch on a full link](epoch-start.md)
 - [Vector loops](vector-loops.md)
@@ -31,15 +43,24 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## Admission
 
+- [The standard mix on full links](the-mix-on-full-links.md)
+- [The last four queries on `wide` and `kestrel`](the-last-four-queries.md)
 - [Admission, refitted](admission-refit.md)
 - [Batches: many queries, one log entry](batches.md)
 - [What admission reserves, and how much of the mix fits](admission-cost-model.md)
 - [Admission decides on fresh statistics, and quickly](admission-decisions.md)
 - [Why first envelopes were too low](envelope-coverage.md)
 - [What admission got wrong in a storm, and what it costs to run](admission-in-a-storm.md)
+- [Three ways in which a storm shut cheap queries out](room-for-cheap-queries.md)
+- [Where a submission waits](where-a-submission-waits.md)
 
 ## Merging and publishing
 
+- [What a merge costs, and what lowered it](merge-cost.md)
+- [Copying only what a switch cannot send again](lazy-spare-copies.md)
+- [Cold aggregators](cold-aggregators.md)
+- [What grew with the fleet](twenty-thousand-switches.md)
+- [Sliding windows](sliding-windows.md)
 - [Merging ahead of the close](merge-ahead.md)
 - [Fewer messages](fewer-messages.md)
 - [What a failover may cost](failover.md)
@@ -61,12 +82,14 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 - [Elections and hand-overs](log-elections.md)
 - [Recovery with fixed seats, runs and a mark in memory](recovery-with-seats.md), and [the design that it replaced](log-recovery.md)
 - [A forced start, a restore or a resize makes a new cluster](new-clusters.md)
+- [Starting a cluster on slow disks](starting-on-slow-disks.md)
 - [Time needs two witnesses](cluster-time.md)
 - [A full disk costs time](full-disks.md)
 - [The replicated state: time, repeats, retention and lost histories](replicated-state.md)
 
 ## Real input, and attackers
 
+- [What each input costs](input-speed.md)
 - [Revisions wait up to 90 s for flow exports](late-exports.md)
 - [How many routers one process carries](many-routers.md)
 - [Epochs from live exports](live-exports.md)
@@ -79,6 +102,13 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 
 ## For operators
 
+- [A threshold for each customer, and top N](thresholds-by-label.md)
+- [AS numbers, the output interface and negation](routing-fields-and-negation.md)
+- [Early notices](early-notices.md)
+- [One attack is one incident](incidents.md)
+- [Approving and withdrawing routes](deciding-on-routes.md)
+- [Upgrades, renewals and new routers, without going blind](rolling-changes.md)
+- [Sign-on gives an ordinary token](sign-on.md)
 - [One user's load and another's answers](isolation-between-users.md)
 - [Secrets in alert destinations](secrets-in-destinations.md)
 - [Customers by name: prefix lists, devices and interfaces](prefix-lists.md)
@@ -100,6 +130,7 @@ A the API and alerts, PF promises under faults, and K what the documents had adm
 - [Java 25, and CI in lanes](test-lanes.md)
 - [The field's words, and a recipe that was tried](plain-names.md)
 
-## Records of runs
+## Bugs and runs
 
-[runs/](runs/README.md) keeps the fault campaigns, benchmarks and reviews, including those that failed.
+- [Bugs](bugs/README.md) has one file for each bug that was known at `71beb445` or has been found since.
+- [Runs](runs/README.md) has the benchmarks, fault tests and reviews, including those that failed. [Toward the targets](runs/toward-the-targets.md) says which targets are met and missed.

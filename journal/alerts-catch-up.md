@@ -45,3 +45,8 @@ its rules a second time, ahead of delivery, and saves what is firing there.
 
 Alertmanager asks its clients to repeat a resolved alert for five minutes, since it keeps alerts only in memory. The leader does so each minute, and stops if the key fires again. The repeats are not
 saved: after a change of leader, the lease ends by itself within the same five minutes.
+
+## Destinations take turns
+
+With the shared reader, 1,000 rules still kept the thread for about half a second in each epoch, which an early notice cannot afford. Destinations with fewer rules now go first. With that alone, another rule's alerts came 0.1 to 0.9 s after the close, where its answers took 0.2 to 0.4 s,
+and the thread took 29% of a core (two cores, one run). So a destination's step now reads at most 50 rules, and a rule with nothing new is not read at all. The reader lasts until the stream moves on.

@@ -137,3 +137,14 @@ The last change was needed because one slow epoch cost the next its last switch 
 3. **Processors** ([R-10](bugs/R-10-cold-switches-starve-coordinators.md)). Notice a shortage sooner, and give credit by processor time as by a link's rate.
 4. **Admission** takes a report for 4 bytes. A budget of its own, in bytes, would be exact, and would let a refusal name the links.
 5. The runs with 4,000 switches, `growth` and `kestrel` have not been repeated.
+
+## Two merges at once
+
+On paced links the cutoff is at 1,570 ms, and the second provisional merge began at 1,430. In `lab/overload` on full cores, a merge that ran alone took 560 to 670 ms. Where the two overlapped they took 910 to 1,510 ms, and four of five such epochs fell partly to the last resort, with a quarter of the switches.
+A head start of 140 ms cannot repay that, so on paced links that provisional merge is no longer begun. [The runs](runs/fault-tests-of-the-report-path.md) have the figures.
+
+## A backlog amid stalls
+
+Overdue epochs waited for 5 s of unbroken majority, for switches to send them again. A stall of over 750 ms began that wait anew, and on starved cores one backlog waited 100 s.
+Now the steady times add up, and after the last interruption the switches get only the 2 s that they need to come back. `OutagesTest.aBacklogIsAnsweredThoughTheCoordinatorsKeepStalling` failed before.
+Coordinators that never have 2 s without such a stall still wait. If a second outage destroys what had arrived, revision 0 can have fewer switches than before, and revisions add them.

@@ -47,3 +47,26 @@ So it stays for slower switches. Thinning its flows changed no count of updates 
 
 Updates stay at their peak until 600 ms, though the traffic passes the presumption at 250. Earlier tuning would shorten the backlog, but not lower the peak. Only coarser sampling does that, and it costs counters in the first 20 ms.
 Holding the first 16,000 packets as well might pay for those.
+
+## A second attempt
+
+**Outcome.** A packet of `carrier` makes about 1.5 updates at the start where it made 2.3, and the first 100 ms have a third of the eviction passes. [The backlog](looking-up-on-any-thread.md#old-and-new-alternately) fell to 20 ms at best with two threads, and still does not fit the rings with one.
+
+The traffic may stop at any moment, so at 250 ms the whole error must already fit a twentieth of the last epoch. No schedule avoids that. Only a larger part for sampling lowers the peak, and it costs counters.
+Counts are from single runs of seed 1 in virtual time.
+
+| change | gain by itself |
+| --- | --- |
+| in a large fleet, a share samples coarsely from 100,000 updates | 2.3 to 1.0 updates a packet. By the cost model it took 10,000 counters, or 30 queries, so it is limited to ε ≤ 0.1, which by that model keeps 60% of the gain |
+| token buckets begin at the last epoch's size | 49 to 17 passes in the first 100 ms |
+| a new sum's buckets are sized past its head start, and a share does not sample first | 68 to 23 passes, and 142 kB of early reports to none |
+| an absolute sum spends only 8% on sampling before it drops | 33,000 counters at 500 ms, for 38,000 with 1%. With no limit, it had no slack when it changed over |
+| a switch that has just started presumes from the tunings that it heard, after 3 ms | not measured. It should make 1.5 updates for 32 until its first tuning |
+| a switch that turns busy tells its progress more often at once | not measured |
+
+What failed or was left:
+
+- **A larger head start,** of 5% or 8% for 2%. Alone it doubled the passes, as buckets were sized by it and came out too small. With carried buckets it saved two passes, and cost the fleet 3% more reports.
+- **Sampling coarsely only until the presumption is passed** was only reasoned. It would give those 10,000 counters back, but every switch must then know the last epoch's total to take its slack back. It is the next thing to try.
+- **A fleet that starts from idle** has nothing to presume, and is as slow as before. With a full plan it also lost 61 of `dense`'s 417 answers. Coarse sampling was blamed first, wrongly:
+  the duplicate filters grew before the sums had shown any need, and took up to half of their counters. Sums now keep their reservations after an idle epoch, and all 417 are `ok`. `PairFiltersTest` fails without that: sums are left 23,811 of the 40,000 counters that they reserved.

@@ -149,3 +149,8 @@ Why Ratis did not depose it was not found, and it was not reproduced. The superv
 `aCopyThatOutlastsTwoSnapshotsEnds` failed once more, on five cores, for another reason. On the follower, Ratis threw "Failed to updateIncreasingly for commitIndex: 20111 -> 20109".
 It takes its lock there with a timeout, and seems to go on without it, so two threads can race on a slow disk. The log restarted and rejoined, but too late for the test. This is not fixed.
 The copy itself takes 55 of the test's 120 s, since each megabyte costs about three syncs.
+
+## Syncing a directory's files together
+
+A start syncs every file of the log, and a received snapshot every one of its own. `DurableFiles.syncTree` did that one file at a time, and now syncs 32 at once.
+With five disks that sync in 500 ms, a trace then showed 28 s from the start's last sync to the first write, of the test's 60 s. The roll call took 6 s of that, in six writes of the seats, and the elections 8 s. That is one run, on two cores of a busy machine.

@@ -432,7 +432,7 @@ Presuming some part of the last epoch's traffic would help live input too, but a
 
 ## A fourth round on one core
 
-**Result.** **The target is missed: one core measures 4.7 to 6.8 million packets a second, and this round gained 0 to 5%.** That is less than separate runs of the benchmark can show:
+**Result.** **The target is missed: one core measures 4.7 to 6.8 million packets a second, and these changes gained 0 to 5%.** That is less than separate runs of the benchmark can show:
 
 ```
 java -cp 'lab/target/lib/*' org.openjdk.jmh.Main PacketPath -p queries=500 -wi 8 -i 4 -jvmArgs @deploy/jvm/switch.options

@@ -181,3 +181,46 @@ The lab's generator, which runs in the switch, is cold too. Nothing was measured
 - **Warming up in the demo.** Its 16 switches and 3 coordinators on two cores were connected after 18 s without a warm-up, 22 s with one epoch of it, and 30 s with 3 s of processor time. The demo uses the quick compiler, which is done within
   an epoch, so the lab skips the warm-up wherever it uses that compiler.
 - **That synthetic traffic would mislead the compiler** and have everything compiled twice. About ten branches are first taken by real traffic, and cause recompilations. A filter on both ports removed the worst, which was in the classifier.
+
+## A heap that never stopped growing
+
+A switch's old generation was 99% full at 24 MB, with 15 MB live. Java 25's serial collector enlarges it before it collects it: a small program with the switch's options, and 1.4 MB live, reached 437 MB.
+An epoch's filters and plan are promoted, so every earlier figure of resident memory held only for a short run.
+
+`HeapTrimmer` now asks for a full collection once the heap has grown by 2 MB, or by 12 on a fast link. One switch of `lab bench --profile kestrel --switches 2` then stayed between 90 and 97 MB for 90 s, with a peak of 99.5.
+Without it, one had 103 after 40 s. A full link peaked at 122 MB in a run of six epochs, with a profiler loaded. **So the 96 MB is not met at the peak.**
+
+A collection took 35 to 70 ms at a load of 50. That is longer than a capture's rings hold on a full link, where it should come every 5 to 10 epochs. Reusing an epoch's arrays would make it rarer.
+
+## A warm-up that was never freed
+
+A heap dump held six key indexes, where a switch has four. The warm-up ran on the main thread, whose thread-local working space kept its last tables and plan. It now has a thread that ends.
+The dump also held the JDK's 100 public authorities, which Netty loads and a switch never trusts. The peak came from one compilation, of 12 MB, when the first real pairs were packed (`-XX:CompileCommand=MemStat`).
+
+`lab bench --profile kestrel --switches 3 --coordinators 1 --seed 11`, with about 150 queries and their churn. One run each, read from `/proc` for 85 s or more, on three cores of a machine with a load of over 100.
+
+| | live heap, MB | resident | peak of each switch |
+| --- | ---: | --- | --- |
+| before: two switches, with about 2.5 MB of the JVM's own tracking | 14 to 15 | 94 to 100 | 99, 100 |
+| the warm-up freed, and no public authorities | 10 | 86 to 94 | 95, 96, 97 |
+| and no compilation over 5 MB | | 86 to 91 | **89, 90, 91** |
+
+So the 96 MB is met there. A fleet of 4,000 has three times the queries, and was not measured.
+
+## Eighty cold processes on one machine
+
+A fault test gives 400 queries to 4,000 light switches in 80 new processes on 32 cores, and kills a coordinator. At `b3b8cf2e` it failed: the switches took most cores for 19 epochs, and ten epochs had none of them.
+Each process compiles for itself. The same test with 750 switches on six cores compared these, side by side and once each.
+
+| options | epochs that lacked switches | switches' cores at the end |
+| --- | ---: | ---: |
+| as they were | 4 | 2.0 |
+| vectors on demand | 3 | 2.5 |
+| and a single switch's limits on inlining | 2 | 2.2 |
+| those, and compilers at a higher priority, which needs root | 0 | 2.3 |
+| **those, and no unrolling, vectorizing or on-stack replacement** | 0 | 2.5 |
+
+At `c21cf7bd` the lab used the last where 500 or more switches are packed into more processes than there are cores. Warm switches may take up to a quarter more processor time with it.
+
+**At full size the test still failed,** in one run on another machine, whose host withheld about three cores. All 400 queries were admitted, and the switches were busy for 8 epochs. But six first answers had no switch, and one took 4.2 s. Revisions had them all.
+So the options were removed again: they did not make the test pass, and live storms already lack processor time for their switches.

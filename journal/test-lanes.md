@@ -42,6 +42,32 @@ All are on one VM with 32 AMD EPYC cores.
 On two cores of that machine, with the other 30 busy, `mvn verify` in a fresh clone passed in 11 min 19 s at `9fff01c4`. Ten tests that had taken 80 s then moved to the second tier, but the next run, at `fc81b533`, took 13 min 39 s, with other builds on its cores.
 **The aim of 10 minutes is not shown,** and needs a run on a quiet machine.
 
+## Less work, not better packing
+
+A run had grown to 20 to 23 minutes. We replayed its jobs' durations, each varied by 15%, through six schedules:
+
+| order | narrow jobs fill gaps | strictly in order |
+| --- | ---: | ---: |
+| **widest, then longest (kept)** | 1,197 s | 1,209 s |
+| timed jobs, then longest | 1,189 s | 1,213 s |
+| timed jobs, then most core-seconds | 1,190 s | 1,191 s |
+
+Perfect packing would take 1,170 s, so no order was worth a change. A quarter of the booked cores' time is idle, but lending it out would bring back tests that disturb each other.
+
+The work is mostly JVMs that start. In one test of recovery, six coordinators took 108 processor-seconds, and 52 without the optimising compiler and the warm-up. Labs with little traffic now run so.
+With that and [a cheaper start of TLS](starting-on-slow-disks.md), single runs on three cores took:
+
+| job | before | after |
+| --- | ---: | ---: |
+| the longer of `RunbookIT` | 182 s | 96 s |
+| four of `HistoriesIT` | 498 s | 267 s |
+| `CustomersIT` and `EditIT` | 292 s | 183 s |
+| four of the console's | 491 s | 354 s |
+| `WindowsIT`, with other work on its cores afterwards | 223 s | 193 s |
+
+The next whole run, at `90edb9b8`, took **16 min 6 s**. No test failed, but a compiler's warning ended `mvn verify` in its last module. That job had four cores in this run, and has five again, since there is time to spare.
+A class-data archive for the tests' JVMs was not built: loading classes is about a fifth of a log process's start.
+
 ## Java 25
 
 - Maven's toolchain finds the JDK, so Maven itself can stay on 17. Its error does not say what to install, so the build first runs `find-java`, which the launch scripts use too.

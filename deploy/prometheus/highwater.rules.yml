@@ -128,7 +128,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Connections of switches are being refused ({{ $labels.reason }})."
-          description: "A switch is not enrolled, has a revoked certificate, or sends bad frames."
+          description: "A switch is not enrolled, has a revoked certificate or an outdated build, or sends bad frames."
       - alert: HighwaterSwitchClockOff
         expr: 'max by (job) (highwater_switches_worst_clock_offset_seconds) > 0.25'
         for: 5m
@@ -149,4 +149,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "A certificate ({{ $labels.certificate }}) in use at {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          description: "highwater cert show gives each node's date. Rotate the certificate, and restart its process."
+          description: "GET /v1/certificates names the node. Run highwater cert renew, and look at that node's log."

@@ -1,6 +1,6 @@
 # A-30. A late revision raised a flood again that had been resolved
 
-**Open.** If a flood began at a switch that is over 40 s late, and went on elsewhere more than a hold-down later, its beginning raises a second incident after the first has been resolved. That takes a hold-down of under about 40 s. No alert is lost.
+**Fixed,** in three steps.
 
 ## How it showed
 
@@ -26,3 +26,13 @@ The first case was run again on real processes, and passed.
 ## Cost
 
 A rule's saved progress grows by about 35 bytes for each such incident, and keeps the last 202.
+
+## Closed
+
+A late beginning cannot be told from a separate, earlier flood on the same key, but it need not be. [An incident](../incidents.md) takes pulses within five minutes as one attack, and the operator has had later news of that key.
+So a late epoch now joins any ended alert of its key that was resolved after it, as it already joined one that was still firing. The alert's start moves back, and so does the incident's. A flood that came after the last alert is still raised.
+`norIfItsLateBeginningIs` passes unchanged.
+
+One case still fired twice, by design: a late *end* whose own hold-down was still running, since that flood might be going on. [It failed one run of `late-alert`](../runs/promises-after-the-redesigns.md).
+That guess is not needed. A revision makes its switch awaited again, so a flood that goes on there shows in the next open epoch. The exception was deleted, and such a flood is raised again at most a hold-down later than before.
+The two histories are `norIfItsLateEndIsSoRecentThatItsHoldDownWouldStillRun` and `butAFloodThatGoesOnAtTheLateSwitchIsRaisedByItsNextEpoch`.

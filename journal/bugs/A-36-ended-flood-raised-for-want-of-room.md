@@ -1,6 +1,6 @@
 # A-36. A late revision raised an ended flood again for want of room
 
-**Open.** If a very late revision has the keys of a resolved flood, those take the rule's room, and a new key among them may get only `too_many_keys`. If over 202 incidents have ended since, the flood's keys fire again.
+**Fixed.** This remained after the first fix: if a very late revision has the keys of a resolved flood, those take the rule's room, and a new key among them may get only `too_many_keys`. If over 202 incidents have ended since, the flood's keys fire again.
 
 ## How it showed
 
@@ -28,3 +28,10 @@ A key that joins an ended incident needs no room. A rule remembers 202 ended inc
 ## Cost
 
 None.
+
+## Closed
+
+The room is now given out only to keys that are news: those that the epoch's previous answer lacked, and that have had no alert since. When the 202 remembered alerts are all in use, the stored answers show whether a key was listed at the time.
+Remembering every alert was rejected: with a hold-down of 5 s that is over 100 kB for a rule, in each save of its progress.
+If `too_many_keys` was raised at the time, the keys beyond a revision's largest 100 get no alert of their own, as they would not have in time.
+`aNewKeyAmongThemGetsItsOwnAlert` passes unchanged, and `aFloodThatLaterOnesPushedOutOfMemoryIsFoundInTheAnswers` is new.

@@ -1,7 +1,7 @@
 # K-11. Late reports can miss their revision
 
-**Open.** A late report never reaches a revision if all coordinators that hold a report which it needs die before they have written it, or lose their disks, and that report's switch has died too or has had no room to keep it. An epoch is written after its first answer: within half a second, or at a large fleet's size as fast as the disk allows.
-Nor does it if the coordinators run short of memory first, or if all holders restart after that switch's certificate was revoked, or if a start is forced or a backup restored before its revision. On full links a revision can be late while the only copy of a report is on a coordinator that is away, or waits for a link. [Once, on starved cores,](../runs/promises-at-the-end.md) a healthy switch never reached two epochs of an outage, and the cause is not known.
+**Open.** A late report never reaches a revision if all coordinators that hold a report which it needs die before they have written it, or lose their disks, and that report's switch has died too or has had no room to keep it. A small epoch is written while it is merged, and synced within half a second of its first answer. A larger one is written after that answer, as fast as the disk allows.
+Nor does it if the coordinators run short of memory first, or if all holders restart after that switch's certificate was revoked, or if a start is forced or a backup restored before its revision. On full links a revision can be late while the only copy of a report is on a coordinator that is away, or waits for a link. [Once, on starved cores,](../runs/promises-at-the-end.md) a healthy switch never reached two epochs of an outage, and the cause is not known. [Another](../runs/fault-tests-of-the-report-path.md) never reached the epoch in which an outage ended.
 
 ## How it showed
 
@@ -52,7 +52,7 @@ A restart forgets that the window was held, so it should begin where the log say
 `SavedReportsTest` and `OutagesTest.alsoIfTheHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.
 Without any excuse, 2 of the simulation's first 300 seeds failed, 46 and 241, and none does now.
 
-`norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
+`norIfTheyAllLosePowerInThatMoment` and `KnownGapsTest.lateReportsAreRevisedWithoutExcuses` are marked as expected to fail.
 In seed 165 of `FULL_LINKS` an outage splits most of the fleet's reports of one epoch. They were never joined before, and now take over 12 s to cross the links.
 
 On real processes, `lab chaos --seed 7303 --live --workload wide,switches=9,load=0.1 --queries 150 --kinds kill-all --faults 2` had lost three epochs of the busiest switch, and one of all exporters.
@@ -76,3 +76,32 @@ A switch that dies therefore costs nine epochs of writing, and not 145 MB an epo
 
 The five parts above remain. Reading an evicted epoch back was considered and not built: the files may take a quarter of the pool's size, and epochs are evicted when it is three quarters full, so the disk would seldom have them.
 Decoded rows now go before any frames do.
+
+## Two more causes, mended
+
+- **A full store acknowledged the frames that it dropped,** so the switch never sent them to that home again. The home now tells it what it holds as soon as it has room (`FullStoreTest`, `UplinkTest`).
+- **An ample link was paced.** In seed 290 of `FULL_LINKS` a home read nothing from one switch for 21 s, and the switch dropped an epoch. Since homes [ask switches before they take their link for full](K-3-full-links-stop-answers.md#switches-as-witnesses), that seed passes.
+
+Three of that scenario's first 315 seeds broke `LateNotLost`. Seed 97 was the checker's fault. Seed 165 still fails: through an outage of 62 s the one working coordinator stops storing after 42 s, and the switches' 2.5 MB then overflow. That is the third part above.
+
+The five parts remain. Two designs were weighed for them, and not built:
+
+- **Write small epochs while the merge waits for the cutoff.** It would pass the marked test, but not close the window: if the late switch is already known to be silent, the answer comes at once. It also puts a sync in front of the log's.
+- **Revise from the published answer and the late report alone.** A listed key's interval moves by the late switch's count, and an unlisted key is at most (1 + ε)T plus that count.
+  That gives a true revision with a wider epsilon, though every earlier contributor's report is gone. So "no fix is possible" above is too strong. It would be `degraded` inside its envelope, and needs a proof for each kind of query.
+
+**[Lazy spare copies](../lazy-spare-copies.md) widen what is left by one case.** A light switch is copied only from the moment when a merge begins without some switch. If it and its home both die after that answer, but before the copy has arrived, the epoch can have no revision.
+In the simulation the copy is there before the answer. In a large fleet it may be up to about a second later.
+
+## Small epochs are written before their answers
+
+Both objections to the first design above came from tying the write to the wait and to a sync. A killed process loses nothing that the kernel has, so no sync is needed against a kill.
+Now each aggregator appends an epoch's frames to a file as soon as a merge begins without a switch that is in service (`SavedReports.saveAhead`). The file is synced when the log can spare the disk, as before, or deleted unsynced if the answers turn out whole.
+
+- `norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` now passes, also where the late switch is known to be silent and the answer comes at once.
+- Nothing waits for the write. It only has a head start, of the merge and the log's own sync. In the simulation it takes 3 ms, which is an assumption. No real process was killed in that moment.
+- **A loss of power in that moment still loses the revision,** and has the marked test.
+- **So does a kill, if an aggregator's own share is 4 MB or more.** Copying more would hold up the report thread during the merge.
+- A file for each write would have meant many syncs later, since frames keep arriving. So writes append to one file until it is synced.
+
+Copying lazily held frames sooner, when a switch falls silent, was weighed. It gains almost no time: a healthy idle switch is silent for most of an epoch too.

@@ -50,3 +50,7 @@ Next, size the padding by the last epoch's answers and stop it on paced links, a
 ## Cost
 
 A half-full link admits about as few queries as a full one, and a switch that could not read twice its records admits none. `wide`, `kestrel` and `dense` lose no query to this. The largest epochs have 80 ms less for their merge.
+
+## With look-ups on helper threads
+
+Still open. A switch without helpers cannot read twice a full link's packets, and one with helpers would lose about half of its queries by reserving for that.

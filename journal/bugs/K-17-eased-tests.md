@@ -34,7 +34,7 @@ These conditions are the contract's own:
 
 ## Test
 
-`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail, and still does now that small epochs are written before their answers. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 

@@ -41,4 +41,12 @@ The system tests take about 7 minutes longer on 32 cores.
 
 ## Two milliseconds in `softflowdExportsIntoAListener`
 
-It failed once, over NetFlow v9: flows were placed 3 ms late, where it allows 1. Their counts were right. The export probably fell in the first milliseconds of a second, where v9's whole seconds do not absorb the path's delay. That was not traced, and nothing was changed.
+It failed once, over NetFlow v9: flows were placed 3 ms late, where it allows 1. Their counts were right. The listener had waited for a core, and [the test now holds its clock meanwhile](../runs/test-changes-steadiness.md).
+
+## Five slow disks
+
+[Six causes in the product](../starting-on-slow-disks.md) were removed.
+
+## Properties with random seeds
+
+Each jqwik property was repeated for 8 s with fresh seeds, and none failed. Fourteen slow or statistical ones then had over a minute each, which was 13 to 830 runs, and none failed either.

@@ -34,3 +34,16 @@ With that, `lab/narrow-links 3.5 5` ran twice on two cores of a busy machine, an
 Heartbeats and the messages between switches and coordinators have new fields, and statistics have a message of their own. They reach the other coordinators up to about a second later.
 On a paced link a burst waits for a round trip, the cutoff is at least 200 ms sooner, and admission has up to 32 times fewer samples.
 A coordinator that freezes keeps its switches for 0.75 s longer while links are paced, and 2.25 s in an overload, so they can miss revision 0 of that epoch. Just after a queue has stood, it is noticed 470 ms later too.
+
+## Switches as witnesses
+
+A link was taken for full when every peer's heartbeats stood in a queue. Queues at the peers' own outbound links look the same. The home then paced an ample link, or asked to be left out.
+That made `FullLinksTest` fail in 2 of 40 variants of its two narrowest cases.
+
+A queue on the inbound link delays the switches' messages too. So when all heartbeats are late, the home asks a few switches for a status, and requests for credit now carry the time as well.
+Four prompt switches in a row show that no queue stands. None of the 40 variants fails now. The two marked tests, whose links really are narrow, still do.
+
+A peer's silence used to get 750 ms if any queue had stood in the last 750 ms. That failed `aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` in 3 of 20 variants.
+Now only a queue that has stood since the peer's last heartbeat counts, and those three pass.
+
+**A frozen leader is not the only way to be late.** In [two later runs](../runs/fault-tests-of-the-report-path.md) of `lab/narrow-links 3.5 5`, one epoch of eight took 3.1 to 3.2 s with no fault.

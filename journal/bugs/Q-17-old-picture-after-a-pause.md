@@ -1,6 +1,6 @@
 # Q-17. A coordinator that was out of touch admits on its old picture of the traffic
 
-**Open.** If a storm begins while a coordinator is cut off, and the statistics of that time are lost, a query that it admits before the next close can get an envelope from before the storm. No answer is wrong. *Partly fixed:* a pause no longer does this.
+**Fixed.** If a storm began while a coordinator was paused or cut off, a query that it admitted before the next close could get an envelope from before the storm. No answer was wrong.
 
 ## How it showed
 
@@ -21,13 +21,13 @@ In the run without a fault, by reading, a refresh began when only some forecasts
 A gap of over 2 s between the ticks of a thread that does no long work is a pause (`SnapshotTrust`). A request checks for that gap itself, so it cannot slip in before the poll has woken, and a slow refresh is not taken for one.
 After a pause or a cut, requests wait until nine tenths of the switches have told of the last closed epoch, and the snapshot is then refreshed at once. That wait ends after 1.5 s.
 
-**What remains.** Statistics that were lost in a cut are asked for again only when they are 20 s old. Waiting for the next close instead would hold every request for up to 5 s after an outage.
-The next step is to ask for the last closed epoch's after any gap. The case without a fault was not looked into, though a steady fleet's refresh now takes a quarter of the time.
+Statistics that were lost in a cut come with the next close. So connected switches are now waited for until then, for at most 6.5 s, and only the others are given up after 1.5 s. Asking peers for the lost ones would shorten that wait.
+The case without a fault was not looked into, though a steady fleet's refresh now takes a quarter of the time.
 
 ## Test
 
-`SnapshotTrustTest` and `StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` pass. The tester's run on real processes was not repeated. `aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes` is marked as expected to fail.
+`SnapshotTrustTest` and `StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` pass. The tester's run on real processes was not repeated. `aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes` and the two cases after it pass too.
 
 ## Cost
 
-A request just after a pause or a cut can wait 1.5 s and one refresh.
+A request just after a pause or a cut can wait for the next close, and one refresh.

@@ -66,3 +66,8 @@ One case became slightly worse, by reasoning: a sudden surge inside the envelope
 
 `aLateBurstOfLongKeysIsAnsweredAsAsked` passes: [the buckets](../token-buckets.md) absorb that burst. A late burst of packets that each outweigh the slack can still exceed the close's 225 kB. Two attempts at a failing test of that passed, so it has none.
 Before it degrades a query inside its envelope, a switch now also reports early in the room that was kept for the close. The botnet and the move to one switch remain.
+
+## Held reservations
+
+A standing query was held at its reservation until its price had risen fourfold, so later queries could be given room that it needed. The tolerance now follows its sample: 13% with 8,192 matching rows, and fourfold only with 16 or fewer.
+`OverbookingTest.aPriceThatHasReallyDoubledIsHeld` shows it. The botnet and the move to one switch remain.

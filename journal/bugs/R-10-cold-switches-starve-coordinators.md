@@ -66,3 +66,5 @@ Raising priorities needs `CAP_SYS_NICE` or `LimitNICE`, and without that none is
 [Merging ahead](../merge-ahead.md#the-remedies) removed `MergeTimes` and the skipping of merges, and with them the six epochs at one share after a shortage: `mergesAreTriedAgainThoughStallsAndSlowRevisionsGoOn` now has every switch in the next epoch.
 Merges that are merely slow no longer need the last resort. The three marked tests still fail, since no design can merge without processors.
 Three cold coordinators on one shared core each, with 400 switches of `kestrel`, did not get a whole first answer in 18 epochs. One's worker got a fifth of its core, and most of its Java samples were in code that C2 had not compiled.
+
+[A longer warm-up and smaller compilations](../cold-aggregators.md) shorten a large fleet's cold start. They do not help cores that are starved, so the marked tests stand.

@@ -1,9 +1,30 @@
 # Records of runs
 
-These are records of campaigns, benchmarks and reviews, oldest first within each group. A run that failed stays on the record.
+These are records of benchmarks, fault tests and reviews, roughly oldest first within each group. A run that failed stays on the record.
 [The results](../../docs/performance.md) have the current figures, and [the journal](../README.md) the decisions that followed from these.
 
-## Fault tests
+## Benchmarks
+
+- [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
+- [Against pmacct and packet sampling](against-packet-sampling.md)
+- [The scenarios at full size](scenarios.md)
+- [How cost grows with switches and queries](growth.md)
+- [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
+- [`kestrel` and `growth` with the merge in shards](kestrel-with-shards.md)
+- [All results after the report path was rewritten](results-after-the-rewrite.md)
+- [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
+- [What the first fixes cost](cost-of-the-first-fixes.md) on `wide`, where two runs of three fell behind
+- [What the second fixes cost](cost-of-the-second-fixes.md) on `wide`, where no run fell behind, and admitting the mix took over six times as long
+- [What the third fixes cost](cost-of-the-third-fixes.md) on `wide`, also with a switch absent, when reports go to disk
+- [What the last fixes cost](cost-of-the-last-fixes.md) on `wide`
+- [Results before the report path and the packet path were redesigned](results-before-the-redesigns.md)
+- [The redesigned report path and packet path, at full size](the-redesigned-paths.md)
+- [Storms, failures and three sites on many machines](storms-on-many-machines.md)
+- [Every target, as measured](toward-the-targets.md)
+- [Storms before and after the cheaper merge](the-cheaper-merge.md)
+- [Awkward exporters, on the final inputs](awkward-exporters.md)
+
+## Fault tests, and checks of the promises
 
 - [The first campaign](first-fault-campaign.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
@@ -21,9 +42,20 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [The promises, checked on the final code](promises-on-the-final-code.md), on shared cores
 - [The promises, checked once more](promises-once-more.md), with a dead voter's fast clock
 - [The promises, checked after the last fixes](promises-after-the-last-fixes.md), with no new bug
+- [Seeds of the simulation beyond those of the tests](further-seeds.md), where full links still cost contributors
+- [An hour's soak](soak.md)
+- [Two clusters of the fault campaign, with fixed seats](campaign-with-fixed-seats.md)
+- [The first chaos runs with fixed seats](chaos-with-fixed-seats.md)
+- [Trying for a wrong answer from live input](trying-for-a-wrong-answer.md)
+- [An hour of trying to lose data](trying-to-lose-data.md)
+- [Fault tests of the report path, with lazy spare copies](fault-tests-of-the-report-path.md)
+- [The promises, after the redesigns of the two paths](promises-after-the-redesigns.md)
+- [The promises on the new paths](promises-on-the-new-paths.md), before and after the last changes
+
+## Trials as a user
+
 - [Testing the fix for a dead voter's clock](testing-the-fix-for-a-dead-voters-clock.md), which has two gaps and a small regression
 - [Testing the log, the state and the path of reports](testing-the-core.md), where four things broke
-- [Seeds of the simulation beyond those of the tests](further-seeds.md), where full links still cost contributors
 - [Testing the clients and connectors](testing-clients-and-connectors.md)
 - [A last test of the log, the merges and the answers](last-test-of-the-core.md), where one thing broke
 - [A last test of the clients and connectors](last-test-of-the-clients.md), where seven things broke
@@ -48,28 +80,19 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Testing the final code](testing-the-final-code.md), where the fixes for a stray disk and for alerts in doubt each had a hole
 - [Testing the fixes for starts and late alerts](testing-the-fixes-for-starts-and-late-alerts.md), where a late revision raised an ended flood again
 - [Testing the fix for unfinished additions](testing-the-fix-for-unfinished-additions.md), where the fix held, a test had a race, and a leader hung for another reason
-- [Tests that were changed after they failed](test-changes.md), and what a second reader made of each change
-- [A second reading of the tests that were restated](second-reading-of-restated-tests.md) for the new recovery and live input, and of the test lanes
-
-## Benchmarks
-
-- [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
-- [Against pmacct and packet sampling](against-packet-sampling.md)
-- [The scenarios at full size](scenarios.md)
-- [An hour's soak](soak.md)
 - [Extreme requests](fuzz.md)
-- [How cost grows with switches and queries](growth.md)
-- [`kestrel`: 4,000 switches on separate machines](kestrel.md), with storms and faults
-- [`kestrel` and `growth` with the merge in shards](kestrel-with-shards.md)
-- [All results after the report path was rewritten](results-after-the-rewrite.md)
-- [Distinct counts at full size](distinct-counts-at-full-size.md), on full links and under the spread attacks
-- [What the first fixes cost](cost-of-the-first-fixes.md) on `wide`, where two runs of three fell behind
-- [What the second fixes cost](cost-of-the-second-fixes.md) on `wide`, where no run fell behind, and admitting the mix took over six times as long
-- [What the third fixes cost](cost-of-the-third-fixes.md) on `wide`, also with a switch absent, when reports go to disk
-- [What the last fixes cost](cost-of-the-last-fixes.md) on `wide`
+- [Trying it as a new user](new-user-trials.md)
+- [Testing restored machines, and proxies between coordinators](testing-restored-machines-and-proxies.md)
+- [Testing the fixes for restores, alerts and hash secrets](testing-the-fixes-for-restores-and-alerts.md)
+- [Testing the fixes for NetFlow's clocks, and for views](testing-the-fixes-for-clocks-and-views.md)
+- [Testing the fixes for parted logs and moved members](testing-the-fixes-for-parted-logs.md)
+- [Testing the fix for a move back](testing-the-fix-for-a-move-back.md)
+- [The last limits of live input that lacked a proof](last-limits-of-live-input.md)
+- [The README, the tutorial and the Debian package, tried as a new user](new-user-trial-of-the-package.md)
 
-## Reviews
+## Reviews of code and proofs
 
+- [A second reading of the tests that were restated](second-reading-of-restated-tests.md) for the new recovery and live input, and of the test lanes
 - [The accuracy proof](proof-reviews.md)
 - [Histories, revocations and crash records](review-of-histories.md)
 - [What is saved](search-of-what-is-saved.md)
@@ -101,20 +124,7 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [A review of anchors, snapshots and two clocks](review-of-anchors-and-clocks.md)
 - [A review of forced starts, and of changes under faults](review-of-forced-starts.md)
 - [A second reading of the fixes for merges, alerts and lists' replies](review-of-merges-and-lists.md)
-- [Trying it as a new user](new-user-trials.md)
 - [A review of the anchor at an upgrade](review-of-the-upgrades-anchor.md)
-- [Testing restored machines, and proxies between coordinators](testing-restored-machines-and-proxies.md)
-- [Testing the fixes for restores, alerts and hash secrets](testing-the-fixes-for-restores-and-alerts.md)
-- [Testing the fixes for NetFlow's clocks, and for views](testing-the-fixes-for-clocks-and-views.md)
-- [Testing the fixes for parted logs and moved members](testing-the-fixes-for-parted-logs.md)
-- [Testing the fix for a move back](testing-the-fix-for-a-move-back.md)
-
-## The redesign of the report path and the packet path
-
-- [Two clusters of the fault campaign, with fixed seats](campaign-with-fixed-seats.md)
-- [The first chaos runs with fixed seats](chaos-with-fixed-seats.md)
-- [The last limits of live input that lacked a proof](last-limits-of-live-input.md)
-- [Results before the report path and the packet path were redesigned](results-before-the-redesigns.md)
 - [A second reading of the refit of admission](second-reading-admission.md)
 - [Second reading: the switches' links](second-reading-links.md)
 - [Second reading of the merge ahead](second-reading-merge.md)
@@ -123,6 +133,10 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [A second reading of batches, roles and streams](second-reading-roles.md)
 - [A second reading of late exports and the checks of probes](second-reading-routers.md)
 - [A second reading of the token buckets](second-reading-sums.md)
+
+## Tests that were restated or deleted
+
+- [Tests that were changed after they failed](test-changes.md), and what a second reader made of each change
 - [Tests that changed with the refit of admission](test-changes-admission.md)
 - [Tests that changed with the switch's own capture](test-changes-captures.md)
 - [Tests that changed with the chaos faults for fixed seats](test-changes-chaos.md)
@@ -140,6 +154,9 @@ These are records of campaigns, benchmarks and reviews, oldest first within each
 - [Tests that changed with the checks of sFlow](test-changes-sflow.md)
 - [Tests that changed with the token buckets](test-changes-sums.md)
 - [Tests that changed with the rules for time and for full disks](test-changes-time-and-disks.md)
-- [The redesigned report path and packet path, at full size](the-redesigned-paths.md)
-- [Trying for a wrong answer from live input](trying-for-a-wrong-answer.md)
-- [An hour of trying to lose data](trying-to-lose-data.md)
+- [Tests that changed when look-ups moved to helper threads](test-changes-counting.md)
+- [Tests restated for early notices](test-changes-early-notices.md)
+- [Tests that changed with incidents](test-changes-incidents.md)
+- [Tests restated for thresholds by label, routing fields and negation](test-changes-labels.md)
+- [Tests that changed with the shorter first tier](test-changes-first-tier.md)
+- [Changes to tests, for steadiness and time](test-changes-steadiness.md)

@@ -96,7 +96,7 @@ All of them were in a revision within 11 s.
 | 109, 645 | A coordinator lost packets, with no storm and an idle machine | 115 of 232 lacked five switches, at the cutoff of 2,247 ms. The revision came at 7.9 to 10.7 s | The same. Its peers lost it and found it again several times, and the switches seem to have stayed with it |
 | 108, 637 (`TWO_DOWN`) and 638 | Two of five had just been restarted, and then one was cut off, in a storm | 126 of 219, and then all 218, lacked switch 20, at the cutoff of 2.2 s | That switch was still behind from the failover. In 637 it was some 20 ms too late: whole answers began at 2,214 |
 
-Of the last round's failures, only those of `CONTRIBUTORS` came again. Seed 103 failed in the same fault as then.
+Of the previous check's failures, only those of `CONTRIBUTORS` came again. Seed 103 failed in the same fault as then.
 
 ## With 4,000 switches
 

@@ -106,3 +106,27 @@ One run of `lab/promises/soak.py DIR` at `7ec0fab6`, with seed 258997, on two co
 The coordinators' heaps rose by 4 MB in the last third, which the script allows. What grew was not looked into.
 
 A run before it, at `a7807149` with seed 307505, gave no verdict. One heap histogram failed after 22 minutes, which ended the script's measuring, and it was stopped after 45. The script now goes on.
+
+## On the new paths
+
+One run of `lab/promises/soak.py DIR` at `66b090ad`, with seed 299361, at a load average of 4 to 117. The script now has windows, limits, thresholds by label, notices, edits and alerts.
+It saved 2,561 queries, cancelled 2,517, made 256 edits, delivered 347 alerts, and had 21 faults.
+
+**It failed: an answer waited for 13.2 s, where the script allows 10. Memory, disk and wait were flat within its limits, and the three steady queries lacked no epoch.** It does not count answers again.
+
+For its first 13 minutes it had two cores, which were full whenever we looked, while CI ran on the others. Its JVMs had been sized for five.
+In that time 59 epochs had an answer after 3 s, 136 answers were `no_data`, and a restarted coordinator took 440 s to catch up ([R-10](../bugs/R-10-cold-switches-starve-coordinators.md)). That put the first faults behind their schedule.
+We then gave the same run a third core, and CI ended a few minutes later. In the remaining 47 minutes all 24,813 answers were `ok`, and the slowest was read after 1.9 s.
+
+| medians | first third | middle third | last third |
+| --- | ---: | ---: | ---: |
+| an epoch's longest wait, ms | 1,780 | 170 | 120 |
+| the three coordinators' live heaps, MB | 111 to 115 | 101 to 113 | 108 to 121 |
+| their resident memory, MB | 871 to 913 | 843 to 912 | 860 to 888 |
+| their disks, MB | 5.2 to 9.9 | 4.8 to 5.1 | 4.8 to 5.0 |
+| the live heap of a process of 30 switches, MB | 28 to 30 | 27 to 30 | 27 to 31 |
+| upstream bytes of all switches, kB a second | 229 | 284 | 289 |
+
+The coordinators' heaps rose by 6 to 7 MB in the last third. Most of that is arrays of longs, which grew with `RowWriter`'s buffers for distinct counts. A thread keeps those after a cancel, until they pass its limit. The hour did not reach that limit.
+
+A trial of five minutes came before, at `674182de` with seed 663392, on two cores. It ends `FAILED`, since it is too short to have samples in every third, and memory was still rising. One epoch of 65 was late, at 3.1 s.

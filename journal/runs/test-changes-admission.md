@@ -17,3 +17,24 @@
 | --- | --- | --- |
 | `RefreshScheduleTest.aRateThatWaversAddsOneRefreshToEachRoutineOne` | The second routine refresh is at 15 s, not 10 | Routine refreshes get a fortieth of a core, not a sixteenth |
 | `StatsCoverageTest.aPictureFromBeforeAPauseIsNotWholeJustAfterIt` (Q-17) | Time jumps by 6 s with no look between. It is no longer marked | The old test looked every 100 ms during its pause, which a paused process cannot. The case of a cut, where it does look, is a new marked test |
+
+## With the sample of address pairs
+
+| test | change | why |
+| --- | --- | --- |
+| `ControlMessageSizeTest.theLargestStatisticsFit` | adds a fast link's 8 kB to the size | stricter |
+| `CounterAuditTest` | `AddressPairSample.headers` is a table's keys | a row is part of a flow key with one 64-bit value, and that value's array is still counted |
+| `LossyPairFilterTest`, `PairFilterPropertiesTest` | pass 0.25 or 0 for true or false | the same filters, under a new parameter |
+| `StatsCoverageTest.aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes` | no longer expected to fail | its text is unchanged |
+
+A second reader judged all four as strict, and found no wrong answer or lost data. It ran nothing, and did not read the envelopes' arithmetic, the refit of `SumCost` or the recorder.
+
+## With a reserve for each budget
+
+| test | change | why |
+| --- | --- | --- |
+| `AdmissionPolicyTest`, `OverbookingTest`, `SurgeInsideEnvelopeTest`, `CrowdedSwitchTest` | 0 for false | the flag is now a set of bits |
+| `PlanCodecTest` | draws nine bits, not one | stricter |
+| `BatchesTest.aRetryGetsTheSameResultsAnywhereEvenAfterRoomIsFreed` | a repeated refusal must have its sentence | stricter: it was empty |
+
+A second reader judged them as strict or stricter, by reading alone. It found that a query of format 2 which shared a measurement with a new one was counted against no reserve, which is fixed.

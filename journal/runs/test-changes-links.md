@@ -16,3 +16,24 @@ A stream of delays for each link would not have helped: any change of timing als
 
 **Unchanged, and still open to chance.** The first case of `spareCopiesYieldSoThatEverySwitchIsOnTimeAndNobodyIsExcluded` failed in 2 of about 35 runs, because narrow outbound links can pass for a full inbound one (K-3).
 Each of the three `aNarrowLinkWithAShortQueue...InSeed` tests has PF-4's chance of about one in seventy.
+
+## With lazy spare copies
+
+| before | now | why |
+| --- | --- | --- |
+| The simulation's log committed only if the leader and a majority ran in the same millisecond, and lost a command that reached a paused leader | The leader, then enough followers, then the leader must each run, within one term (`ConsensusModel.awaitMajority`). A request and its reply need a path, and no longer both ends running | A real process reads its sockets when it wakes. Amid stalls the model took up to 3 s for one commit, and `aLeaderThatIsLostAmidStallsIsReplaced` failed in 7 of 25 variants. Now it fails in none. **This makes the model kinder;** R-10's marked tests still fail |
+| On `FULL_LINKS`, `LateNotLost` was judged 19 s after the last fault | If it fails then while late reports are still arriving, the run goes on for 30 s, and every invariant is judged again over the longer run | In seeds 97 and 290 the report that was called lost "for good" was still arriving. A revision's time is held by `LateReportsRevised`. The longer run of seed 290 found a real loss that the shorter had hidden ([K-11](../bugs/K-11-late-reports-miss-their-revision.md)) |
+
+A second reader found the first a fair model of Raft, and the second **not as strict as before.** At first any failure of `LateNotLost` extended the run, and the other invariants' first findings were dropped. Both are mended.
+It was still eased, in that the backlog could be another switch's. **So the extension was taken out again,** and the check is as it was. The test's 32 seeds pass without it.
+
+`SendBufferTest`'s model did not know that a new home may now lack all of a small open epoch, so its random histories failed by chance, once in CI. The model now has that rule, and is still compared for equality. A second reader found it as strict: the rule decides only when a switch moves back, and the model still requires every frame that the new home lacks to be sent again.
+
+## With reports that are written ahead
+
+| before | now | why |
+| --- | --- | --- |
+| the marked `norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer` | The same case, unmarked, and a second. `norIfTheyAllLosePowerInThatMoment` is marked | The reports are now written first, as a rule |
+| `SimulatedDisk`: a save took 50 ms, and then outlived everything | A save takes 3 ms and outlives a kill. Only a sync, of 50 ms, makes it outlive a loss of power | The product now has both steps. The invariants and their excuses are unchanged |
+
+A second reader found the first as strict. The second is **kinder to a kill,** and fair for a write without a sync. Since nothing orders that write before the commit, that part of K-11 holds as a rule, and not always.

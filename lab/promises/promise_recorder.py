@@ -3,6 +3,7 @@
 
     lab/promises/promise_recorder.py --seed 7401                       # from the repository's root; about 6 minutes
     sudo lab/promises/promise_recorder.py --seed 7402 --coordinators 5 --isolate
+    lab/promises/promise_recorder.py --all-queries                     # with windows, edits, limits, notices and more fields
     lab/promises/promise_recorder.py --check DIR                       # check a record again
 
 It writes its own IPFIX traces, starts a lab with every node in its own process, and uses only the HTTP API. Just before
@@ -10,7 +11,7 @@ each fault it replaces a prefix list, issues and revokes tokens, adds and remove
 queries, and collects a 422. Every answer is counted again exactly. It exits with 1 if a promise was broken.
 The rows that each check covers are named in PROMISES.md.
 """
-import argparse, bisect, collections, functools, http.client, http.server, ipaddress, json, os, random, re
+import argparse, bisect, collections, functools, http.client, http.server, ipaddress, itertools, json, operator, os, random, re
 import shutil, signal, socket, struct, subprocess, sys, tempfile, threading, time, urllib.parse
 
 T0 = 1_700_000_000_000
@@ -19,6 +20,7 @@ FLOOD = int(ipaddress.ip_address("198.18.0.0"))
 STEADY = "198.18.255.255"
 FIELD = {"src_ip": 1, "dst_ip": 2, "src_port": 3, "dst_port": 4, "proto": 5, "in_if": 9, "device": 10}
 HOLD_DOWN = 2
+DERIVED = {"src_as": lambda x: 64500 + x[1] % 7, "dst_as": lambda x: 4_200_000_000 + x[2] % 5, "out_if": lambda x: x[4] % 9}
 KINDS = ("kill-leader kill-follower kill-minority kill-majority kill-all term-leader pause-leader pause-majority empty-disk old-disk "
          "kill-switch pause-switch twin-switch late-and-kill clock-coordinator clock-switch hook-down").split()
 CUTS = "cut-leader cut-minority cut-switch cut-outbound".split()
@@ -65,7 +67,7 @@ def records(seed, switches, device, index):
 
 
 def write_trace(path, seed, switches, device, epochs):
-    common = [(7, 2), (11, 2), (4, 1), (6, 1), (2, 4), (1, 4), (10, 4)]
+    common = [(7, 2), (11, 2), (4, 1), (6, 1), (2, 4), (1, 4), (10, 4), (16, 4), (17, 4), (14, 4)]
     sets = b""
     for number, addresses in ((256, [(8, 4), (12, 4)]), (257, [(27, 16), (28, 16)])):
         fields = [(153, 8)] + addresses + common
@@ -82,7 +84,7 @@ def write_trace(path, seed, switches, device, epochs):
                 for x in rows[i:i + 500]:
                     size = 16 if x[1] >= V6 else 4
                     data = (struct.pack(">Q", x[0]) + (x[1] % V6).to_bytes(size, "big") + (x[2] % V6).to_bytes(size, "big")
-                            + struct.pack(">HHBBIII", *x[3:10]))
+                            + struct.pack(">HHBBIIIIII", *x[3:10], *[get(x) for get in DERIVED.values()]))
                     body.append(struct.pack(">HH", 257 if size == 16 else 256, 4 + len(data)) + data)
                 message(b"".join(body))
                 sequence += len(body)
@@ -105,6 +107,11 @@ def entries(seed, name, n):
     for i in range(r.choice((0, 0, 3000, 20000))):
         out["11.%d.%d.%d/32" % (i >> 8, i & 255, r.randrange(256))] = label()
     return out
+
+
+def limits(n):
+    """The column of the nth content. Every third label has no value."""
+    return {"n%d-c%d" % (n, c): 100_000 * (1 + (n + c) % 8 if c else 1) for c in range(8) if c % 3 < 2}
 
 
 @functools.lru_cache(None)
@@ -131,34 +138,45 @@ def getter(field, lists):
     if "/" in field:
         i, bits = FIELD[field.split("/")[0]], int(field.split("/")[1])
         return lambda x: x[i] >> (128 - 2 * bits) << (128 - 2 * bits) if x[i] >= V6 else x[i] >> (32 - bits) << (32 - bits)
-    i = FIELD[field]
-    return lambda x: x[i]
+    return DERIVED.get(field) or operator.itemgetter(FIELD[field])
+
+
+def matcher(field, values, lists):
+    if field.endswith("_ip") and values[0].startswith("@"):
+        label = getter(field + values[0], lists)
+        return lambda x: label(x) is not None
+    get = getter(field, lists)
+    if field.endswith("_ip"):
+        nets = [network(v) for v in values]
+        return lambda x: any(get(x) >> s << s == a for a, s in nets)
+    return lambda x: get(x) in values
 
 
 def count(query, rows, lists):
     """The true value of every key, and the total that a share is taken of."""
+    return count_window(query, [(rows, lists)])
+
+
+def count_window(query, epochs):
+    """The same over several epochs, each with its rows and its lists."""
     column = 7 if query["measure"] == "packets" else 8
-    total = sum(x[column] for x in rows)
-    for field, values in query.get("filter", {}).items():
-        if field.endswith("_ip") and values[0].startswith("@"):
-            get = getter(field + values[0], lists)
-            rows = [x for x in rows if get(x) is not None]
-        elif field.endswith("_ip"):
-            get, nets = getter(field, lists), [network(v) for v in values]
-            rows = [x for x in rows if any(get(x) >> s << s == a for a, s in nets)]
+    truth, pairs = collections.Counter(), set()
+    for rows, lists in epochs:
+        conditions = dict(query.get("filter", {}))
+        for field, values in conditions.pop("not", {}).items():
+            rows = list(itertools.filterfalse(matcher(field, values, lists), rows))
+        for field, values in conditions.items():
+            rows = list(filter(matcher(field, values, lists), rows))
+        key = [getter(f, lists) for f in query["key"]]
+        keyed = [(k, x) for k, x in ((tuple([g(x) for g in key]), x) for x in rows) if None not in k]
+        if isinstance(query["measure"], dict):
+            what = [getter(f, lists) for f in query["measure"]["distinct"]]
+            pairs.update((k, tuple([g(x) for g in what])) for k, x in keyed)
         else:
-            get = getter(field, lists)
-            rows = [x for x in rows if get(x) in values]
-    key = [getter(f, lists) for f in query["key"]]
-    keyed = [(k, x) for k, x in ((tuple([g(x) for g in key]), x) for x in rows) if None not in k]
-    truth = collections.Counter()
-    if isinstance(query["measure"], dict):
-        what = [getter(f, lists) for f in query["measure"]["distinct"]]
-        truth.update(k for k, _ in {(k, tuple([g(x) for g in what])) for k, x in keyed})
-    else:
-        for k, x in keyed:
-            truth[k] += x[column]
-    return truth, sum(truth.values()) if query["threshold"].get("of") == "matched" else total
+            for k, x in keyed:
+                truth[k] += x[column]
+    truth.update(k for k, _ in pairs)
+    return truth, sum(truth.values()) if query["threshold"].get("of") == "matched" else sum(x[column] for rows, _ in epochs for x in rows)
 
 
 def share(s, of="total"):
@@ -178,6 +196,21 @@ STANDING = {
     "some-devices": dict(key=["in_if"], measure="packets", filter={"device": [1, 2], "in_if": [0, 1, 3]}, threshold=share(0.1, "matched"), epsilon=0.1),
     "entrances": dict(key=["dst_ip/16"], measure={"distinct": ["device", "in_if"]}, threshold={"absolute": 20}, epsilon=0.25),
 }
+FLOODED = {"dst_ip": ["198.18.0.0/16"]}
+MORE = {  # With --all-queries.
+    "window": dict(key=["dst_ip"], measure="bytes", filter=FLOODED, threshold={"absolute": 1_500_000}, epsilon=0.2, window_seconds=60),
+    "window-share": dict(key=["dst_ip/24"], measure="packets", threshold=share(0.01), epsilon=0.1, window_seconds=20),
+    "window-labels": dict(key=["dst_ip@cust"], measure="bytes", threshold=share(0.02, "matched"), epsilon=0.1, window_seconds=15),
+    "window-distinct": dict(key=["dst_ip/16"], measure={"distinct": ["src_ip"]}, threshold={"absolute": 600}, epsilon=0.25, window_seconds=20),
+    "window-top": dict(key=["src_port"], measure="bytes", threshold={"absolute": 1_000_000}, epsilon=0.2, window_seconds=15, limit=3),
+    "by-label": dict(key=["dst_ip@cust"], measure="bytes", threshold={"absolute": 700_000, "by_label": "dst_ip@cust.limit"}, epsilon=0.1),
+    "by-host": dict(key=["dst_ip"], measure="bytes", threshold={"absolute": 700_000, "by_label": "dst_ip@cust.limit"}, epsilon=0.2),
+    "top": dict(key=["dst_ip/24"], measure="bytes", threshold=share(0.005), epsilon=0.1, limit=5),
+    "excluding": dict(key=["dst_port"], measure="bytes", filter={"not": {"dst_ip": ["@cust"], "src_port": [53]}}, threshold=share(0.05, "matched"), epsilon=0.1),
+    "routing": dict(key=["src_as", "out_if"], measure="bytes", filter={"dst_as": [4_200_000_001, 4_200_000_003]}, threshold=share(0.02, "matched"), epsilon=0.1),
+    "early": dict(key=["dst_ip"], measure="bytes", filter=FLOODED, threshold={"absolute": 550_000}, epsilon=0.2, early=True),  # Floods at one switch fall just short.
+    "edited": dict(key=["dst_ip/16"], measure="bytes", filter={"proto": [6]}, threshold={"absolute": 2_000_000}, epsilon=0.1, window_seconds=20),
+}
 FLOODS_AS_TEXT = "SELECT dst_ip WHERE dst_ip IN (198.18.0.0/16) HAVING SUM(bytes) > 400 kbps WITHIN 20% NAMED 'floods'"
 
 
@@ -187,6 +220,12 @@ def devices(text):
         low, _, high = part.partition("-")
         out.update(range(int(low), int(high or low) + 1))
     return frozenset(out)
+
+
+def reports(answer):
+    """The (epoch, switch) of each report that an answer counts."""
+    return {(e, d) for e in range(answer["window_start_epoch"], answer["epoch"] + 1)
+            for d in devices(answer["contributors"]) - devices(answer["gaps"].get(str(e), ""))}
 
 
 # ---------------------------------------------------------------- recording
@@ -200,7 +239,7 @@ class Recorder:
         self.ids, self.serial, self.children = {}, collections.Counter(), {}
         self.live, self.revoked, self.rules, self.churn, self.fillers, self.refused, self.retries = [], [], [], [], [], [], []
         self.list_locks = {"cust": threading.Lock(), "peers": threading.Lock()}
-        self.hook_down = False
+        self.hook_down, self.edit_lock = False, threading.Lock()
 
     def log(self, kind, **fields):
         with self.lock:
@@ -282,7 +321,7 @@ class Recorder:
                      oldest=response.getheader("Highwater-Oldest-Epoch"))
             if response.status != 200:
                 return last, response.status
-            event, data = None, None
+            event, data, kind = None, None, "event"
             while time.time() < end and not self.stop.is_set():
                 line = response.readline().decode()
                 if not line.endswith("\n"):
@@ -293,9 +332,11 @@ class Recorder:
                     event = line[3:].strip()
                 elif line.startswith("data:"):
                     data = line[5:].strip()
+                elif line.startswith("event:") and line[6:].strip() == "early":
+                    kind = "notice"
                 elif line == "\n" and data:
-                    self.log("event", name=name, node=node, id=event, data=data)
-                    last, data = event, None
+                    self.log(kind, name=name, node=node, id=event, data=data)
+                    last, data, kind = event or last, None, "event"
         except socket.timeout:
             why = "silent"
         except (OSError, http.client.HTTPException):
@@ -321,7 +362,18 @@ class Recorder:
     def put_list(self, name):
         with self.list_locks[name]:
             n = self.next(name)
-            self.settle("put-list", "PUT", "/v1/lists/" + name, {"entries": entries(self.args.seed, name, n)}, list=name, content=n)
+            body = {"entries": entries(self.args.seed, name, n)}
+            if "by-label" in STANDING:
+                body["columns"] = {"limit": {label: value for label, value in limits(n).items() if label in body["entries"].values()}}
+            self.settle("put-list", "PUT", "/v1/lists/" + name, body, list=name, content=n)
+
+    def edit(self):
+        """The threshold only rises, so only every third edit, which changes the filter, may restart the window."""
+        if "edited" in STANDING:
+            with self.edit_lock:
+                n = self.next("edit")
+                patch = dict(threshold={"absolute": 2_000_000 + 1000 * n}, filter={"proto": [(6, 17)[n // 3 % 2]]})
+                self.settle("edit", "PATCH", "/v1/queries/" + self.ids["edited"], patch, key="edit-%d" % n, patch=patch)
 
     def submit(self, name, query, body=None):
         body = body or dict(query, name=name)
@@ -455,6 +507,7 @@ class Recorder:
         if random.random() < 0.1:
             call("get-history", node, "GET", "/v1/queries/%s/answers?from_epoch=%d&top=1" % (self.ids[name], max(self.first, now() // 5000 - 8)))
             call("get-queries", node, "GET", "/v1/queries")
+            call("get-incidents", node, "GET", "/v1/incidents?limit=3")
 
     def replay(self):
         path = "/v1/answers/stream?query=%s&from_epoch=%d" % (self.ids["ingress"], max(self.first, now() // 5000 - random.randint(1, 10)))
@@ -555,7 +608,7 @@ class Recorder:
         moment = r.choice((r.randint(-200, 400), r.randint(-200, 400), r.randint(2300, 2700), r.randrange(5000)))
         time.sleep((moment - now()) % 5000 / 1000)
         work = [lambda: self.put_list("cust"), lambda: self.put_list("peers"), self.issue_token, self.revoke_token, self.add_rule,
-                self.remove_rule, self.churn_query, self.churn_cancel, self.fill_plan, self.name_device]
+                self.remove_rule, self.churn_query, self.churn_cancel, self.fill_plan, self.name_device, self.edit]
         burst = [self.spawn(w) for w in work]
         time.sleep(r.choice((0.005, 0.02, 0.05, 0.15, 0.4)) * r.uniform(0.5, 1.5))
         struck, offset = now(), 0
@@ -646,7 +699,7 @@ class Recorder:
         for device in range(a.switches):
             write_trace(os.path.join(traces, "switch-%d.ipfix" % device), a.seed, a.switches, device, epochs)
         origin = now() // 5000
-        self.log("run", seed=a.seed, switches=a.switches, coordinators=a.coordinators, origin=origin, epochs=epochs, retention=a.retention)
+        self.log("run", seed=a.seed, switches=a.switches, coordinators=a.coordinators, origin=origin, epochs=epochs, retention=a.retention, all_queries="early" in STANDING)
         try:
             self.highwater("up", "--coordinators", str(a.coordinators), "--traces", traces, "--shift-ms", str(origin * 5000 - T0),
                            "--switches-per-process", "1", "--retention", str(a.retention), "--coordinator-jvm=-Xmx1g",
@@ -686,13 +739,15 @@ class Recorder:
         self.log("main", rules=main, first=self.first)
         self.spawn(self.follow, "narrow:2", "/v1/answers/stream?from_epoch=%d&query=%s&query=%s" % (self.first, self.ids["customers"], self.ids["ingress"]))
         self.spawn(self.follow, "narrow:1", "/v1/answers/stream?from_epoch=%d&query=%s" % (self.first, self.ids["floods"]))
+        if "early" in STANDING:
+            self.spawn(self.follow, "narrow:early", "/v1/answers/stream?from_epoch=%d&early=true&query=%s" % (self.first, self.ids["early"]))
         self.issue_token()
         self.issue_token()
         self.fill_plan()
         for node in nodes:
             self.every(0.3, self.probe, node)
         loops = [self.every(seconds, *work, until=self.quiet) for seconds, *work in (
-            (4, self.put_list, "cust"), (2, self.churn_query), (1.5, self.churn_cancel), (0.25, self.retry_something), (2, self.replay))]
+            (4, self.put_list, "cust"), (2, self.churn_query), (1.5, self.churn_cancel), (0.25, self.retry_something), (2, self.replay), (13, self.edit))]
         time.sleep(12)
         for number, kind in enumerate(plan, 1):
             if not self.fault(number, kind):
@@ -714,6 +769,9 @@ class Recorder:
             self.call("end-rules", node, "GET", "/v1/alerts/rules")
             self.call("end-audit", node, "GET", "/v1/audit?after=0&limit=1000")
             self.call("get-queries", node, "GET", "/v1/queries")
+        self.file.flush()
+        for id in set(re.findall(r'"id": "(i-\d+)"', open(self.file.name).read())):
+            self.settle("end-incident", "GET", "/v1/incidents/" + id)
         self.log("done")
 
 
@@ -726,6 +784,7 @@ def check(directory):
         log[e.get("tag") or e["kind"]].append(e)
     run, faults = log["run"][0], log["fault"]
     seed, nodes, keep = run["seed"], range(run["coordinators"]), run["retention"] * 1000
+    STANDING.update(MORE if run.get("all_queries") else {})
     done = max(e["at"] for e in log["done"] or log["ready"])
     tested, broken = collections.Counter(), collections.defaultdict(list)
 
@@ -788,7 +847,7 @@ def check(directory):
             expect("LAST_EPOCH", asked // 5000 - 1 <= c["reply"]["last_epoch"] <= c["at"] // 5000 + 2, c["at"], "%s: %s", c["path"], c["reply"])
     for c in good("get-queries"):
         listed = {q["id"]: q for q in c["reply"]["queries"]}
-        names = collections.Counter(q["query"] for q in listed.values() if q["query"])
+        names = collections.Counter(q["query"] for q in listed.values() if q["query"] and q["owner"] != "(incidents)")
         for id, q in queries.items():
             if q["at"] < c["sent"] and (id not in cancelled or c["at"] < cancelled[id]["sent"] + keep - 10_000):
                 expect("QUERY_KEPT", id in listed, c["at"], "coordinator %d does not list %s", c["node"], id)
@@ -869,51 +928,91 @@ def check(directory):
                 if k["key"][i] != "fixed":
                     content.setdefault((field.split("@")[1], a["lists"][field.split("@")[1]]), int(k["key"][i][1:].split("-")[0]))
 
+    # Edits.
+    edits = {}
+    for c in good("edit", 200, 400, 404, 409, 422):
+        expect("EDIT_SAVED", c["status"] == 200 and c["reply"]["version"] == int(c["key"][5:]) + 1, c["at"], "%s: %s", c["key"], c["reply"])
+        if c["status"] == 200:
+            edits[c["reply"]["version"]] = dict(c["reply"], spec=dict(MORE["edited"], **c["patch"]))
+            asked = min(x["sent"] for x in log["edit"] if x["key"] == c["key"])
+            expect("EDIT_EPOCH", asked <= c["reply"]["from_epoch"] * 5000 <= c["at"] + 10_000, c["at"], "%s: %s", c["key"], c["reply"])
+
     # The exact count.
-    rows = functools.lru_cache(64)(lambda d, i: records(seed, run["switches"], d, i) if 0 <= i < run["epochs"] else [])
+    rows = functools.lru_cache(256)(lambda d, i: records(seed, run["switches"], d, i) if 0 <= i < run["epochs"] else [])
     everyone, final, truths = frozenset(range(run["switches"])), {}, {}
+    in_force = {(name, n[1]): version for n, a in answers.items() for name, version in a.get("lists", {}).items()}
     for (id, epoch, revision), a in sorted(answers.items(), key=lambda x: (x[0][1], x[0][2])):
         spec, close, who = queries.get(id, {}).get("spec"), (epoch + 1) * 5000, devices(a["contributors"])
         what = "%s (%s) epoch %d revision %d" % (id, queries.get(id, {}).get("name"), epoch, revision)
         before = answers.get((id, epoch, revision - 1))
         if revision:
-            expect("REVISIONS", before and devices(before["contributors"]) < who, close, "%s", what)
+            expect("REVISIONS", before and reports(before) < reports(a), close, "%s", what)
         final[id, epoch] = a
         expect("FORM", devices(a["missing"]) == everyone - who and (a["status"] == "no_data") == (not who), close, "%s", what)
         if not spec:
             continue
+        since, counted = queries[id]["first_epoch"], reports(a)
+        if queries[id]["name"] == "edited":
+            version = max([v for v, e in edits.items() if e["from_epoch"] <= epoch] + [1])
+            expect("EDIT_VERSION", a["version"] == version, close, "%s answers version %d, and not %d", what, a["version"], version)
+            spec = edits.get(a["version"], {}).get("spec", spec)
+            since = max([e["from_epoch"] for v, e in edits.items() if v <= version and v % 3 == 1] + [since])
+        start = max(since, epoch - spec.get("window_seconds", 5) // 5 + 1)
+        expect("WINDOW_START", a["window_start_epoch"] == start and {d for _, d in counted} == who, close, "%s starts with %d, and not %d", what, a["window_start_epoch"], start)
+        for earlier in filter(None, (answers.get((id, e, r)) for e in range(a["window_start_epoch"], epoch) for r in range(20))):
+            if earlier["revision"] == 0 or a["published_at_ms"] > earlier["at"] + 3000:
+                lost = {r for r in reports(earlier) - counted if r[0] >= a["window_start_epoch"]}
+                expect("WINDOW_KEEPS", not lost, close, "%s lacks %s, which revision %d of %d counted", what, sorted(lost), earlier["revision"], earlier["epoch"])
         for name, version in a.get("lists", {}).items():
             wrong = [n for n, v in versions[name].items() if (n > version and v["first_epoch"] <= epoch) or (n == version and v["first_epoch"] > epoch)]
             expect("LIST_EPOCH", not wrong, close, "%s is by version %d of %s, against the replies for %s", what, version, name, wrong)
         if revision == 0 and majority(close - 500, close + 3000) and majority(close - 20_000, close - 500):
             for d in everyone:
                 if not touched("switch-%d" % d, close - 17_000, close + 3000):
-                    expect("CONTRIBUTORS", d in who, close, "%s lacks healthy switch %d", what, d)
-        if not who or any((name, version) not in content for name, version in a.get("lists", {}).items()):
+                    expect("CONTRIBUTORS", (epoch, d) in counted, close, "%s lacks healthy switch %d", what, d)
+        if not who or any((name, in_force.get((name, e))) not in content for name in a.get("lists", {}) for e, _ in counted):
             continue
         if 2 <= epoch - run["origin"] < run["epochs"]:
-            expect("OK", a["status"] == "ok" or len(who) < len(everyone), close, "%s: %s", what, a.get("reason"))
-        question = json.dumps([dict(spec, epsilon=0, name=""), epoch, a["contributors"], a.get("lists")])
+            expect("OK", a["status"] == "ok" or len(who) < len(everyone) or a["gaps"], close, "%s: %s", what, a.get("reason"))
+        question = json.dumps([dict(spec, epsilon=0, name=""), sorted(counted), a.get("lists")])
         if question not in truths:
             truths = truths if len(truths) < 200 else {}
-            lists = {name: labeller(seed, name, content[name, version]) for name, version in a.get("lists", {}).items()}
-            truths[question] = count(spec, [x for d in who for x in rows(d, epoch - run["origin"])], lists)
+            lists = lambda e: {name: labeller(seed, name, content[name, version if e == epoch else in_force[name, e]]) for name, version in a.get("lists", {}).items()}
+            truths[question] = count_window(spec, [(rows(d, e - run["origin"]), lists(e)) for e, d in counted])
         truth, total = truths[question]
         threshold = spec["threshold"].get("absolute") or spec["threshold"]["share"] * total
         expect("EXACT_TOTAL", a["total"] == (total if "share" in spec["threshold"] else None) and abs(a["threshold"] - threshold) <= 1e-6 * threshold,
                close, "%s: total %s and threshold %s, but truly %s and %s", what, a["total"], a["threshold"], total, threshold)
         listed = {tuple(address(v.split("/")[0]) if "_ip" in f and "@" not in f else v for f, v in zip(spec["key"], k["key"])): k for k in a["keys"]}
-        errors = ["%s of %s is absent" % (k, v) for k, v in truth.items() if v > (1 + a["epsilon"]) * threshold and k not in listed]
+        own = lambda key: threshold
+        if "by_label" in spec["threshold"]:
+            n = content["cust", a["lists"]["cust"]]
+            own = lambda key, column=limits(n): column.get(key[0] if "@" in spec["key"][0] else labeller(seed, "cust", n)(key[0]), threshold)
+            expect("OWN_THRESHOLD", all(k["threshold"] == own(key) for key, k in listed.items()), close, "%s: %s", what, a["keys"])
+        if "limit" in spec:
+            most = ((1 + a["epsilon"]) * threshold if len(listed) < spec["limit"] else float("inf") if a["status"] != "ok"
+                    else (1 + 3 * spec["epsilon"]) * max(threshold, min(k["lower"] for k in a["keys"])))
+            expect("TOP", len(listed) <= spec["limit"] and a["unlisted_upper"] <= most * (1 + 1e-9), close, "%s has %d keys and an unlisted_upper of %s", what, len(listed), a["unlisted_upper"])
+        wide = [k for key, k in listed.items() if k["upper"] - k["lower"] > 3 * spec["epsilon"] * max(own(key), k["estimate"])]
+        expect("FORM", a["status"] != "ok" or (a["epsilon"] <= spec["epsilon"] and not wide), close, "%s is ok at an epsilon of %s, with %s", what, a["epsilon"], wide[:2])
+        errors = ["%s of %s is absent" % (k, v) for k, v in truth.items() if v > (a["unlisted_upper"] if "limit" in spec else (1 + a["epsilon"]) * own(k)) and k not in listed]
         errors += ["%s is truly %s" % (k, truth[key]) for key, k in listed.items()
-                   if truth[key] < (1 - a["epsilon"]) * threshold or not k["lower"] <= truth[key] <= k["upper"] or not k["lower"] <= k["estimate"] <= k["upper"]]
-        kind = "BOUND_LISTS" if a.get("lists") else "BOUND_INGRESS" if "in_if" in json.dumps(spec) else "BOUND"
+                   if truth[key] < (1 - a["epsilon"]) * own(key) or not k["lower"] <= truth[key] <= k["upper"] or not k["lower"] <= k["estimate"] <= k["upper"]]
+        kind = "BOUND_WINDOW" if "window_seconds" in spec else "BOUND_LISTS" if a.get("lists") else "BOUND_INGRESS" if "in_if" in json.dumps(spec) else "BOUND"
         expect(kind, not errors and len(listed) == len(a["keys"]), close, "%s (%s): %s", what, a["status"], errors[:2])
     named = {q["name"]: id for id, q in queries.items()}
+    flooded = functools.lru_cache(None)(lambda epoch: count(STANDING["floods"], [x for d in everyone for x in rows(d, epoch - run["origin"])], {})[0])
+    for e in log["notice"]:
+        notice = json.loads(e["data"])
+        true = flooded(notice["epoch"])[address(notice["key"][0]),]
+        expect("NOTICE_TRUE", 1.2 * MORE["early"]["threshold"]["absolute"] <= notice["lower"] <= true, e["at"], "%s, but truly %d", notice, true)
+    if "early" in named:
+        expect("NOTICE_COMES", log["notice"], done, "there was no early notice")
     for (id, epoch), a in final.items():
         close = (epoch + 1) * 5000
         healthy = {d for d in everyone if not touched("switch-%d" % d, close - 17_000, close + 3000)}
         if close < done - 45_000 and (named["plain"], epoch) in final and id in queries:
-            lacking = healthy & devices(final[named["plain"], epoch]["contributors"]) - devices(a["contributors"])
+            lacking = healthy & devices(final[named["plain"], epoch]["contributors"]) - {d for e, d in reports(a) if e == epoch}
             expect("LIST_SWITCHES" if a.get("lists") else "QUERY_SWITCHES", not lacking, close, "%s (%s) epoch %d (%s) never gets healthy switches %s, which an older query has",
                    id, queries[id]["name"], epoch, a["status"], sorted(lacking))
         if id == named["plain"] and close < done - 45_000:
@@ -974,7 +1073,8 @@ def check(directory):
             fresh("METRICS_LATEST", named[name], epoch, c, (c["sent"] - 3200) // 5000 - 1)  # A scrape may be 8 s behind.
             if f and c["at"] < done - 1000:
                 a = answers.get((named[name], epoch, int(f["answer_revision"][0])))
-                scale = {"bytes": 1.6, "packets": 0.2}.get(str(STANDING[name]["measure"]), 1)
+                seconds = STANDING[name].get("window_seconds", 5)
+                scale = {"bytes": 8 / seconds, "packets": 1 / seconds}.get(str(STANDING[name]["measure"]), 1)
                 true = sorted(k["estimate"] * scale for k in a["keys"][:100]) if a else None
                 same = a and len(true) == len(f["key"]) and all(abs(x - y) <= 1e-6 * x for x, y in zip(true, sorted(f["key"])))
                 expect("METRICS", same and f["answer_contributing_switches"] == [len(devices(a["contributors"]))], c["at"], "%s of %d differs from its answer", name, epoch)
@@ -1017,7 +1117,7 @@ def check(directory):
         for id, r in rules.items():
             if r["at"] < c["sent"] and c["at"] < ends[id]:
                 expect("RULE_KEPT", listed.get(id, {}).get("state") == "standing", c["at"], "coordinator %d does not list %s", c["node"], id)
-    incidents, alerts = {}, {}
+    incidents, alerts, starts, current = {}, {}, {}, {}
     for h in log["hook"]:
         if h["path"] == "/hook":
             batch = [(a["id"], a["incident"], a["rule"], a["key"]["dst_ip"], a["state"], a["since_epoch"]) for a in h["body"]["alerts"] if a["kind"] == "key"]
@@ -1025,7 +1125,11 @@ def check(directory):
             batch = []
             for a in h["body"]:
                 ended = a.get("endsAt") and a["endsAt"][:19] <= time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(h["at"] / 1000 + 15))
-                incident = (a["labels"]["rule"], a["labels"]["dst_ip"], a.get("startsAt"))
+                sent = (a["labels"]["rule"], a["labels"]["dst_ip"], a.get("startsAt"))
+                if sent not in starts:  # Alertmanager merges an alert into one with the same labels that still fires.
+                    before = current.get(sent[:2])
+                    starts[sent] = current[sent[:2]] = before if before in incidents and "resolved" not in incidents[before] else sent
+                incident = starts[sent]
                 batch.append(((incident, bool(ended)), incident, *incident[:2], "resolved" if ended else "firing", None))
         for id, incident, rule, key, state, since in batch:
             if id not in alerts:
@@ -1046,7 +1150,8 @@ def check(directory):
             expect("ALERT_RESOLVED", "resolved" in i, at, "%s of %s fired (since epoch %s), and was never resolved, though its rule was removed", i["key"], i["rule"], i["since"])
         if r:
             epochs = shown[r["query"]][i["key"]]
-            expect("ALERT_TRUE", epochs, at, "%s of %s is in no answer", i["key"], i["rule"])
+            noticed = any(flooded(e)[address(i["key"]),] > 250_000 for e in range(at // 5000 - 3, at // 5000 + 1))  # Its switch may have died before the close.
+            expect("ALERT_TRUE", epochs or noticed, at, "%s of %s is in no answer", i["key"], i["rule"])
             over = (max(epochs, default=0) + 1 + r["hold_down_epochs"]) * 5000
             if i.get("resolved", done) < ends[i["rule"]] and i["key"] == STEADY:
                 expect("ALERT_NOT_EARLY", False, i["resolved"], "the steady flood of %s was resolved", i["rule"])
@@ -1067,6 +1172,13 @@ def check(directory):
             expect("ALERT_LIST", (rule, STEADY) in firing and not old, c["at"], "%s lists %s", rule, sorted(k for r, k in firing if r == rule))
     for c in good("end-rules"):
         expect("RULE_ENDS", not c["reply"]["rules"], c["at"], "left: %s", c["reply"]["rules"])
+
+    # Incidents.
+    for c in good("end-incident", 200, 404):
+        expect("INCIDENT_KEPT", c["status"] == 200 and c["reply"]["state"] == "ended", c["at"], "%s: %s %s", c["path"], c["status"], c["reply"].get("state"))
+    for c in good("get-queries")[-1:] if log["done"] else ():
+        left = [q["id"] for q in c["reply"]["queries"] if q["owner"] == "(incidents)" and q["state"] == "standing"]
+        expect("FOLLOW_UPS_END", not left, c["at"], "%s still stand", left)
 
     # The audit log.
     audits = [c["reply"]["entries"] for c in good("end-audit")]
@@ -1104,7 +1216,9 @@ if __name__ == "__main__":
     parser.add_argument("--faults", type=int, help="by default each kind once")
     parser.add_argument("--kinds", help="some of " + ", ".join(KINDS + CUTS + LONG))
     parser.add_argument("--isolate", action="store_true", help="adds cuts; needs root")
+    parser.add_argument("--all-queries", action="store_true", help="adds " + ", ".join(MORE))
     args = parser.parse_args()
+    STANDING.update(MORE if args.all_queries else {})
     if not args.check:
         args.dir = os.path.abspath(args.dir or tempfile.mkdtemp(prefix="promises-"))
         os.makedirs(args.dir, exist_ok=True)

@@ -10,7 +10,7 @@ from promise_recorder import STANDING, Recorder, address, count, devices, entrie
 
 
 class Scenario(Recorder):
-    def exercise(self, _):
+    def open_lab(self):
         cluster = json.load(open(os.path.join(self.lab, "cluster.json")))
         self.token = cluster["token"]
         self.nodes = [p for p in cluster["processes"] if p["role"] == "coordinator"]
@@ -18,6 +18,9 @@ class Scenario(Recorder):
         self.file.flush()
         self.origin = json.loads(open(os.path.join(self.dir, "record.jsonl")).readline())["origin"]
         self.everyone, self.specs, self.failures = frozenset(range(self.args.switches)), {}, 0
+
+    def exercise(self, _):
+        self.open_lab()
         self.put("cust")
         self.put("peers")
         time.sleep(11)
@@ -200,6 +203,7 @@ class Scenario(Recorder):
         print("the lost cluster has version", self.put("cust")["version"])
         lost = max(self.add(name, STANDING[name]) for name in ("ingress", "matched", "one-label"))
         self.wait(lost)
+        cluster = self.answer("plain", lost)[1]["cluster"]
         self.signal(self.nodes, signal.SIGKILL)
         for p in self.nodes:
             shutil.rmtree(p["data_dir"])
@@ -216,6 +220,7 @@ class Scenario(Recorder):
         again = self.settle(None, "POST", "/v1/queries", dict(STANDING["plain"], name="plain"), key="plain")
         self.expect(again[0] == 201 and again[1]["id"] == self.ids["plain"], "an idempotency key of the backup gives its query")
         self.wait(first)
+        self.expect(self.answer("plain", first)[1]["cluster"] != cluster, "later answers name another cluster")
         changed = self.put("cust")
         print("the new cluster has version", changed["version"])
         old_ids = set(self.ids.values())
@@ -300,6 +305,7 @@ class Scenario(Recorder):
                 self.verify(name, later, 1, None if later >= start + 2 else set())
         status, again = self.answer("plain", epoch, 0)
         self.expect(status == 410 or again == published, "an answer that only the lost disks held is the same or gone: %s" % status)
+        self.expect(self.answer("plain", start)[1]["cluster"] != published["cluster"], "later answers name another cluster")
         after = self.streamed(last)
         changed = [id for id in seen if after.get(id, seen[id]) != seen[id]]
         self.expect(seen and after and not changed, "%d of %d stream ids have a new meaning" % (len(changed), len(seen)))
@@ -313,7 +319,14 @@ class Scenario(Recorder):
         self.until(honest[0], "PUT", "/v1/revocations/" + serial)
         start = self.add("ingress", STANDING["ingress"])
         token = self.token
-        self.force(thief)
+        self.found_alone(thief)
+        self.start([thief])
+        for _ in range(300):  # It leads its own cluster, but is never ready, since the switches refuse it.
+            leader = self.until(thief, "GET", "/v1/status").get("leader")
+            if leader:
+                break
+            time.sleep(0.2)
+        self.expect(leader == thief["name"], "the revoked coordinator leads a cluster of its own, so there is something to check")
         self.nodes, self.token = honest, token
         for restarted in honest[:2]:
             self.signal([restarted], signal.SIGTERM)

@@ -1,20 +1,32 @@
 #!/usr/bin/env python3
-"""An hour of churn and faults on real processes. Passes if memory, disk and upstream bytes stay flat, and no answer stalls.
+"""An hour of churn and faults on real processes. Passes if memory, disk, wait and upstream bytes stay flat, and no answer stalls.
 
     lab/promises/soak.py DIR                # from the repository's root; needs about one and a half cores, and jcmd
     lab/promises/soak.py DIR --check        # judges DIR/record.jsonl again
 
-Every second a query is cancelled and a new one offered, and every 10 s a prefix list is replaced, added or removed. In every ten
+Every second a query is cancelled and a new one offered, and every 10 s a prefix list is replaced, added or removed. Queries have windows,
+limits, thresholds by label and early notices. One is edited every 10 s, and an alert rule is replaced every minute. In every ten
 minutes one process of switches is paused for three minutes, another is dead for two, and the leader is paused for 5 s.
 The coordinators are restarted in turn once, early, since a restart hides growth. The heap is measured by a class histogram,
 which collects it first; the histograms are kept in DIR/heap, to show what grew.
 """
-import argparse, collections, http.client, json, os, random, re, signal, statistics, subprocess, sys, threading, time, urllib.parse
+import argparse, collections, http.client, http.server, json, os, random, re, signal, statistics, subprocess, sys, threading, time, urllib.parse
 
 STANDING, CYCLE_S, SAMPLE_S = 40, 600, 100
+HEAVY_BYTES = 1e8  # A few keys of the default workload have this much in an epoch.
 # The last third may exceed the middle third by this share and this amount. Both are plain judgement.
-ALLOWED = {"heap": (0.15, 4e6), "resident": (0.15, 32e6), "disk": (0.25, 8e6), "upstream": (0.25, 0), "threads": (0.15, 4), "files": (0.15, 16)}
+ALLOWED = {"heap": (0.15, 4e6), "resident": (0.15, 32e6), "disk": (0.25, 8e6), "upstream": (0.25, 0), "threads": (0.15, 4), "files": (0.15, 16), "wait ms": (0.25, 50)}
 STALL_S = 10  # Twice the leader's pause. The deadline itself is for `check`, on cores that nothing else uses.
+
+
+class Hook(http.server.BaseHTTPRequestHandler):
+    def do_POST(self):
+        self.server.log("alerts", count=len(json.loads(self.rfile.read(int(self.headers["Content-Length"])))["alerts"]))
+        self.send_response(204)
+        self.end_headers()
+
+    def log_message(self, *_):
+        pass
 
 
 class Soak:
@@ -56,23 +68,36 @@ class Soak:
         key = r.choice((["dst_ip/24"], ["src_ip"], ["dst_ip", "dst_port"], ["device"], ["dst_ip@kept"], ["src_ip@" + self.lists[-1]]))
         where = r.choice(({}, {"dst_port": [[0, r.randrange(443, 65536)]]}, {"src_port": [443, r.randrange(1024, 65536)]},
                           {"dst_ip": ["%d.0.0.0/3" % (32 * r.randrange(7)), "2001:db8:%x::/48" % r.randrange(65536)]}))
-        if r.random() < 0.2:
-            return dict(key=key, filter=where, measure={"distinct": ["src_ip", "dst_ip"]}, threshold={"absolute": r.randrange(5000, 9000)}, epsilon=0.4)
-        return dict(key=key, filter=where, measure=r.choice(("bytes", "packets")), threshold={"share": r.uniform(0.01, 0.03)}, epsilon=0.2)
+        more, kind = r.choice(({}, {}, {"window_seconds": r.choice((15, 30, 300))}, {"limit": 10})), r.random()
+        if kind < 0.2:
+            return dict(key=key, filter=where, measure={"distinct": ["src_ip", "dst_ip"]}, threshold={"absolute": r.randrange(5000, 9000)}, epsilon=0.4, **more)
+        if kind < 0.25:
+            return dict(key=["dst_ip@kept"], filter=where, measure="bytes", threshold={"absolute": HEAVY_BYTES, "by_label": "dst_ip@kept.limit"}, epsilon=0.2)
+        if kind < 0.3:
+            return dict(key=key, filter=where, measure="bytes", threshold={"absolute": HEAVY_BYTES}, epsilon=0.2, early=True)
+        return dict(key=key, filter=where, measure=r.choice(("bytes", "packets")), threshold={"share": r.uniform(0.01, 0.03)}, epsilon=0.2, **more)
 
     def put_list(self, name, r):
         entries = {"%d.0.0.0/8" % a: "c%d" % r.randrange(10**6) for a in range(224)}
         entries.update({"%d.%d.%d.0/24" % (r.randrange(224), r.randrange(256), r.randrange(256)): "d%d" % r.randrange(50) for _ in range(2000)})
-        return self.call("PUT", "/v1/lists/" + name, {"entries": entries})
+        return self.call("PUT", "/v1/lists/" + name, {"entries": entries, "columns": {"limit": {label: HEAVY_BYTES * r.uniform(0.5, 2) for label in entries.values()}}})
 
     def churn(self):
         r, standing, step = random.Random(self.args.seed), collections.deque(), 0
+        floods = dict(key=["dst_ip/24"], measure="bytes", threshold={"absolute": HEAVY_BYTES}, epsilon=0.2)
+        edited, rule = self.call("POST", "/v1/queries", floods)["id"], None
         while not self.stop.wait(1):
             step += 1
             if len(standing) >= STANDING:
                 self.call("DELETE", "/v1/queries/" + standing.popleft())
             saved = self.call("POST", "/v1/queries", self.query(r))
             standing.extend([saved["id"]] if saved else [])
+            if step % 10 == 5:
+                self.call("PATCH", "/v1/queries/" + edited, {"threshold": {"absolute": HEAVY_BYTES * r.uniform(0.5, 2)}})
+            if step % 60 == 1:
+                if rule:
+                    self.call("DELETE", "/v1/alerts/rules/" + rule["id"])
+                rule = self.call("POST", "/v1/alerts/rules", dict(query=edited, destination="hook", on_keys=True, on_degraded=True, for_epochs=1, hold_down_epochs=2))
             if step % 30 == 0:
                 self.put_list("kept", r)
             elif step % 30 == 10 and self.put_list("list-%d" % step, r):
@@ -166,6 +191,12 @@ class Soak:
             self.coordinators = [n for n in self.nodes if "api" in n]
             self.put_list("kept", random.Random(0))
             self.log("steady", query=self.call("POST", "/v1/queries", dict(key=["dst_ip@kept"], measure="bytes", threshold={"share": 0.01}, epsilon=0.2))["id"])
+            for measure, threshold in (("bytes", {"share": 0.01}), ({"distinct": ["src_ip"]}, {"absolute": 20_000})):
+                self.log("steady", query=self.call("POST", "/v1/queries", dict(key=["dst_ip/24"], measure=measure, threshold=threshold, epsilon=0.4, window_seconds=300))["id"])
+            hook = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Hook)
+            hook.log = self.log
+            threading.Thread(target=hook.serve_forever, daemon=True).start()
+            self.call("PUT", "/v1/alerts/destinations/hook", dict(kind="webhook", url="http://%s:%d/" % hook.server_address))
             threads = [threading.Thread(target=work, daemon=True) for work in (self.churn, self.follow, self.sample, self.faults)]
             for thread in threads:
                 thread.start()
@@ -199,19 +230,23 @@ def check(directory):
         if last and last.get("received") and sample.get("received"):
             upstream[sample["at"] // SAMPLE_S * SAMPLE_S] += (sample["received"] - last["received"]) / (sample["at"] - last["at"])
     series["all switches", "upstream"] = list(upstream.items())
+    slowest = {a["epoch"]: (a["at"], 1000 * a["wait"]) for a in sorted(answers, key=lambda a: a["wait"])}
+    series["an epoch", "wait ms"] = list(slowest.values())
     print("%-14s %-9s %14s %14s %14s" % ("medians", "", "first third", "middle third", "last third"))
     for (name, what), points in sorted(series.items()):
         thirds = [statistics.median([v for at, v in points if i <= 3 * at / end["at"] < i + 1] or [float("nan")]) for i in range(3)]
         print("%-14s %-9s" % (name, what), *["%14s" % format(v, ",.0f") for v in thirds])
         if not thirds[2] <= thirds[1] * (1 + ALLOWED[what][0]) + ALLOWED[what][1]:
             broken.append("%s: %s is not flat" % (name, what))
-    waits, steady = sorted(a["wait"] for a in answers), sorted(a["epoch"] for a in answers if a["query"] == record["steady"][0]["query"])
+    waits = sorted(a["wait"] for a in answers)
     print("calls", dict(collections.Counter("%s %d" % (c["what"], c["status"]) for c in record["call"])))
     print("answers", dict(collections.Counter(a["status"] for a in answers)), "wait: p50 %.2f s, p99 %.2f s, max %.2f s;" % (
-        waits[len(waits) // 2], waits[len(waits) * 99 // 100], waits[-1]), "%d of %d epochs had one after 3 s" % (len({a["epoch"] for a in answers if a["wait"] > 3}), len(steady)))
-    print("faults", len(record["fault"]), "load %.0f to %.0f" % (min(s["load"] for s in record["sample"]), max(s["load"] for s in record["sample"])))
+        waits[len(waits) // 2], waits[len(waits) * 99 // 100], waits[-1]), "%d of %d epochs had one after 3 s" % (len({a["epoch"] for a in answers if a["wait"] > 3}), len(slowest)))
+    print("alerts", sum(a["count"] for a in record["alerts"]), "faults", len(record["fault"]), "load %.0f to %.0f" % (min(s["load"] for s in record["sample"]), max(s["load"] for s in record["sample"])))
     broken += ["an answer waited for %.1f s" % waits[-1]] * (waits[-1] > STALL_S)
-    broken += ["the steady query lacks an epoch"] * (steady != list(range(steady[0], steady[-1] + 1)) or len(steady) < end["at"] // 5 - 4)
+    for query in [entry["query"] for entry in record["steady"]]:
+        steady = sorted(a["epoch"] for a in answers if a["query"] == query)
+        broken += ["the steady query %s lacks an epoch" % query] * (steady != list(range(steady[0], steady[-1] + 1)) or len(steady) < end["at"] // 5 - 4)
     print(*["BROKEN " + b for b in broken], "FAILED" if broken else "PASSED", sep="\n")
     return 1 if broken else 0
 

@@ -15,16 +15,29 @@
       <outputDirectory></outputDirectory>
       <excludes>
         <exclude>bin/**</exclude>
+        <exclude>debian/**</exclude>
+        <exclude>print-version</exclude>
       </excludes>
     </fileSet>
     <fileSet>
       <directory>..</directory>
       <outputDirectory></outputDirectory>
       <includes>
-        <include>README.md</include>
-        <include>SECURITY.md</include>
+        <include>*.md</include>
         <include>docs/**</include>
+        <!-- What those link to. -->
+        <include>journal/**</include>
+        <include>deploy/gobgp/*</include>
+        <include>deploy/grafana/*</include>
+        <include>deploy/systemd/*</include>
+        <include>lab/promises/PROMISES.md</include>
+        <include>language/src/main/antlr4/**</include>
+        <include>wire/src/main/protobuf/*</include>
       </includes>
+    </fileSet>
+    <fileSet>
+      <directory>target/lib</directory>
+      <outputDirectory>lib</outputDirectory>
     </fileSet>
     <fileSet>
       <directory>target/licences</directory>

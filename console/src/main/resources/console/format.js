@@ -30,13 +30,24 @@ export const bitRate = (bytesAnEpoch) => scaled((8000 * bytesAnEpoch) / EPOCH_MS
 export const packetRate = (packetsAnEpoch) => scaled((1000 * packetsAnEpoch) / EPOCH_MS, 'pps');
 
 /**
- * How to show a measure's values. `amount` shows an epoch's value: as a rate, unless it is a distinct count.
- * That rate is `factor` times the value.
+ * How to show a query's values. `amount` shows one: as a rate over the whole window, unless it is a distinct count.
+ * That rate is `factor` times the value, and `span` is the window's length.
  */
-export function unitsOf(measure) {
-  if (measure === 'bytes') return { name: 'bytes', amount: bitRate, factor: 8000 / EPOCH_MS };
-  if (measure === 'packets') return { name: 'packets', amount: packetRate, factor: 1000 / EPOCH_MS };
-  return { name: `distinct ${measure.distinct.join(', ')}`, amount: (value) => (value < 1e5 ? whole(value) : scaled(value)), factor: 1 };
+export function unitsOf({ measure, window_seconds: seconds = EPOCH_MS / 1000 }) {
+  const span = seconds % 60 ? `${seconds} s` : `${seconds / 60} min`;
+  const rate = (factor, unit) => ({ name: measure, amount: (value) => scaled(factor * value, unit), factor, span });
+  if (measure === 'bytes') return rate(8 / seconds, 'bps');
+  if (measure === 'packets') return rate(1 / seconds, 'pps');
+  return { name: `distinct ${measure.distinct.join(', ')}`, amount: (value) => (value < 1e5 ? whole(value) : scaled(value)), factor: 1, span };
+}
+
+/** A listed key states its own threshold only if that is by label. */
+export const thresholdOf = (listed, answer) => listed.threshold ?? answer.threshold;
+
+/** In words: the most that a key can have if the answer does not list it. */
+export function unlistedAtMost(answer, query, units) {
+  if (query.threshold.by_label) return `${percent(1 + answer.epsilon)} of its own threshold`;
+  return units.amount(answer.unlisted_upper ?? (1 + answer.epsilon) * answer.threshold);
 }
 
 export const clock = (ms) => CLOCK.format(ms);
@@ -62,7 +73,7 @@ export function someIds(list, most = 12) {
   return ranges.slice(0, most).join(', ') + (rest ? ` and ${whole(rest)} more` : '');
 }
 
-export const titleOf = (saved) => saved.name || saved.id;
+export const titleOf = (saved) => saved.name?.trim() || saved.id;
 
 /** A key as the API's `key` parameter takes it: with commas, or as JSON if a label would not survive that. */
 export const keyText = (key) => (key.some((part) => typeof part === 'string' && /^\d+$|[,"[]/.test(part)) ? JSON.stringify(key) : key.join(','));
@@ -80,7 +91,8 @@ export const switchNames = new Map();
 
 function partLabel(part, field) {
   if (field === 'device') return switchNames.get(Number(part)) ?? `switch ${part}`;
-  if (field === 'in_if') return `interface ${part}`;
+  if (field === 'in_if' || field === 'out_if') return `interface ${part}`;
+  if (field === 'src_as' || field === 'dst_as') return `AS${part}`;
   return (field === 'proto' && PROTOCOLS.get(String(part))) || part;
 }
 

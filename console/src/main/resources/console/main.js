@@ -8,6 +8,7 @@ import { ClusterPage } from './pages/cluster.js';
 import { ComposePage, EditPage } from './pages/compose/page.js';
 import { FleetPage } from './pages/fleet/page.js';
 import { FollowUpPage } from './pages/follow-up.js';
+import { IncidentsPage } from './pages/incident/page.js';
 import { QueriesPage } from './pages/queries.js';
 import { QueryPage } from './pages/query/page.js';
 import { SignInPage } from './pages/sign-in.js';
@@ -18,13 +19,13 @@ import { toggleTheme } from './theme.js';
 import { html, render, useEffect, useErrorBoundary, useLayoutEffect, useRef, useState } from './view.js';
 
 const PAGES = new Map(
-  Object.entries({ '': QueriesPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, access: AccessPage }),
+  Object.entries({ '': QueriesPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, incidents: IncidentsPage, access: AccessPage }),
 );
 
 function Page({ state, path, params }) {
   // A page that breaks must say so: otherwise its last picture would stay, and look live.
   const [error] = useErrorBoundary((thrown) => console.error(thrown));
-  const Chosen = PAGES.get(path[0]);
+  const Chosen = path[0] === 'queries' && !path[1] ? QueriesPage : PAGES.get(path[0]);
   if (error) return html`<${Notice} tone="bad" title="This page failed">${error.message}<//>`;
   if (!Chosen) return html`<${Empty} title="There is no such page"><a href="#/">See the queries</a><//>`;
   if (state.queries || (Chosen === ClusterPage && state.status)) return html`<${Chosen} ...${state} id=${path[1]} params=${params} />`;
@@ -52,6 +53,7 @@ function SignedIn() {
     f: () => go('fleet'),
     c: () => go('cluster'),
     a: () => go('alerts'),
+    i: () => go('incidents'),
     t: toggleTheme,
     j: () => stepRow(1),
     k: () => stepRow(-1),

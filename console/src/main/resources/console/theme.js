@@ -20,3 +20,6 @@ export const colour = (name) => getComputedStyle(document.documentElement).getPr
 
 system.addEventListener('change', apply);
 apply();
+
+/** The look of a plot's axis in the present theme. */
+export const plotAxis = () => ({ stroke: colour('muted'), font: '11px Inter, sans-serif', ticks: { show: false }, grid: { stroke: colour('line'), width: 1 } });

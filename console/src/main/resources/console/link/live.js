@@ -50,6 +50,7 @@ function change(changes) {
 export function digest(answer, earlier) {
   return Object.assign(answer, {
     missingCount: countIds(answer.missing),
+    gapCount: Object.keys(answer.gaps ?? {}).length,
     delayMs: answer.published_at_ms - closeOf(answer.epoch),
     late: answer.late || earlier?.late,
   });
@@ -61,7 +62,7 @@ export function digest(answer, earlier) {
  */
 export function currentOf(recent) {
   const newestFirst = recent.filter((answer) => answer.epoch > recent.at(-1).epoch - REVISED_EPOCHS).reverse();
-  const whole = newestFirst.findIndex((answer) => !answer.missingCount);
+  const whole = newestFirst.findIndex((answer) => !answer.missingCount && !answer.gaps?.[answer.epoch]);
   const candidates = whole < 0 ? newestFirst : newestFirst.slice(0, whole + 1);
   const leastAgeMs = Math.max(0, ...candidates.map((answer) => (answer.revision ? answer.delayMs + REVISION_JITTER_MS : 0)));
   return candidates.find((answer) => !leastAgeMs || nowMs() - closeOf(answer.epoch) >= leastAgeMs) ?? candidates.at(-1);

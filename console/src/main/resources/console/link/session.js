@@ -9,13 +9,13 @@ signedOut.onmessage = ({ data: tokens }) => session.get().token && tokens.includ
 
 /** A remembered token is kept in one place only, so that no sleeping tab has it after a sign-out. */
 export function signIn(token, remember) {
-  sessionStorage.removeItem('token');
+  sessionStorage.clear();
   (remember ? localStorage : sessionStorage).setItem('token', token);
   session.set({ token });
 }
 
 function forget(reason) {
-  sessionStorage.removeItem('token');
+  sessionStorage.clear();
   session.set({ token: null, reason });
 }
 

@@ -28,7 +28,7 @@ function Token({ token, me, nowMs, onDone }) {
   const state = token.revoked_at_ms ? 'revoked' : token.expires_at_ms <= nowMs ? 'expired' : token.suspended ? 'suspended' : 'valid';
   return html`
     <tr>
-      <td><b>${token.owner}</b> ${token.id === me.id && html`<small>this one</small>`}</td>
+      <td><b>${token.owner}</b> ${token.person} ${token.id === me.id && html`<small>this one</small>`}</td>
       <td class="mono muted">${token.id}</td>
       <td>${token.role}</td>
       <td><${Badge} tone=${state === 'valid' ? 'good' : 'plain'}>${state}<//></td>
@@ -52,14 +52,20 @@ function Access({ me, status }) {
   const [issued, setIssued] = useState(null);
   const [search, setSearch] = useState('');
   const reload = () => (tokens.reload(), audit.reload());
-  const found = (items) => items?.filter((item) => Object.values(item).join(' ').toLowerCase().includes(search.toLowerCase()));
+  const owners = new Map(tokens.data?.tokens.map((token) => [token.id, token.owner]));
+  const found = (items) => items?.filter((item) => [...Object.values(item), words(item.action ?? ''), owners.get(item.subject)].join(' ').toLowerCase().includes(search.toLowerCase()));
   return html`
     <div class="row">
       <h1 class="grow">Access</h1>
       <input type="search" aria-label="Search" placeholder="Search tokens and the log" value=${search} onInput=${(event) => setSearch(event.target.value)} />
     </div>
     <${Failure} error=${tokens.error ?? audit.error} />
-    ${issued && html`<${Notice} tone="good" title="The token of ${issued.owner}"><code class="secret">${issued.token}</code> Copy it now: it is shown this once.<//>`}
+    ${issued && html`
+      <${Notice} tone="good" title="The token of ${issued.owner}">
+        <code class="secret">${issued.token}</code> Copy it now: it is shown this once.${' '}
+        ${isSecureContext && html`<button class="small" onClick=${() => navigator.clipboard.writeText(issued.token)}>Copy</button>`}
+      <//>
+    `}
     <${Card} title="Tokens" aside=${html`<${IssueToken} onIssued=${(token) => (setIssued(token), reload())} />`} flush>
       <div class="scrolled">
         <${Table} name="tokens" columns=${['Owner', 'Id', 'Role', 'State', 'Quota', 'Issued', 'Expires', '']}>
@@ -72,7 +78,7 @@ function Access({ me, status }) {
         <${Table} name="audit" columns=${['Time', 'Owner', 'From', 'Action', 'Subject', 'Outcome']}>
           ${found(audit.data?.entries)?.reverse().map((entry) => html`
             <tr key=${entry.sequence}>
-              <td>${dateTime(entry.time_ms)}</td><td>${entry.owner}</td><td class="mono muted">${entry.address}</td>
+              <td>${dateTime(entry.time_ms)}</td><td>${entry.owner} ${entry.person && html`<small>${entry.person}</small>`}</td><td class="mono muted">${entry.address}</td>
               <td>${words(entry.action)}</td><td>${entry.subject}</td><td>${words(entry.outcome)}</td>
             </tr>
           `)}

@@ -82,7 +82,7 @@ const keyOf = (alert, { key: fields }) => keyText(Object.values(alert.key).map((
 function FiringAlert({ alert, me, queries }) {
   const saved = queries.get(alert.query);
   const key = alert.key && saved && keyOf(alert, saved.query);
-  const units = saved && unitsOf(saved.query.measure);
+  const units = saved && unitsOf(saved.query);
   return html`
     <tr>
       <td colspan=${key ? 1 : 3}>
@@ -94,6 +94,7 @@ function FiringAlert({ alert, me, queries }) {
       `}
       <td>
         <a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small>${' '}
+        ${alert.holding_down && html`<${Badge}>no longer listed<//>`}
         ${alert.undelivered && html`<${Badge} tone="bad">undelivered<//>`}
         ${alert.no_route && html`<${Badge} tone="warn">no route<//> <small>${alert.no_route}</small>`}
       </td>
@@ -106,16 +107,21 @@ function FiringAlert({ alert, me, queries }) {
 /** The furthest above its threshold comes first, so that keys which hover there cannot bury a flood. */
 function Firing({ alerts, me, queries }) {
   const [most, setMost] = useState(FIRING_ROWS);
-  const excess = (alert) => (alert.key ? alert.estimate / alert.threshold : Number.MAX_VALUE);
-  const sorted = [...alerts].sort((a, b) => excess(b) - excess(a) || b.since_epoch - a.since_epoch);
+  const excess = (alert) => (alert.holding_down ? 0 : alert.key ? alert.estimate / alert.threshold : Number.MAX_VALUE);
+  const [search, setSearch] = useState('');
+  const tools = html`
+    figures are up to a minute old
+    <input type="search" aria-label="Search alerts" placeholder="Search" value=${search} onInput=${(event) => setSearch(event.target.value)} />
+  `;
+  const sorted = alerts.filter((alert) => alert.summary.toLowerCase().includes(search.trim().toLowerCase())).sort((a, b) => excess(b) - excess(a) || b.since_epoch - a.since_epoch);
   return html`
-    <${Card} title=${alerts.length ? `${whole(alerts.length)} firing` : 'Firing'} aside=${alerts.length > 0 && 'figures are up to a minute old'} flush>
+    <${Card} title=${alerts.length ? `${whole(alerts.length)} firing` : 'Firing'} aside=${alerts.length > 0 && tools} flush>
       ${alerts.length ? html`
         <${Table} name="firing" columns=${['Key', 'Estimate>', 'Threshold>', 'Query', 'Since', '']}>
           ${sorted.slice(0, most).map((alert) => html`<${FiringAlert} key=${alert.incident} alert=${alert} me=${me} queries=${queries} />`)}
         <//>
       ` : html`<${Empty} title="Nothing is firing" />`}
-      ${alerts.length > most && html`<footer><button class="small" onClick=${() => setMost(5 * most)}>Show more</button></footer>`}
+      ${sorted.length > most && html`<footer><button class="small" onClick=${() => setMost(5 * most)}>Show more</button></footer>`}
     <//>
   `;
 }

@@ -5,11 +5,11 @@ import { isKeyOf } from '../key-check.js';
 import { newIdempotencyKey, request } from '../link/api.js';
 import { useChange, useRead } from '../link/hooks.js';
 import { currentOf, digest, noteQuery } from '../link/live.js';
-import { Card, Empty, Failure, Meter, Table, mayChange } from '../parts/basics.js';
+import { Badge, Card, Empty, Failure, Meter, Table, mayChange } from '../parts/basics.js';
 import { AnswerBadges } from '../parts/condition.js';
 import { QueryText } from '../parts/query-text.js';
 import { go, href } from '../route.js';
-import { html, observable, useMemo } from '../view.js';
+import { html, observable, useEffect, useMemo, useRef } from '../view.js';
 
 const ROWS = 8;
 const NOTHING = [];
@@ -31,11 +31,12 @@ function filterOf({ key: fields, filter }, parts) {
 /** Reflection has one source port and a SYN flood one destination port, so each port gets its own query. */
 function followUpsOf(parent, key) {
   const has = (address) => parent.query.key.some((field) => field.startsWith(address));
-  const otherEnd = has('src_ip') && !has('dst_ip') ? ['by destination', ['dst_ip/24']] : ['by source', ['src_ip/24']];
+  const [end, address] = has('src_ip') && !has('dst_ip') ? ['destination', 'dst_ip'] : ['source', 'src_ip'];
   return [
     ['by protocol and source port', ['proto', 'src_port']],
     ['by protocol and destination port', ['proto', 'dst_port']],
-    otherEnd,
+    [`by ${end}`, [`${address}/24`]],
+    [`by ${end} network`, [`${address}/16`]],
     ['where it enters', ['device', 'in_if']],
   ].map(([title, fields]) => ({
     title,
@@ -50,7 +51,12 @@ function followUpsOf(parent, key) {
   }));
 }
 
-const standingAs = (queries, name) => [...queries.values()].find((saved) => saved.state === 'standing' && saved.name === name);
+/** Oldest first. */
+const allStandingAs = (queries, name) =>
+  [...queries.values()].filter((saved) => saved.state === 'standing' && saved.name === name).sort((a, b) => a.id.localeCompare(b.id, 'en', { numeric: true }));
+const standingAs = (queries, name) => allStandingAs(queries, name)[0];
+const cancel = async (saved) => noteQuery({ ...saved, ...(await request('DELETE', `/v1/queries/${saved.id}`)), state: 'cancelled' });
+const totalOf = (answer) => answer?.traffic?.total ?? answer?.total ?? 0;
 const save = (body) => request('POST', '/v1/queries', { body, headers: { 'Idempotency-Key': newIdempotencyKey() } });
 
 /** In an attack a coarser answer is better than none, so a refusal's offer is taken. The card shows what was saved. */
@@ -97,11 +103,15 @@ export function FollowUpButton({ parent, keyText: key, me, queries }) {
 
 function Breakdown({ saved, recent }) {
   const current = currentOf(recent);
-  const { data, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
+  const { data: newest, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
+  // When a flood pauses, its last answer says more than the quiet that follows.
+  const kept = useRef();
+  if (4 * totalOf(newest) >= totalOf(kept.current)) kept.current = newest;
+  const data = kept.current;
   const answer = useMemo(() => data && digest(data), [data]);
   if (!answer) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Waiting for its first answer">Its first epoch closes at ${epochTime(saved.first_epoch)}.<//>`;
-  const units = unitsOf(saved.query.measure);
-  const total = data.traffic?.total ?? answer.total;
+  const units = unitsOf(saved.query);
+  const total = totalOf(data);
   const share = (listed) => Math.min(1, listed.estimate / total);
   const { threshold } = saved.query;
   return html`
@@ -122,7 +132,7 @@ function Breakdown({ saved, recent }) {
       <//>
     `}
     <footer class="row">
-      <div class="badges"><${AnswerBadges} answer=${answer} /></div>
+      <div class="badges"><${AnswerBadges} answer=${answer} />${data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}</div>
       <small class="grow">at ${epochTime(answer.epoch)}${total > 0 && `, of ${units.amount(total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
     </footer>
     <footer><${QueryText} text=${saved.text} /></footer>
@@ -133,18 +143,22 @@ export function FollowUpPage({ id, me, queries, recent, params: { key } }) {
   const tried = attempts.use();
   const change = useChange();
   const parent = queries.get(id);
-  if (!parent || !key || !isKeyOf(key, parent.query.key)) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
-  const cards = followUpsOf(parent, key).map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
-  const own = cards.map(({ saved }) => saved).filter((saved) => saved && mayChange(me, saved.owner));
-  const cancel = async (saved) => noteQuery({ ...saved, ...(await request('DELETE', `/v1/queries/${saved.id}`)), state: 'cancelled' });
+  const followUps = parent && key && isKeyOf(key, parent.query.key) ? followUpsOf(parent, key) : [];
+  const standing = followUps.map(({ query }) => allStandingAs(queries, query.name));
+  // Two operators may click at once. Whoever came second takes theirs back.
+  const doubles = standing.flatMap((same) => same.slice(1)).filter((saved) => saved.owner === me.owner && tried.has(saved.name));
+  useEffect(() => void (doubles.length && Promise.allSettled(doubles.map(cancel))), [doubles.map(({ id }) => id).join()]);
+  if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
+  const cards = followUps.map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
+  const own = standing.flat().filter((saved) => mayChange(me, saved.owner));
   return html`
     <div class="row">
       <h1><bdi>${keyLabel(key, parent.query.key)}</bdi></h1>
-      <small class="grow">listed in <a href=${href(`queries/${id}`, { key })}>${titleOf(parent)}</a>. These follow-ups are standing queries: cancel them when you are done.</small>
+      <small class="grow">listed in <a href=${href(`queries/${id}`, { key })}>${titleOf(parent)}</a>. These follow-ups are standing queries: cancel them when you are done. An alert's <a href="#/incidents">incident</a> needs none.</small>
       ${me.role !== 'viewer' && cards.some(({ saved, attempt }) => !saved && attempt !== 'saving') && html`
         <button class="primary" onClick=${() => submitMissing(parent, key, queries)}>Submit the follow-ups</button>
       `}
-      ${own.length > 0 && html`<button disabled=${change.busy} onClick=${() => change.run(() => Promise.all(own.map(cancel)))}>Cancel the follow-ups</button>`}
+      ${me.role !== 'viewer' && html`<button disabled=${change.busy || !own.length} onClick=${() => change.run(() => Promise.all(own.map(cancel)))}>Cancel the follow-ups</button>`}
     </div>
     <${Failure} error=${change.error} />
     <div class="columns even follow-ups">

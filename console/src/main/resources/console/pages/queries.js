@@ -1,5 +1,5 @@
 // Every query with its newest answer, and those that need a look counted above them.
-import { epochTime, keyLabel, keyText, scaled, titleOf, unitsOf, whole } from '../format.js';
+import { epochTime, keyLabel, keyText, scaled, thresholdOf, titleOf, unitsOf, whole } from '../format.js';
 import { RECENT_EPOCHS, currentOf, dueEpoch } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf, partOfEnvelope } from '../parts/condition.js';
@@ -21,7 +21,7 @@ const VIEWS = {
   cancelled: { label: 'Cancelled', holds: () => true },
 };
 
-const excess = ({ answer }) => (answer?.keys[0] ? answer.keys[0].estimate / answer.threshold : 0);
+const excess = ({ answer }) => (answer?.keys[0] ? answer.keys[0].estimate / thresholdOf(answer.keys[0], answer) : 0);
 const trouble = ({ overdue, answer }) => (overdue ? 100 : !answer ? 0 : (answer.status === 'ok' ? 0 : 10) + flawsOf(answer).length);
 
 /** Sorting is stable, and rows start newest first. */
@@ -40,7 +40,8 @@ function rowOf(saved, catchingUp, recent = NOTHING) {
 }
 
 function matches({ saved, answer }, search) {
-  const text = `${saved.id} ${saved.owner} ${saved.text} ${answer?.keys[0]?.key ?? ''}`.toLowerCase();
+  const largest = answer?.keys[0]?.key;
+  const text = `${saved.id} ${saved.owner} ${saved.name ?? ''} ${saved.text} ${largest ?? ''} ${largest ? keyLabel(keyText(largest), saved.query.key) : ''}`.toLowerCase();
   return search.every((word) => text.includes(word));
 }
 
@@ -80,7 +81,7 @@ class Row extends Component {
         <td class="number">${answer && whole(answer.key_count)}</td>
         <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}</td>
         <td class="number">
-          ${top && html`${unitsOf(saved.query.measure).amount(top.estimate)}<br /><small>${scaled(top.estimate / answer.threshold)}× threshold</small>`}
+          ${top && html`${unitsOf(saved.query).amount(top.estimate)}<br /><small>${scaled(top.estimate / thresholdOf(top, answer))}× threshold</small>`}
         </td>
       </tr>
     `;

@@ -1,6 +1,16 @@
 import { signIn } from '../link/session.js';
+import { beginSignOn, isOffered } from '../link/sign-on.js';
 import { Field, Notice } from '../parts/basics.js';
-import { html } from '../view.js';
+import { html, useEffect, useState } from '../view.js';
+
+function SignOn() {
+  const [offered, setOffered] = useState(false);
+  useEffect(() => void isOffered().then(setOffered), []);
+  return offered && html`
+    <${Field} label="Or sign on for a team" hint="Name it only if you are in several."><input name="team" autocomplete="off" /><//>
+    <button type="button" onClick=${(event) => beginSignOn(event.target.form.elements.team.value.trim())}>Use your organisation's account</button>
+  `;
+}
 
 export function SignInPage({ reason }) {
   const submit = (event) => {
@@ -12,12 +22,13 @@ export function SignInPage({ reason }) {
     <main class="sign-in">
       <form class="card padded stack" onSubmit=${submit}>
         <h1 class="brand"><img src="icon.svg" alt="" width="32" height="32" />Highwater</h1>
-        ${reason && html`<${Notice} tone="bad" title="Signed out">${reason}<//>`}
+        ${reason && html`<${Notice} tone="bad" title="Not signed in">${reason}<//>`}
         <${Field} label="Your token" hint="An administrator can issue you one.">
           <input name="token" type="password" required autofocus pattern="\\s*[!-~]+\\s*" autocomplete="current-password" />
         <//>
         <label class="row"><input name="remember" type="checkbox" />Remember it in this browser</label>
         <button class="primary">Sign in</button>
+        <${SignOn} />
       </form>
     </main>
   `;

@@ -11,6 +11,7 @@ const NAMES = {
   merge: 'Merging',
   answer_keys: 'Listed keys',
   plan_entries: 'Plan entries',
+  window_memory: 'Memory for windows',
   processor: 'Processor',
 };
 

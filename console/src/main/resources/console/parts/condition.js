@@ -8,6 +8,7 @@ const FLAWS = [
   { name: 'no-data', tone: 'bad', label: () => 'no data', holds: (answer) => answer.status === 'no_data' },
   { name: 'degraded', tone: 'bad', label: () => 'degraded', holds: (answer) => answer.status === 'degraded' },
   { name: 'missing', tone: 'warn', label: (answer) => `${whole(answer.missingCount)} missing`, holds: (answer) => answer.missingCount > 0 },
+  { name: 'missing', tone: 'warn', label: () => 'gaps', holds: (answer) => answer.gapCount > 0 },
   { name: 'late', tone: 'warn', label: () => 'late', holds: (answer) => answer.late },
   { name: 'revised', tone: 'revised', label: () => 'revised', holds: (answer) => answer.revision > 0 },
 ];

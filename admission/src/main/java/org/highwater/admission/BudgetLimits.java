@@ -2,6 +2,7 @@ package org.highwater.admission;
 
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.frame.PairPacker;
@@ -12,7 +13,15 @@ public record BudgetLimits(
     long reportsWithinDeadline,
     int coordinators,
     int switches,
-    long keysOnDisk) {
+    long keysOnDisk,
+    boolean keepsRoomForFollowUps) {
+
+  /**
+   * Of each budget, this part is kept for the follow-up queries of incidents. Those of one incident
+   * take about 2,100 counters, which is 3.6% (journal/incidents.md).
+   */
+  private static final double FOLLOW_UP_PART = 0.05;
+
   /**
    * Of each budget, this part is kept for cheap queries. It is room for about 130 of the mix's sums
    * on a busy uplink.
@@ -64,6 +73,7 @@ public record BudgetLimits(
       case ANSWER_KEYS -> Math.max(1, Math.min(ANSWER_KEYS, keysOnDisk));
       case PLAN_ENTRIES -> PLAN_ENTRIES;
       case PROCESSOR -> PROCESSOR_MICROS;
+      case WINDOW_MEMORY -> WindowMemory.limitBytes(keysOnDisk);
       case ACCURACY -> 0;
     };
   }
@@ -71,6 +81,11 @@ public record BudgetLimits(
   /** The last of a budget, which only cheap queries may take. */
   public double reserve(Budget budget) {
     return RESERVE_PART * of(budget);
+  }
+
+  /** What no other query may take. */
+  public double keptForFollowUps(Budget budget) {
+    return keepsRoomForFollowUps ? FOLLOW_UP_PART * of(budget) : 0;
   }
 
   /**

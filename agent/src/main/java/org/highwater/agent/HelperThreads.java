@@ -13,9 +13,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.sample.BatchSampler;
-import org.highwater.agent.sample.SampledBatch;
-import org.highwater.agent.sample.SamplingRules;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
@@ -23,10 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Divides a fast link's packets among threads. Each helper reads a batch ahead of the switch, and
- * {@linkplain BatchSampler selects} from it, which is the work that every packet needs. The
- * switch's thread counts what was selected, so there is one set of counters and it needs no lock.
- * That thread selects too when it would have to wait. Batches stay in order, and none is counted
- * before its time.
+ * prepares it: it classifies and samples the packets, and looks their keys up. The switch's thread
+ * only adds to the counters, so there is one set of them and it needs no lock. That thread selects
+ * too when it would have to wait. Batches stay in order, and none is counted before its time.
  *
  * <p>The batches are a fixed input buffer. What is selected from them depends on the traffic, so
  * the selections that wait for the switch must fit the counters that it has set aside. A thread
@@ -35,20 +33,34 @@ import org.jspecify.annotations.Nullable;
  * <p>Whoever holds the lock may use the source. Everything else is for the switch's thread.
  */
 final class HelperThreads {
-  /** A third of a millisecond of a full link. */
-  private static final int SLOTS = 16;
+  /** With four threads, that is a third of a millisecond of a full link. */
+  private static final int SLOTS_A_THREAD = 4;
 
   /**
    * So few slots empty faster than a thread wakes, so a helper waits this long before it sleeps.
    */
   private static final long PATIENCE_NS = 200_000;
 
+  /** The work on a batch that any thread may do. */
+  interface Preparer {
+    void prepare(RecordBatch batch, BatchSampler sampler, PreparedBatch into);
+  }
+
   /** One batch on its way. */
   static final class Slot {
     final RecordBatch batch = new RecordBatch();
 
     /** Null in the slot that the switch reads into by itself. */
-    final @Nullable SampledBatch selection;
+    final @Nullable PreparedBatch prepared;
+
+    /**
+     * At least how much later than the first any record is; negative if one is earlier, or no
+     * helper read it.
+     */
+    long spreadMs = -1;
+
+    /** Its place in the order of batches. */
+    private long sequence = -1;
 
     private @Nullable Throwable failure;
     private volatile boolean ready;
@@ -58,18 +70,26 @@ final class HelperThreads {
 
     private int counters;
 
-    private Slot(@Nullable SampledBatch selection) {
-      this.selection = selection;
+    private Slot(@Nullable PreparedBatch prepared) {
+      this.prepared = prepared;
+    }
+
+    /** It has no branch on a record, so the compiler vectorizes it. */
+    private void findSpread() {
+      long[] timesMs = batch.timeMs;
+      long firstMs = timesMs[0];
+      long bits = 0;
+      for (int row = 0, size = batch.size; row < size; row++) {
+        bits |= timesMs[row] - firstMs;
+      }
+      spreadMs = bits;
     }
   }
 
   /** What one thread needs to fill slots. */
   private final class Filler {
-    /**
-     * Writing to memory that other cores have read can take longer than decoding. So the source
-     * writes here, and the slot is written once the lock has been given up.
-     */
-    private final RecordBatch batch = new RecordBatch();
+    /** Its own, so that what the switch does not read of them stays in this core's cache. */
+    private final Slot[] slots = new Slot[SLOTS_A_THREAD];
 
     private final BatchSampler sampler;
 
@@ -80,27 +100,38 @@ final class HelperThreads {
 
     Filler(SplittableRandom random) {
       sampler = new BatchSampler(random);
+      Arrays.setAll(slots, unused -> new Slot(new PreparedBatch()));
     }
 
     /** False if there is no room or nothing to read, or another thread is reading. */
     boolean fill() {
-      Slot slot = putDown() ? tryToRead(batch) : null;
-      if (slot == null) {
+      Slot slot = putDown() ? freeSlot() : null;
+      if (slot == null || !tryToRead(slot)) {
         return false;
       }
       try {
-        sampler.select(batch, 0, batch.size, rules.get(), requireNonNull(slot.selection));
+        preparer.prepare(slot.batch, sampler, requireNonNull(slot.prepared));
       } catch (RuntimeException | Error e) {
         slot.failure = e;
       }
-      slot.batch.copyFrom(batch);
+      slot.findSpread();
       last = slot;
-      lastCounters = requireNonNull(slot.selection).counters();
+      lastCounters = requireNonNull(slot.prepared).counters();
       slot.counters = lastCounters;
       slot.holder.set(this);
       putDown();
       slot.ready = true;
       return true;
+    }
+
+    private @Nullable Slot freeSlot() {
+      long done = freed;
+      for (Slot slot : slots) {
+        if (slot.sequence < done) {
+          return slot;
+        }
+      }
+      return null;
     }
 
     /** Charges the selection in hand, unless the switch has taken it. False if it does not fit. */
@@ -123,7 +154,9 @@ final class HelperThreads {
   private final RecordSource source;
   private final ReentrantLock lock = new ReentrantLock();
   private final List<Thread> helpers = new ArrayList<>();
-  private final Slot[] ring = new Slot[SLOTS];
+
+  /** The slots that have been read into, by their sequence. */
+  private Slot[] ring = {};
 
   private final Slot own = new Slot(null);
   private final AtomicInteger waitingCounters = new AtomicInteger();
@@ -132,7 +165,7 @@ final class HelperThreads {
   private IntSupplier allowedCounters;
 
   @SuppressWarnings("NullAway.Init")
-  private Supplier<SamplingRules> rules;
+  private Preparer preparer;
 
   @SuppressWarnings("NullAway.Init")
   private Filler ownFiller;
@@ -145,6 +178,7 @@ final class HelperThreads {
 
   private volatile long freed;
   private long taken;
+  private int countersTakenLast;
 
   /**
    * The source gave nothing, and only the switch may ask again. Otherwise records could be in a
@@ -176,15 +210,11 @@ final class HelperThreads {
    * @param counters how many are set aside for selections that wait
    * @param random secret
    */
-  void startHelpers(
-      int threads,
-      Supplier<SamplingRules> latestRules,
-      IntSupplier counters,
-      SplittableRandom random) {
-    rules = latestRules;
+  void startHelpers(int threads, Preparer work, IntSupplier counters, SplittableRandom random) {
+    preparer = work;
     allowedCounters = counters;
     ownFiller = new Filler(random.split());
-    Arrays.setAll(ring, unused -> new Slot(new SampledBatch()));
+    ring = new Slot[SLOTS_A_THREAD * (threads + 1)];
     for (int i = 0; i < threads; i++) {
       Filler filler = new Filler(random.split());
       Thread helper = new Thread(() -> help(filler), "helper-" + i);
@@ -209,51 +239,50 @@ final class HelperThreads {
     }
   }
 
-  /** Returns the slot that the records are for, or null if none were read. */
-  private @Nullable Slot tryToRead(RecordBatch batch) {
-    if (!mayFill() || !lock.tryLock()) {
-      return null;
+  /** False if nothing was read. */
+  private boolean tryToRead(Slot slot) {
+    if (dry || closed || !lock.tryLock()) {
+      return false;
     }
     try {
-      if (!mayFill()) {
-        return null;
+      if (dry || closed) {
+        return false;
       }
-      Slot slot = ring[(int) (filled % SLOTS)];
       slot.ready = false;
       try {
-        source.read(batch);
+        source.read(slot.batch);
       } catch (RuntimeException | Error e) {
-        batch.size = 0;
+        slot.batch.size = 0;
         slot.failure = e;
       }
-      dry = batch.size == 0;
-      if (dry && slot.failure == null) {
-        return null;
+      if (slot.batch.size == 0) {
+        dry = true;
       }
-      filled = filled + 1;
-      return slot;
+      if (dry && slot.failure == null) {
+        return false;
+      }
+      slot.sequence = filled;
+      ring[(int) (slot.sequence % ring.length)] = slot;
+      filled = slot.sequence + 1;
+      return true;
     } finally {
       lock.unlock();
     }
-  }
-
-  private boolean mayFill() {
-    return !dry && !closed && filled - freed < SLOTS;
   }
 
   /** The next batch, which is empty if there is none now. The one before is given up. */
   Slot next() {
     wakeHelpers();
     freed = taken;
-    Slot slot = ring[(int) (taken % SLOTS)];
-    while (taken == filled || !slot.ready) {
+    while (taken == filled || !ring[(int) (taken % ring.length)].ready) {
       if (taken == filled && (dry || !isHelped()) && readAlone()) {
         return own;
-      } else if (!isHelped() || !ownFiller.fill()) {
+      } else if (!isHelped() || !mayTurnAway() || !ownFiller.fill()) {
         Thread.yield();
       }
     }
-    taken++;
+    Slot slot = ring[(int) (taken++ % ring.length)];
+    countersTakenLast = slot.counters;
     if (slot.holder.getAndSet(null) == null) {
       waitingCounters.addAndGet(-slot.counters);
     }
@@ -263,6 +292,12 @@ final class HelperThreads {
       throw exception;
     }
     return slot;
+  }
+
+  /** Not if several helpers would stand still meanwhile, with selections that do not fit. */
+  private boolean mayTurnAway() {
+    return taken == filled
+        || (helpers.size() - 1) * countersTakenLast <= allowedCounters.getAsInt();
   }
 
   /** False if a helper has filled a slot meanwhile, which must come first. */
@@ -335,6 +370,10 @@ final class HelperThreads {
 
   InputQuality quality(long epoch) {
     return locked(() -> source.quality(epoch));
+  }
+
+  InputQuality qualitySoFar(long epoch) {
+    return locked(() -> source.qualitySoFar(epoch));
   }
 
   boolean isSettled(long epoch) {

@@ -38,6 +38,7 @@ final class PollSchedule {
 
   private final boolean live;
   private long recordsLastEpoch;
+  private boolean prompt;
 
   /**
    * @param live whether records are lost unless they are read soon
@@ -45,6 +46,11 @@ final class PollSchedule {
   PollSchedule(int jitterMs, boolean live) {
     this.live = live;
     this.jitterMs = jitterMs;
+  }
+
+  /** Says whether records are needed as they come, for early notices. */
+  void setPrompt(boolean isPrompt) {
+    prompt = isPrompt;
   }
 
   void sealed(long records) {
@@ -60,7 +66,7 @@ final class PollSchedule {
   }
 
   long opensAfterMs() {
-    if (live) {
+    if (live || prompt) {
       return Math.min(EARLIEST_OPEN_MS, liveStepMs(0) - 1);
     }
     long pileUpMs = RECORDS_BEFORE_OPEN * Epochs.LENGTH_MS / Math.max(1, recordsLastEpoch);
@@ -80,7 +86,7 @@ final class PollSchedule {
    */
   long restMs(long records, int elapsedMs) {
     long restMs = RECORDS_A_REST * (elapsedMs + 1L) / Math.max(1, records);
-    return live || restMs <= SLOWEST_POLL_MS || isBusy(records) || recordsLastEpoch == 0
+    return live || prompt || restMs <= SLOWEST_POLL_MS || isBusy(records) || recordsLastEpoch == 0
         ? 0
         : Math.min(restMs, LONGEST_REST_MS);
   }

@@ -1,6 +1,7 @@
 package org.highwater.agent;
 
 import java.util.stream.IntStream;
+import org.highwater.core.time.Epochs;
 
 /** When in an epoch a switch tells its progress, and sends the reports that it has so far. */
 public final class ReportSchedule {
@@ -28,6 +29,10 @@ public final class ReportSchedule {
 
   private static final int FULL_LINK_RECORDS = 10_000_000;
   private static final int HEAVY_RECORDS = 600_000;
+
+  /** A forecast is divided by this, so that a steady switch keeps its schedule. */
+  private static final int SURGE_MARGIN = 2;
+
   private static final int[] FLUSH_MS = {2_900, 4_600};
 
   private int[] whenBusy = BUSY_PROGRESS_MS;
@@ -35,13 +40,24 @@ public final class ReportSchedule {
   private int flushed;
 
   public void open(long recordsLastEpoch) {
-    if (recordsLastEpoch >= FULL_LINK_RECORDS) {
-      whenBusy = FULL_LINK_PROGRESS_MS;
-    } else {
-      whenBusy = recordsLastEpoch >= HEAVY_RECORDS ? HEAVY_PROGRESS_MS : BUSY_PROGRESS_MS;
-    }
+    whenBusy = timesFor(recordsLastEpoch);
     progressSent = 0;
     flushed = 0;
+  }
+
+  /**
+   * A switch that has turned busy tells its progress more often at once, and not an epoch later.
+   */
+  public void notePace(long records, int elapsedMs) {
+    int[] times = timesFor((long) (records * Epochs.forecastFactor(elapsedMs)) / SURGE_MARGIN);
+    whenBusy = times.length > whenBusy.length ? times : whenBusy;
+  }
+
+  private static int[] timesFor(long records) {
+    if (records >= FULL_LINK_RECORDS) {
+      return FULL_LINK_PROGRESS_MS;
+    }
+    return records >= HEAVY_RECORDS ? HEAVY_PROGRESS_MS : BUSY_PROGRESS_MS;
   }
 
   /** True once for each time that has passed, or for several that passed together. */

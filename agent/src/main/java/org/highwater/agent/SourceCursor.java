@@ -1,7 +1,7 @@
 package org.highwater.agent;
 
 import java.util.function.BooleanSupplier;
-import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.stats.StartupSample;
 import org.highwater.core.flow.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +43,9 @@ final class SourceCursor {
     return readUntilMs;
   }
 
-  /** What a helper selected from the batch in hand, if anything. */
-  @Nullable SampledBatch selection() {
-    return slot.selection;
+  /** The batch in hand as a helper prepared it, if one did. */
+  @Nullable PreparedBatch prepared() {
+    return slot.prepared;
   }
 
   void startAt(long unixMs) {
@@ -91,7 +91,11 @@ final class SourceCursor {
         }
       }
       int from = row;
-      row = areAllWithin(batch.timeMs, row, batch.size, startMs, limitMs) ? batch.size : row;
+      row =
+          isSurelyWithin(startMs, limitMs)
+                  || areAllWithin(batch.timeMs, row, batch.size, startMs, limitMs)
+              ? batch.size
+              : row;
       while (row < batch.size && batch.timeMs[row] >= startMs && batch.timeMs[row] < limitMs) {
         row++;
       }
@@ -110,6 +114,12 @@ final class SourceCursor {
       budget -= row - from;
     }
     return false;
+  }
+
+  /** Only a helper's batch has a known spread. Others may read into the switch's own. */
+  private boolean isSurelyWithin(long startMs, long limitMs) {
+    long firstMs = batch.timeMs[0];
+    return firstMs >= startMs && slot.spreadMs >= 0 && slot.spreadMs < limitMs - firstMs;
   }
 
   /** It has no branch on a record, so the compiler vectorizes it. */

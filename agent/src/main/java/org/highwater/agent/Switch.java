@@ -31,7 +31,9 @@ import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.EarlyReport;
 import org.highwater.wire.message.Progress;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
@@ -80,6 +82,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final int id;
   private final HelperThreads source;
   private final boolean live;
+  private final boolean maySample;
   private final SplittableRandom random;
   private final Clock clock;
   private final PlanCompiler compiler;
@@ -106,6 +109,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private boolean holdsSeal;
   private long incarnation;
   private @Nullable Tuning tuning;
+  private Tuning tuningBeforeOpen = Tuning.getDefaultInstance();
   private int helpers;
   private long epoch;
   private boolean open;
@@ -135,6 +139,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     this.id = id;
     this.source = new HelperThreads(source);
     live = source.isLive();
+    maySample = source.maySample();
     this.random = random;
     this.clock = clock;
     clockSteps = new ClockSteps(clock);
@@ -236,6 +241,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     startOver(Math.max(epoch, Epochs.at(clock.unixMs())) + 1);
     plan = new PlanCache(compiler.forCluster(cluster), clock, live);
     tuning = null;
+    tuningBeforeOpen = Tuning.getDefaultInstance();
   }
 
   private void startOver(long firstEpoch) {
@@ -278,6 +284,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
+    reportEarly(now);
     if (!caughtUp) {
       // A rest, so that its status does not say that it is behind.
       restUntilMs = paused.getAsBoolean() ? now + WAITING_POLL_MS : 0;
@@ -300,12 +307,17 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     // A listener's buffer holds seconds of records, and hundreds of listeners may share a core.
     return waiting && source.holding().limitBytes() == 0
         ? pollSchedule.soonestMs(meter.records())
-        : pollSchedule.pauseMs(meter.records(), closeMs - now);
+        : Math.min(
+            pollSchedule.pauseMs(meter.records(), closeMs - now),
+            meter.early().longestPauseMs(now));
   }
 
   private void measure(RecordBatch batch, int from, int to) {
     stats.sawRecord(batch.timeMs[from]);
-    meter.measure(batch, from, to, cursor.selection());
+    if (maySample && meter.early().isOn()) {
+      meter.early().setInputSampling(source.qualitySoFar(epoch).sampling());
+    }
+    meter.measure(batch, from, to, cursor.prepared());
     uplink.setAside(meter.queuedBytes());
     if (cursor.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();
@@ -325,7 +337,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     if (fast && helpers > 0 && !source.isHelped()) {
       meter.makeRoomForHelpers();
-      source.startHelpers(helpers, meter::rules, meter::helperCounters, random.split());
+      source.startHelpers(helpers, meter::prepare, meter::helperCounters, random.split());
     }
     meter.observe(
         elapsedMs(),
@@ -366,9 +378,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     stats.open(epoch);
     backlog.open(plan.get());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
+    meter.recall(tuningBeforeOpen);
     if (readyMs - Epochs.startMs(epoch) > BEHIND_MS) {
       meter.assumeTrafficContinues();
     }
+    pollSchedule.setPrompt(meter.early().isOn());
     open = true;
     restUntilMs = 0;
     readyMs = Long.MAX_VALUE;
@@ -388,6 +402,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private void reportProgress() {
     int elapsed = elapsedMs();
+    reportSchedule.notePace(meter.records(), elapsed);
     if (reportSchedule.isProgressDue(pollSchedule.isBusy(meter.records()), elapsed)
         || meter.hasUrgentProgress()) {
       Progress progress = meter.progress(elapsed);
@@ -397,6 +412,25 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     if (reportSchedule.isFlushDue(elapsed)) {
       meter.flush();
+    }
+  }
+
+  private void reportEarly(long now) {
+    if (!meter.early().isDue(now) || !uplink.hasRoomForExtras()) {
+      return;
+    }
+    watchClock();
+    if (live && (epoch <= steppedEpoch || clusterClock.disagrees())) {
+      return;
+    }
+    EarlyReport report =
+        meter.early().report(now, source.qualitySoFar(epoch).withUnknown(meter.absentFields()));
+    if (report != null
+        && !uplink.offer(
+            Upstream.newBuilder()
+                .setEarly(report.toBuilder().setIncarnation(incarnation))
+                .build())) {
+      events.count("early_reports_not_sent");
     }
   }
 
@@ -422,7 +456,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     long sourceDelayMs = live ? clock.unixMs() - Epochs.closeMs(epoch) : 0;
     stats.sealed(
         TrafficStatsCodec.put(quality.sampling(), meter.stats())
-            .setEpochUnknownFields(quality.unknownFields())
+            .setEpochUnknownFields(quality.unknownFields() | meter.absentFields())
             .setProblem(problem.isEmpty() ? meter.problem() : problem)
             .setSourceDelayMs((int) sourceDelayMs));
     pollSchedule.sealed(meter.records());
@@ -460,6 +494,16 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         .setBehindMs(Math.max(0, behindMs));
   }
 
+  /** Tells what this switch runs. */
+  void describeAs(Software own) {
+    stats.describeAs(own);
+  }
+
+  /** Replaces the coordinators that it was started with. */
+  void configure(List<String> coordinators) {
+    uplink.configure(coordinators);
+  }
+
   /** Keeps the revocations that it is told of across restarts. Call it before anything else. */
   void keepRevocationsIn(KnownRevocations known) {
     revocations.keepIn(known);
@@ -480,9 +524,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     plan.hear(news);
     clusterClock.hear(news);
+    if (news.hasEarlyTuning()) {
+      meter.early().tune(news.getEarlyTuning());
+    }
     if (!news.getTuning().isEmpty()) {
       try {
         tuning = Tuning.parseFrom(news.getTuning());
+        tuningBeforeOpen = !open && tuning.getEpoch() == epoch - 1 ? tuning : tuningBeforeOpen;
       } catch (InvalidProtocolBufferException e) {
         throw new BadFrameException("tuning: " + e.getMessage());
       }

@@ -3,28 +3,35 @@ package org.highwater.agent;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.highwater.agent.link.ConnectionLog;
+import org.highwater.agent.link.TlsDialer;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.TraceException;
-import org.highwater.wire.link.Connection;
+import org.highwater.wire.build.Build;
 import org.highwater.wire.link.KernelSockets;
-import org.highwater.wire.link.TlsConnection;
+import org.highwater.wire.message.Software;
+import org.highwater.wire.tls.Credentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs one or many switches in this process, on real sockets. Each stays on one thread; they share
- * only the threads and the compiled plan.
+ * only the threads and the compiled plan. One thread may add, change and remove them as the others
+ * run.
  */
 public final class SwitchHost implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SwitchHost.class);
@@ -32,95 +39,154 @@ public final class SwitchHost implements AutoCloseable {
   /** Thousands of handshakes at once would only make each other time out. Chosen by judgement. */
   private static final int START_GAP_MS = 8;
 
+  /** Connections are replaced between these times into an epoch, when no answer waits for them. */
+  private static final int QUIET_FROM_MS = 1_500;
+
+  private static final int QUIET_UNTIL_MS = 3_500;
+
   /** Threads that a switch may start beside its own. A full link may take four cores. */
   public static final int MAX_HELPERS = 3;
 
   private final EventLoopGroup threads;
-  private final Clock clock;
+  private final List<EventLoop> loops;
+  private final Clock clock = Clock.SYSTEM;
   private final PlanCompiler compiler = new PlanCompiler();
   private final ConnectionLog dials = new ConnectionLog();
+  private final SecureRandom secrets = new SecureRandom();
+  private final Software software = Build.software();
   private final CompletableFuture<Throwable> allStopped = new CompletableFuture<>();
-  private final AtomicInteger running;
+  private final Map<Integer, Hosted> running = new ConcurrentHashMap<>();
 
-  private SwitchHost(int switches, int threadCount, Clock clock) {
+  /** One switch, with its sockets and its timers. */
+  private final class Hosted {
+    private final int id;
+    private final EventLoop thread;
+    private final TlsDialer dialer;
+    private final Switch node;
+    private boolean stopped;
+
+    Hosted(SwitchSettings settings) throws IOException {
+      id = settings.id();
+      thread = loops.get(id % loops.size());
+      SocketCounter counter = new SocketCounter();
+      dialer = new TlsDialer(id, settings.credentials(), thread, counter, dials);
+      node =
+          new Switch(
+              id,
+              settings.coordinators(),
+              settings.source(),
+              dialer,
+              counter,
+              compiler,
+              clock,
+              new SplittableRandom(secrets.nextLong()));
+      node.keepRevocationsIn(
+          new KnownRevocations(settings.revocationsFile(), settings.revokedSerials()));
+      node.describeAs(software);
+    }
+
+    void start(long pauseMs) {
+      after(pauseMs, this::poll);
+      after(pauseMs, this::followCertificate);
+    }
+
+    private void after(long pauseMs, Runnable task) {
+      if (!thread.isShuttingDown()) {
+        // Even with no pause, a scheduled task lets the sockets and the other switches go first.
+        thread.schedule(task, pauseMs, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    private void poll() {
+      try {
+        if (!stopped) {
+          after(node.poll(), this::poll);
+        }
+      } catch (RuntimeException | Error e) {
+        stop();
+        if (running.isEmpty()) {
+          allStopped.complete(e);
+        } else if (e instanceof TraceException) {
+          LOG.error("Switch {} stopped: {}", id, e.getMessage());
+        } else {
+          LOG.error("Switch {} stopped", id, e);
+        }
+      }
+    }
+
+    private void followCertificate() {
+      if (!stopped) {
+        dialer.replaceOneSuperseded();
+        long nowMs = clock.unixMs();
+        int intoEpochMs = ThreadLocalRandom.current().nextInt(QUIET_FROM_MS, QUIET_UNTIL_MS);
+        after(Epochs.closeMs(Epochs.at(nowMs)) + intoEpochMs - nowMs, this::followCertificate);
+      }
+    }
+
+    void stop() {
+      if (!stopped) {
+        stopped = true;
+        node.close();
+        running.remove(id, this);
+      }
+    }
+  }
+
+  /**
+   * Switches are dealt to so many threads in turn, by their ids. A thread starts with its first.
+   */
+  public SwitchHost(int threadCount) {
     threads = new MultiThreadIoEventLoopGroup(threadCount, KernelSockets.handlers());
-    running = new AtomicInteger(switches);
-    this.clock = clock;
+    loops = Stream.generate(threads::next).limit(threadCount).toList();
   }
 
-  public static SwitchHost start(List<SwitchSettings> switches, int threads) throws IOException {
-    return start(switches, threads, Clock.SYSTEM);
-  }
-
-  /** Switches are dealt to the threads in turn, by their ids. */
-  public static SwitchHost start(List<SwitchSettings> switches, int threads, Clock clock)
-      throws IOException {
-    List<SslContext> contexts = new ArrayList<>();
-    List<KnownRevocations> revocations = new ArrayList<>();
+  /** Starts all of these, or none. None may be running. */
+  public void add(List<SwitchSettings> switches) throws IOException {
+    List<Hosted> added = new ArrayList<>();
     for (SwitchSettings settings : switches) {
-      contexts.add(settings.credentials().clientContext());
-      revocations.add(new KnownRevocations(settings.revocationsFile(), settings.revokedSerials()));
+      added.add(new Hosted(settings));
     }
-    SwitchHost host = new SwitchHost(switches.size(), threads, clock);
+    added.forEach(each -> running.put(each.id, each));
     int cores = Runtime.getRuntime().availableProcessors();
-    SecureRandom secrets = new SecureRandom();
-    List<EventLoop> loops = Stream.generate(host.threads::next).limit(threads).toList();
-    for (int i = 0; i < switches.size(); i++) {
-      EventLoop thread = loops.get(switches.get(i).id() % threads);
-      Switch node = host.create(switches.get(i), contexts.get(i), thread, secrets.nextLong());
-      node.keepRevocationsIn(revocations.get(i));
-      // Packed switches have one another to keep the cores busy.
-      if (switches.size() == 1 && cores > 1) {
-        node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));
-      }
-      host.schedule(node, switches.get(i).id(), thread, (long) START_GAP_MS * (i / threads));
+    // Packed switches have one another to keep the cores busy.
+    if (added.size() == 1 && running.size() == 1 && cores > 1) {
+      added.getFirst().node.allowHelpers(Math.min(MAX_HELPERS, cores - 1));
     }
-    return host;
-  }
-
-  private Switch create(SwitchSettings settings, SslContext tls, EventLoop thread, long seed) {
-    SocketCounter counter = new SocketCounter();
-    Connection.Dialer dialer =
-        (address, listener) ->
-            new TlsConnection(listener, thread)
-                .dial(address, tls, thread, pipeline -> pipeline.addLast(counter))
-                .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
-    return new Switch(
-        settings.id(),
-        settings.coordinators(),
-        settings.source(),
-        dialer,
-        counter,
-        compiler,
-        clock,
-        new SplittableRandom(seed));
-  }
-
-  private void schedule(Switch node, int id, EventLoop thread, long pauseMs) {
-    if (!thread.isShuttingDown()) {
-      // Even with no pause, a scheduled task lets the sockets and the other switches go first.
-      thread.schedule(() -> poll(node, id, thread), pauseMs, TimeUnit.MILLISECONDS);
+    for (int i = 0; i < added.size(); i++) {
+      added.get(i).start((long) START_GAP_MS * (i / loops.size()));
     }
   }
 
-  private void poll(Switch node, int id, EventLoop thread) {
-    try {
-      schedule(node, id, thread, node.poll());
-    } catch (RuntimeException | Error e) {
-      node.close();
-      if (running.decrementAndGet() == 0) {
-        allStopped.complete(e);
-      } else if (e instanceof TraceException) {
-        LOG.error("Switch {} stopped: {}", id, e.getMessage());
-      } else {
-        LOG.error("Switch {} stopped", id, e);
-      }
+  public boolean isRunning(int id) {
+    return running.containsKey(id);
+  }
+
+  /** Changes whom a switch connects to, and as whom, at the cost of no epoch. */
+  public void reconnect(
+      int id, List<String> coordinators, Credentials credentials, List<BigInteger> revokedSerials)
+      throws IOException {
+    Hosted hosted = running.get(id);
+    if (hosted != null) {
+      hosted.dialer.use(credentials);
+      hosted.thread.execute(
+          () -> {
+            hosted.node.configure(coordinators);
+            hosted.node.revoke(revokedSerials);
+          });
     }
   }
 
-  /** Waits until every switch has stopped, and returns what stopped the last one. */
-  public Throwable awaitFailure() {
-    return allStopped.join();
+  /** Returns when the switch has closed its source. */
+  public void remove(int id) {
+    Hosted hosted = running.get(id);
+    if (hosted != null) {
+      hosted.thread.submit(hosted::stop).syncUninterruptibly();
+    }
+  }
+
+  /** Completes when the last switch has failed, with what stopped it. */
+  public CompletableFuture<Throwable> failure() {
+    return allStopped;
   }
 
   @Override

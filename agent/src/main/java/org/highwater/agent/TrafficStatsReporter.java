@@ -11,6 +11,7 @@ import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Upstream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,7 @@ final class TrafficStatsReporter {
   private final long startedMs;
   private final int delayMs;
   private int helpers;
+  private @Nullable Software software;
   private int countersPeak;
   private int heldSealDelayMs;
   private String heldSealProblem = "";
@@ -50,6 +52,10 @@ final class TrafficStatsReporter {
 
   void tellHelpers(int count) {
     helpers = count;
+  }
+
+  void describeAs(Software own) {
+    software = own;
   }
 
   boolean hasSealedAny() {
@@ -128,7 +134,10 @@ final class TrafficStatsReporter {
   }
 
   private boolean offer(StatsMessage.Builder stats) {
-    stats.setLackingFields(source.lackingFields());
+    if (software != null) {
+      stats.setSoftware(software);
+    }
+    stats.setLackingFields(stats.getLackingFields() | source.lackingFields());
     stats.setLongestWaitMs(source.holding().longestWaitMs());
     return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
   }

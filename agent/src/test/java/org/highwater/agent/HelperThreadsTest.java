@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.agent.sample.SampledBatch;
@@ -57,7 +58,7 @@ class HelperThreadsTest {
   @Test
   void deliversInOrderAndHoldsNothingBackWhenItSaysThereIsNoMore() {
     HelperThreads lookahead = new HelperThreads(new Stuttering());
-    lookahead.startHelpers(2, () -> null, () -> 0, new SplittableRandom(2));
+    lookahead.startHelpers(2, (batch, sampler, into) -> {}, () -> 0, new SplittableRandom(2));
     try {
       for (long expected = 0; expected < BATCHES; ) {
         RecordBatch batch = lookahead.next().batch;
@@ -82,12 +83,12 @@ class HelperThreadsTest {
     meter.makeRoomForHelpers();
     Endless source = new Endless();
     HelperThreads lookahead = new HelperThreads(source);
-    lookahead.startHelpers(2, meter::rules, meter::helperCounters, new SplittableRandom(2));
+    lookahead.startHelpers(2, meter::prepare, meter::helperCounters, new SplittableRandom(2));
     try {
       lookahead.next();
       for (int taken = 1; taken < 200; taken++) {
         // Each such list is larger than all that is set aside, so it stays in its thread's hand.
-        assertThat(lookahead.next().selection.counters()).isGreaterThan(Budgets.HELPER_COUNTERS);
+        assertThat(lookahead.next().prepared.counters()).isGreaterThan(Budgets.HELPER_COUNTERS);
         Thread.sleep(1);
         assertThat(lookahead.waitingCounters()).isZero();
         assertThat(source.batches.get() - 1 - taken).as("read ahead").isLessThanOrEqualTo(3);
@@ -107,17 +108,18 @@ class HelperThreadsTest {
     meter.open(1, plan, new PlanCompiler().compile(plan, 1, 0));
     meter.makeRoomForHelpers();
     HelperThreads threads = new HelperThreads(new Endless());
-    threads.startHelpers(3, meter::rules, meter::helperCounters, new SplittableRandom(2));
+    threads.startHelpers(3, meter::prepare, meter::helperCounters, new SplittableRandom(2));
     BatchSampler alone = new BatchSampler(new SplittableRandom(3));
-    SampledBatch expected = new SampledBatch();
+    PreparedBatch again = new PreparedBatch();
+    SampledBatch expected = again.selection;
     try {
       threads.next();
       for (int number = 2; number < 3_000; number++) {
         HelperThreads.Slot slot = threads.next();
-        alone.select(slot.batch, 0, slot.batch.size, meter.rules(), expected);
+        meter.prepare(slot.batch, alone, again);
 
         assertThat(slot.batch.srcLow[0]).isEqualTo(number);
-        assertThat(Arrays.copyOf(slot.selection.hashes, slot.selection.pairCount))
+        assertThat(Arrays.copyOf(slot.prepared.selection.hashes, slot.prepared.selection.pairCount))
             .isNotEmpty()
             .isEqualTo(Arrays.copyOf(expected.hashes, expected.pairCount));
       }

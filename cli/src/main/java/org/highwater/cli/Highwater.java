@@ -7,6 +7,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import org.highwater.cli.admin.AuditCommand;
 import org.highwater.cli.admin.BackupCommand;
+import org.highwater.cli.admin.LoginCommand;
 import org.highwater.cli.admin.MembersCommand;
 import org.highwater.cli.admin.TokenCommand;
 import org.highwater.cli.alert.AlertCommand;
@@ -14,7 +15,10 @@ import org.highwater.cli.cert.CertCommand;
 import org.highwater.cli.exit.CheckedOutput;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
+import org.highwater.cli.fleet.FleetCommand;
 import org.highwater.cli.fleet.StatusCommand;
+import org.highwater.cli.fleet.UpgradeCommand;
+import org.highwater.cli.incident.IncidentCommand;
 import org.highwater.cli.mitigate.MitigateCommand;
 import org.highwater.cli.names.ListsCommand;
 import org.highwater.cli.node.CaptureCommand;
@@ -22,6 +26,7 @@ import org.highwater.cli.node.CoordinatorCommand;
 import org.highwater.cli.node.SourceCommand;
 import org.highwater.cli.node.SwitchCommand;
 import org.highwater.cli.query.QueryCommand;
+import org.highwater.wire.build.Build;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
@@ -32,7 +37,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "highwater",
     description = "Live, network-wide threshold queries over backbone traffic.",
-    version = "Highwater 0.1.0",
+    versionProvider = Highwater.Version.class,
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     usageHelpAutoWidth = true,
@@ -40,10 +45,14 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       QueryCommand.class,
       AlertCommand.class,
+      IncidentCommand.class,
       ListsCommand.class,
       MitigateCommand.class,
       DevicesCommand.class,
       StatusCommand.class,
+      FleetCommand.class,
+      UpgradeCommand.class,
+      LoginCommand.class,
       TokenCommand.class,
       AuditCommand.class,
       MembersCommand.class,
@@ -57,6 +66,13 @@ import picocli.CommandLine.ScopeType;
       CommandLine.HelpCommand.class,
     })
 public final class Highwater {
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"Highwater " + Build.version()};
+    }
+  }
+
   private Highwater() {}
 
   public static void main(String[] args) {

@@ -153,6 +153,30 @@ public final class HighwaterClient implements AutoCloseable {
         : Optional.of(AnswerJson.parse(reply.orThrow().body()));
   }
 
+  /**
+   * Summaries of incidents, newest first.
+   *
+   * @param selection any parameters of {@code GET /v1/incidents}, such as {@code state} and {@code
+   *     limit}
+   */
+  public List<JsonNode> incidents(Map<String, ?> selection) {
+    String parameters =
+        selection.entrySet().stream()
+            .map(
+                one ->
+                    Request.escape(one.getKey()) + "=" + Request.escape(one.getValue().toString()))
+            .collect(Collectors.joining("&"));
+    return call(Request.get("/v1/incidents?" + parameters))
+        .path("incidents")
+        .valueStream()
+        .toList();
+  }
+
+  /** The whole report. Its id is another if this incident turned out to be a part of that one. */
+  public JsonNode incident(String id) {
+    return call(Request.get("/v1/incidents/" + Request.escape(id)));
+  }
+
   public List<JsonNode> devices() {
     return call(Request.get("/v1/devices")).path("devices").valueStream().toList();
   }
@@ -174,8 +198,24 @@ public final class HighwaterClient implements AutoCloseable {
    * @param entries labels by prefix, such as {@code 203.0.113.0/24}
    */
   public JsonNode putList(String name, Map<String, String> entries) {
+    return putList(name, entries, Map.of());
+  }
+
+  /**
+   * The same for a list with columns, which give labels their thresholds.
+   *
+   * @param columns by name and label: a number for a query's whole window, or a rate such as {@code
+   *     "2 Gbps"}
+   */
+  public JsonNode putList(
+      String name, Map<String, String> entries, Map<String, ? extends Map<String, ?>> columns) {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     entries.forEach(body.putObject("entries")::put);
+    columns.forEach(
+        (column, values) -> {
+          ObjectNode byLabel = body.withObjectProperty("columns").putObject(column);
+          values.forEach((label, value) -> byLabel.put(label, value.toString()));
+        });
     Request put = Request.put("/v1/lists/" + Request.escape(name), body);
     try {
       return call(put);

@@ -10,15 +10,20 @@ export const EXAMPLES = [
   ['customer-senders', 'Who sends the most to one customer', 'SELECT src_ip/16\nWHERE dst_ip IN (203.0.113.0/24, 2001:db8::/32)\nHAVING SUM(bytes) > 5% OF matched\nWITHIN 20%'],
   ['floods', 'Hosts that get over 10 Gbps', 'SELECT dst_ip\nHAVING SUM(bytes) > 10 Gbps\nWITHIN 20%'],
   ['services', 'The mix of protocols and ports', 'SELECT proto, src_port\nHAVING SUM(bytes) > 0.5% OF total\nWITHIN 10%'],
+  ['slow-scans', 'Hosts that scan too slowly to show in 5 s', 'SELECT src_ip\nHAVING COUNT(DISTINCT dst_ip) > 2000 OVER 1m\nWITHIN 25%'],
+  ['top-talkers', 'The 20 networks that sent the most in 5 minutes', 'SELECT src_ip/16\nHAVING SUM(bytes) > 0.1% OF total OVER 5m\nWITHIN 20% LIMIT 20'],
 ].map(([name, about, text]) => ({ name, about, text }));
 
 export const LANGUAGE = [
-  ['Fields', 'src_ip, dst_ip/24, src_port, dst_port, proto'],
-  ['Addresses', 'dst_ip IN (192.0.2.0/24, 2001:db8::/32)'],
+  ['Fields', 'src_ip, dst_ip/24, src_port, dst_port, proto, src_as, dst_as, out_if'],
+  ['Addresses', 'dst_ip IN (192.0.2.0/24, 2001:db8::/32) AND src_ip NOT IN @trusted'],
   ['Ports', 'dst_port IN (53, 8000-8080) AND src_port != 0'],
   ['Flags', 'tcp_flags HAS (syn, NOT ack)'],
   ['Rates', 'SUM(bytes) > 10 Gbps -- or SUM(packets) > 100 kpps'],
   ['Shares', 'SUM(packets) > 1% OF matched -- or OF total'],
   ['Counts', 'COUNT(DISTINCT dst_ip, dst_port) > 2k'],
+  ['By label', 'SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps'],
+  ['Windows', 'SUM(bytes) > 200 Mbps OVER 5m'],
+  ['Top N', 'WITHIN 20% LIMIT 20'],
   ['Accuracy', 'WITHIN 10% -- wider costs less'],
 ];

@@ -3,7 +3,6 @@ import { percent, titleOf } from '../../format.js';
 import { newIdempotencyKey } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
-import { session } from '../../link/session.js';
 import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
 import { coloured, onLines } from '../../parts/query-text.js';
 import { go } from '../../route.js';
@@ -17,8 +16,8 @@ const TYPING_PAUSE_MS = 250;
 
 const BLANK = { name: '', text: '' };
 
-/** By token. A new query's draft outlives the page, so that a look at another does not lose it. */
-const lastDrafts = new Map();
+/** A new query's draft outlives the page and a reload, and goes with the session. */
+const lastDraft = () => JSON.parse(sessionStorage.getItem('draft')) ?? BLANK;
 
 /** By what is submitted: pressing Submit again after an unknown outcome cannot save it twice. */
 const idempotencyKeys = new Map();
@@ -66,10 +65,9 @@ export function EditPage({ id, me, ...page }) {
 
 /** @param edited the query to change, unless a new one is written */
 export function ComposePage({ me, status, queries, params, edited }) {
-  const { token } = session.get();
   const target = edited ? editOf(edited) : NEW_QUERY;
   const source = edited ?? queries.get(params.from);
-  const [draft, setDraft] = useState(source ? { name: source.name ?? '', text: onLines(source.text) } : (lastDrafts.get(token) ?? BLANK));
+  const [draft, setDraft] = useState(source ? { name: source.name ?? '', text: onLines(source.text) } : lastDraft());
   const [assessment, setAssessment] = useAssessment(draft, target);
   const change = useChange();
   const area = useRef();
@@ -77,9 +75,15 @@ export function ComposePage({ me, status, queries, params, edited }) {
 
   const edit = (changes) => {
     const next = { ...draft, ...changes };
-    if (!edited) lastDrafts.set(token, next);
+    if (!edited) sessionStorage.setItem('draft', JSON.stringify(next));
     setDraft(next);
     if (!change.busy) change.reset();
+  };
+  const [replaced, setReplaced] = useState(null);
+  const takeExample = (example) => {
+    if (draft.text.trim() && !EXAMPLES.some(({ text }) => text === draft.text)) setReplaced(draft);
+    edit(example);
+    area.current.focus();
   };
   const submit = (body) =>
     change.run(async () => {
@@ -88,7 +92,7 @@ export function ComposePage({ me, status, queries, params, edited }) {
       try {
         const saved = await target.save(body, { 'Idempotency-Key': idempotencyKeys.get(json) });
         idempotencyKeys.delete(json);
-        if (!edited) lastDrafts.delete(token);
+        if (!edited) sessionStorage.removeItem('draft');
         noteQuery({ ...saved, state: 'standing' });
         go(`queries/${saved.id}`);
       } catch (error) {
@@ -120,6 +124,7 @@ export function ComposePage({ me, status, queries, params, edited }) {
               value=${draft.name} onInput=${(event) => edit({ name: event.target.value })} />
             <button class="primary" disabled=${barred || !draft.text.trim()}>${change.busy ? 'Saving…' : 'Submit'} <kbd>Ctrl+Enter</kbd></button>
           </div>
+          ${draft.name.trim() && /\bNAMED\s+'/i.test(draft.text) && html`<small>The name field takes the place of the text's NAMED.</small>`}
           ${mistake && html`<${Mistake} mistake=${mistake} text=${draft.text} onMend=${(text) => (edit({ text }), area.current.focus())} />`}
           ${change.error?.code === 'unavailable'
             ? html`<${Notice} tone="warn" title="It may or may not be saved">${change.error.message}. Submit it again: it cannot be saved twice.<//>`
@@ -127,10 +132,10 @@ export function ComposePage({ me, status, queries, params, edited }) {
           ${(me.role === 'viewer' || quota) && html`<small>${me.role === 'viewer' ? 'A viewer may see what a query would cost, but not submit it.' : quota}</small>`}
         </form>
         ${!edited && html`
-          <${Card} title="Start from an example">
+          <${Card} title="Start from an example" aside=${replaced && html`<button class="small" onClick=${() => (edit(replaced), setReplaced(null))}>Back to my draft</button>`}>
             <div class="examples">
               ${EXAMPLES.map(({ name, about, text }) => html`
-                <button data-row onClick=${() => (edit({ name, text }), area.current.focus())}><b>${name}</b><small>${about}</small></button>
+                <button data-row onClick=${() => takeExample({ name, text })}><b>${name}</b><small>${about}</small></button>
               `)}
             </div>
           <//>

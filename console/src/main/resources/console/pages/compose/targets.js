@@ -15,12 +15,12 @@ export function editOf(saved) {
   /** Only the coordinator parses text. An offer is parsed already. */
   async function patchOf(body, signal) {
     const query = body.text ? (await explainNew(body, signal)).query : body;
-    if (!same(query, 'key') || !same(query, 'measure')) {
-      const detail = 'An edit keeps the SELECT and what is summed or counted. Use Edit a copy to ask another question.';
+    if (!['key', 'measure', 'window_seconds', 'early'].every((field) => same(query, field))) {
+      const detail = 'An edit keeps the SELECT and what is summed or counted, and OVER and EARLY. Use Edit a copy to ask another question.';
       throw new Problem({ status: 400, title: 'That is another query', detail });
     }
-    const { name = null, filter = null, threshold, epsilon, delta } = query;
-    return { name, filter, threshold, epsilon, delta };
+    const { name = null, filter = null, limit = null, threshold, epsilon, delta } = query;
+    return { name, filter, limit, threshold, epsilon, delta };
   }
   return {
     explain: async (body, signal) => request('POST', `${path}/explain`, { body: await patchOf(body, signal), signal }),

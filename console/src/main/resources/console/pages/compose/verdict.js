@@ -5,20 +5,22 @@ import { Cost, budgetName } from '../../parts/budgets.js';
 import { QueryText } from '../../parts/query-text.js';
 import { html } from '../../view.js';
 
-function amountOf({ measure, threshold }, factor = 1) {
-  if (threshold.share) return exactPercent(threshold.share * factor);
-  const value = threshold.absolute * factor;
-  return measure.distinct ? whole(value) : unitsOf(measure).amount(value);
+function amountOf(query, factor = 1) {
+  const { share, absolute } = query.threshold;
+  if (share) return exactPercent(share * factor);
+  return query.measure.distinct ? whole(absolute * factor) : unitsOf(query).amount(absolute * factor);
 }
 
 function meaningOf(query) {
-  const { share, of } = query.threshold;
-  const name = unitsOf(query.measure).name;
+  const { share, of, by_label: column } = query.threshold;
+  const { name, span } = unitsOf(query);
   const what = share ? ` of ${of === 'matched' ? 'the matching' : 'all'} ${name}` : query.measure.distinct ? ` ${name}` : '';
+  const edge = (factor) => (column ? exactPercent(factor) : amountOf(query, factor));
   return html`
     <p>
-      Every 5 seconds, lists each <b>${query.key.join(', ')}</b> above <b>${amountOf(query, 1 + query.epsilon)}</b>${what}, and none${' '}
-      below <b>${amountOf(query, 1 - query.epsilon)}</b>. Those between may go either way.
+      Every 5 seconds, lists each <b>${query.key.join(', ')}</b> above <b>${edge(1 + query.epsilon)}</b>${column ? ' of its own threshold' : what}${
+        query.window_seconds && ` over the last ${span}`}, and none${' '}
+      below <b>${edge(1 - query.epsilon)}</b>. Those between may go either way.${query.limit && ` It keeps the largest ${whole(query.limit)}.`}
     </p>
   `;
 }
@@ -27,7 +29,7 @@ function Offers({ offer, disabled, onAccept }) {
   const offers = [
     offer.with_epsilon && [offer.with_epsilon, `Submit within ${exactPercent(offer.epsilon)}`],
     offer.with_threshold && [offer.with_threshold, `Submit above ${amountOf(offer.with_threshold.query)}`],
-    offer.with_device_filter && [offer.with_device_filter, "Submit without the sampled switches"],
+    offer.with_device_filter && [offer.with_device_filter, "Submit without those switches"],
   ].filter(Boolean);
   if (!offers.length) return html`<p>No accuracy or threshold would fit. Narrow it with WHERE, or cancel another query.</p>`;
   return offers.map(([forms, label]) => html`
@@ -40,7 +42,7 @@ function Offers({ offer, disabled, onAccept }) {
 
 export function Verdict({ explained, capacity, disabled, onAccept }) {
   const { verdict, query, envelope, cost, detail, budget, offer } = explained;
-  const load = (value) => (envelope.unit === 'pairs' ? `${scaled(value)} pairs an epoch` : unitsOf(envelope.unit).amount(value));
+  const load = (value) => (envelope.unit === 'pairs' ? `${scaled(value)} pairs an epoch` : unitsOf({ measure: envelope.unit }).amount(value));
   return html`
     ${verdict === 'fits' && html`
       <${Notice} tone="good" title="Fits">

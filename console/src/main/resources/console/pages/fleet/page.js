@@ -136,7 +136,9 @@ function Fleet({ devices, status, queries, recent, params }) {
 export function FleetPage(props) {
   const { data, error } = useRead('/v1/devices', props.status.switches.enrolled > LARGE_FLEET ? 2 * EPOCH_MS : EPOCH_MS);
   const find = (event) => {
-    const known = data?.devices.find((device) => [String(device.id), device.name].includes(event.target.value));
+    const typed = event.target.value.trim().toLowerCase();
+    const named = (test) => data?.devices.find((device) => test(device.name?.toLowerCase() ?? '', String(device.id)));
+    const known = typed && (named((name, id) => [name, id].includes(typed)) ?? (/\D/.test(typed) && named((name) => name.includes(typed))));
     event.target.setAttribute('aria-invalid', !known && event.target.value !== '');
     if (known) select(known.id);
   };

@@ -1,10 +1,12 @@
 // How far one answer can be trusted.
-import { countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, whole } from '../../format.js';
+import { EPOCH_MS, countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, whole } from '../../format.js';
 import { Card, Choice, Figure, Notice } from '../../parts/basics.js';
 import { partOfEnvelope } from '../../parts/condition.js';
 import { SwitchMap } from '../../parts/switch-map.js';
 import { go } from '../../route.js';
 import { html, useMemo } from '../../view.js';
+
+const idsWithGaps = (gaps = {}) => [...new Set(Object.values(gaps).flatMap(idsIn))].sort((a, b) => a - b);
 
 /**
  * @param latest the epoch's latest revision, which `answer` may be older than
@@ -12,6 +14,7 @@ import { html, useMemo } from '../../view.js';
  */
 export function Warnings({ answer, latest, query, trailing, onRevision }) {
   const revisions = Array.from({ length: latest.revision + 1 }, (_, i) => [i, i ? `Revision ${i}` : 'First answer']);
+  const seconds = ((answer.epoch - answer.window_start_epoch + 1) * EPOCH_MS) / 1000;
   const bound = isUnbounded(answer.epsilon) ? 'It has no bound' : `It is true only within ${percent(answer.epsilon)}`;
   return html`
     ${answer.status === 'no_data' && html`<${Notice} tone="bad" title="No data">No switch contributed. This does not mean that there was no traffic.<//>`}
@@ -22,6 +25,14 @@ export function Warnings({ answer, latest, query, trailing, onRevision }) {
       <${Notice} tone="warn" title="${counted(answer.missingCount, 'switch', 'switches')} missing">
         Traffic that entered at ${someIds(answer.missing)} is not counted, so values may be too low and keys absent.
       <//>
+    `}
+    ${answer.gapCount > 0 && html`
+      <${Notice} tone="warn" title="Gaps in ${counted(answer.gapCount, 'epoch')} of the window">
+        Traffic that entered at ${someIds(idsWithGaps(answer.gaps).join(','))} is counted only in part, so values may be too low and keys absent.
+      <//>
+    `}
+    ${seconds < query.window_seconds && html`
+      <${Notice} tone="info" title="The window is filling">It covers ${seconds} s so far. Rates and the threshold are for the whole ${query.window_seconds} s.<//>
     `}
     ${(answer.late || latest.late) && html`<${Notice} tone="warn" title="Late">This epoch was first answered more than 3 s after it closed.<//>`}
     ${latest.revision > 0 && html`
@@ -49,11 +60,11 @@ export function EnvelopeWarning({ saved, answer }) {
 
 export function AnswerFigures({ answer, query, units }) {
   const contributors = countIds(answer.contributors);
-  const { share } = query.threshold;
-  const about = share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${scaled(answer.threshold)} ${units.name} in 5 s`;
+  const { share, by_label: column } = query.threshold;
+  const about = share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${scaled(answer.threshold)} ${units.name} in ${units.span}`;
   return html`
     <div class="figures">
-      <${Figure} label="Threshold" value=${units.amount(answer.threshold)}>${about}<//>
+      <${Figure} label="Threshold" value=${column ? 'by label' : units.amount(answer.threshold)}>${column ? `${column}, or else ${units.amount(answer.threshold)}` : about}<//>
       <${Figure} label="Accuracy achieved" tone=${answer.status === 'ok' ? '' : 'bad'}
         value=${answer.status === 'no_data' || isUnbounded(answer.epsilon) ? 'none' : answer.epsilon ? `±${percent(answer.epsilon)}` : 'exact'}>
         ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}

@@ -1,5 +1,5 @@
 // An answer as a file. Each row says what it measures and whose traffic it lacks, since rows get pasted alone.
-import { closeOf, isUnbounded } from '../../format.js';
+import { closeOf, isUnbounded, thresholdOf } from '../../format.js';
 
 const RATE_UNITS = { bytes: 'bps', packets: 'pps' };
 
@@ -17,8 +17,8 @@ function rowOf(listed, answer, { query, text }, units) {
     estimate: listed.estimate,
     lower: listed.lower,
     upper: listed.upper,
-    threshold: answer.threshold,
-    unit: `${units.name} in 5 s`,
+    threshold: thresholdOf(listed, answer),
+    unit: `${units.name} in ${units.span}`,
     rate: rate(listed.estimate),
     rate_lower: rate(listed.lower),
     rate_upper: rate(listed.upper),
@@ -30,6 +30,9 @@ function rowOf(listed, answer, { query, text }, units) {
     missing: answer.missing,
     missing_count: answer.missingCount,
     query_text: text,
+    window_start_epoch: answer.window_start_epoch,
+    epochs_with_gaps: answer.gapCount,
+    unlisted_upper: answer.unlisted_upper,
   };
 }
 

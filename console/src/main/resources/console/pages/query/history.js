@@ -47,7 +47,7 @@ class History {
   #isFresh(epoch, recent) {
     const held = this.answers.get(epoch);
     if (!held || recent.some((each) => each.epoch === epoch && each.revision > held.revision)) return false;
-    const finalized = !held.missingCount || held.readInEpoch - epoch > OPEN_EPOCHS;
+    const finalized = !(held.missingCount || held.gapCount) || held.readInEpoch - epoch > OPEN_EPOCHS;
     return finalized || closedEpoch() - held.readInEpoch < REREAD_AFTER_EPOCHS;
   }
 

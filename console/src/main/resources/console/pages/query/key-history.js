@@ -34,7 +34,7 @@ export function KeyHistory({ saved: { id, query }, chosen: key, shown, recent, f
   }
   return html`
     <${Card} title=${html`History of <span class="mono">${keyLabel(key, query.key)}</span>`}>
-      <${Plot} ...${history} answers=${answers} from=${firstPlotted} to=${to} shown=${shown.epoch} units=${units} onPick=${onPick} />
+      <${Plot} ...${history} answers=${answers} from=${firstPlotted} to=${to} shown=${shown.epoch} query=${query} units=${units} onPick=${onPick} />
     <//>
   `;
 }

@@ -1,22 +1,23 @@
 // An answer's keys, each with its interval drawn against the threshold's band.
-import { isUnbounded, keyLabel, keyText, whole } from '../../format.js';
+import { isUnbounded, keyLabel, keyText, thresholdOf, unlistedAtMost, whole } from '../../format.js';
 import { Card, Empty } from '../../parts/basics.js';
 import { html, useMemo, useState } from '../../view.js';
 import { download } from './csv.js';
 
 const ROWS = 50;
 
-/** Logarithmic: the keys that matter most are near the threshold, and the largest may be 100 times it. */
-function scaleOf({ threshold, epsilon, keys }) {
-  const largest = Math.max(2 * threshold, isUnbounded(keys[0].upper) ? keys[0].estimate : keys[0].upper);
-  const low = Math.log(threshold * Math.max(0.2, 1 - epsilon) * 0.7);
-  const high = Math.log(largest * 1.15);
-  return (value) => 100 * Math.max(0, Math.min(1, (Math.log(Math.max(value, 1e-9)) - low) / (high - low)));
+/** Logarithmic, in multiples of each key's threshold: the keys that matter most are near it, and the largest may be 100 times it. */
+function scaleOf(answer) {
+  const times = answer.keys.map((listed) => (isUnbounded(listed.upper) ? listed.estimate : listed.upper) / thresholdOf(listed, answer));
+  const low = Math.log(Math.max(0.2, 1 - answer.epsilon) * 0.7);
+  const high = Math.log(Math.max(2, ...times) * 1.15);
+  return (multiple) => 100 * Math.max(0, Math.min(1, (Math.log(Math.max(multiple, 1e-9)) - low) / (high - low)));
 }
 
 const span = (at, low, high) => ({ left: `${at(low)}%`, width: `${at(high) - at(low)}%` });
 
-function Interval({ listed, answer: { threshold, epsilon }, at }) {
+function Interval({ listed, threshold, epsilon, scale }) {
+  const at = (value) => scale(value / threshold);
   return html`
     <div class="interval ${listed.lower > threshold ? 'sure' : 'unsure'}" aria-hidden="true">
       <i class="band" style=${span(at, (1 - epsilon) * threshold, (1 + epsilon) * threshold)} />
@@ -36,17 +37,21 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
     const wanted = search.trim().toLowerCase();
     return answer.keys.filter((each) => !wanted || keyLabel(keyText(each.key), query.key).toLowerCase().includes(wanted));
   }, [answer, search]);
+  // Any key can be plotted, whether or not this answer lists it.
+  const finder = html`
+    <input type="search" aria-label="Search keys" placeholder="Search, or type a key" value=${search} onInput=${(event) => setSearch(event.target.value)} />
+    ${search.trim() && !found.length && html`<button class="small" onClick=${() => onChoose(search.trim())}>Plot it</button>`}
+  `;
   if (!answer.keys.length) {
-    const sure = (1 + answer.epsilon) * answer.threshold;
     return html`
-      <${Card} title="Keys"><${Empty} title=${answer.status === 'no_data' ? 'Nothing is known of this epoch' : 'No key is listed'}>
-        ${answer.status !== 'no_data' && !isUnbounded(sure) && `None was above ${units.amount(sure)} at the contributing switches.`}
+      <${Card} title="Keys" aside=${finder}><${Empty} title=${answer.status === 'no_data' ? 'Nothing is known of this epoch' : 'No key is listed'}>
+        ${answer.status !== 'no_data' && !isUnbounded(answer.epsilon) && `None was above ${unlistedAtMost(answer, query, units)} at the contributing switches.`}
       <//><//>
     `;
   }
-  const at = scaleOf(answer);
+  const scale = scaleOf(answer);
   const tools = html`
-    <input type="search" aria-label="Search keys" placeholder="Search keys" value=${search} onInput=${(event) => setSearch(event.target.value)} />
+    ${finder}
     <button class="small" onClick=${() => download(answer, version, units)}>CSV</button>
   `;
   return html`
@@ -54,7 +59,8 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
       <table class="keys">
         <thead><tr>
           <th>${query.key.join(' · ')}</th><th class="number">Estimate</th>
-          <th class="number">True value in</th><th class="against">Against the threshold</th><th />
+          <th class="number">True value in</th>${query.threshold.by_label && html`<th class="number">Threshold</th>`}
+          <th class="against">Against the threshold</th><th />
         </tr></thead>
         <tbody>
           ${found.slice(0, most).map((listed) => {
@@ -62,11 +68,12 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
             return html`
               <tr key=${key} class=${key === chosen ? 'chosen' : ''} onClick=${() => onChoose(key)}>
                 <td><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key, query.key)}</button></td>
-                <td class="number" title="${whole(listed.estimate)} ${units.name} in 5 s"><b>${units.amount(listed.estimate)}</b></td>
+                <td class="number" title="${whole(listed.estimate)} ${units.name} in ${units.span}"><b>${units.amount(listed.estimate)}</b></td>
                 <td class="number muted" title="${whole(listed.lower)} to ${whole(listed.upper)}">
                   ${listed.lower === listed.upper ? 'exact' : `${units.amount(listed.lower)} – ${units.amount(listed.upper)}`}
                 </td>
-                <td class="against"><${Interval} listed=${listed} answer=${answer} at=${at} /></td>
+                ${query.threshold.by_label && html`<td class="number muted">${units.amount(listed.threshold)}</td>`}
+                <td class="against"><${Interval} listed=${listed} threshold=${thresholdOf(listed, answer)} epsilon=${answer.epsilon} scale=${scale} /></td>
                 <td class="actions">${actionOf(key)}</td>
               </tr>
             `;
@@ -80,6 +87,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
         </span>
         ${found.length > most && html`<button class="small" onClick=${() => setMost(4 * most)}>Show more of ${whole(found.length)}</button>`}
       </footer>
+      ${answer.keys.length === query.limit && html`<footer><small>These are the top ${whole(query.limit)}. No other key is above ${unlistedAtMost(answer, query, units)}.</small></footer>`}
     <//>
   `;
 }

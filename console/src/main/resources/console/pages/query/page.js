@@ -58,7 +58,7 @@ function useVersion(saved, answer) {
 
 function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params }) {
   const { id, query } = saved;
-  const units = unitsOf(query.measure);
+  const units = unitsOf(query);
   const span = SPANS.find(([epochs]) => epochs === wholeIn(params.span))?.[0] ?? SPANS[0][0];
   const due = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
   const oldest = Math.max(saved.first_epoch, oldestKept);
@@ -120,7 +120,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
         </div>
         <${FormButton} label="Go to a time" confirm="Go" onSubmit=${async ({ time }) => pick(Math.ceil(new Date(time) / EPOCH_MS) - 1)}>
           <${Field} label="Time, in this browser's zone" hint="Answers are kept from ${dateTime(closeOf(oldest))} on. Prometheus can keep older ones.">
-            <input name="time" type="datetime-local" step="1" required defaultValue=${localTime(pinned ?? oldest)} min=${localTime(oldest)} />
+            <input name="time" type="datetime-local" step="1" required defaultValue=${localTime(pinned ?? oldest)} min=${localTime(oldest)} max=${localTime(due + 1)} />
           <//>
         <//>
         <${Choice} label="Time shown" options=${SPANS} value=${span} onChange=${(epochs) => adjust({ span: epochs })} />

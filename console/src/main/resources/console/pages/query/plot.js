@@ -1,26 +1,29 @@
 // One key over time: its estimate and interval, over the threshold's band.
-import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded } from '../../format.js';
+import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, unlistedAtMost } from '../../format.js';
 import { cellOf, describe } from '../../parts/condition.js';
-import { colour, theme } from '../../theme.js';
+import { colour, plotAxis, theme } from '../../theme.js';
 import { html, useLayoutEffect, useRef, useState, useWidth } from '../../view.js';
 
 const HEIGHT_PX = 250;
 const SHADES = { 'no-data': 'bad-soft', degraded: 'bad-soft', missing: 'warn-soft' };
 
+/** A threshold by label is known only while the key is listed. */
+const thresholdIn = (answer, query) => (query.threshold.by_label ? answer.keys[0]?.threshold : answer.threshold);
+
 /** An epoch that does not list the key is a gap, not a zero: its value is only known to be small. */
-function seriesOf(answers, from, to, units) {
+function seriesOf(answers, from, to, query, units) {
   const epochs = Array.from({ length: to - from + 1 }, (_, i) => from + i);
   const series = (value) =>
     epochs.map((epoch) => {
       const answer = answers.get(epoch);
       const result = answer && answer.status !== 'no_data' ? value(answer) : null;
-      return result == null || isUnbounded(result) ? null : result * units.factor;
+      return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * units.factor;
     });
   return [
     epochs.map((epoch) => closeOf(epoch) / 1000),
-    series((answer) => answer.threshold * (1 + answer.epsilon)),
-    series((answer) => answer.threshold * Math.max(0, 1 - answer.epsilon)),
-    series((answer) => answer.threshold),
+    series((answer) => thresholdIn(answer, query) * (1 + answer.epsilon)),
+    series((answer) => thresholdIn(answer, query) * Math.max(0, 1 - answer.epsilon)),
+    series((answer) => thresholdIn(answer, query)),
     series((answer) => answer.keys[0]?.upper),
     series((answer) => answer.keys[0]?.lower),
     series((answer) => answer.keys[0]?.estimate),
@@ -47,7 +50,7 @@ function shade(plot, { answers, shown }) {
 }
 
 function optionsFor(latest, onHover) {
-  const axis = { stroke: colour('muted'), font: '11px Inter, sans-serif', ticks: { show: false }, grid: { stroke: colour('line'), width: 1 } };
+  const axis = plotAxis();
   const edge = { stroke: 'transparent', points: { show: false } };
   const alone = (plot, series) => {
     const values = plot.data[series];
@@ -75,34 +78,35 @@ function optionsFor(latest, onHover) {
   };
 }
 
-function reading(answer, units) {
+function reading(answer, query, units) {
   const listed = answer.keys[0];
   if (answer.status === 'no_data') return 'no data';
   const value = listed
     ? `${units.amount(listed.estimate)} (${units.amount(listed.lower)} to ${units.amount(listed.upper)})`
-    : `not listed, so at most ${units.amount((1 + answer.epsilon) * answer.threshold)}`;
-  return `${value} · threshold ${units.amount(answer.threshold)} · ${describe(answer)}`;
+    : `not listed, so at most ${unlistedAtMost(answer, query, units)}`;
+  const threshold = thresholdIn(answer, query);
+  return [value, threshold != null && `threshold ${units.amount(threshold)}`, describe(answer)].filter(Boolean).join(' · ');
 }
 
 export function Plot(props) {
-  const { answers, loaded, version, from, to, shown, units, onPick } = props;
+  const { answers, loaded, version, from, to, shown, query, units, onPick } = props;
   const [frame, plot, latest] = [useRef(), useRef(), useRef()];
   const [hovered, setHovered] = useState(null);
   const width = useWidth(frame);
   const look = theme.use();
   latest.current = props;
   useLayoutEffect(() => {
-    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, units), frame.current);
+    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, query, units), frame.current);
     return () => plot.current.destroy();
   }, [look]);
   useLayoutEffect(() => plot.current.setSize({ width: width || 300, height: HEIGHT_PX }), [width, look]);
-  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, units)), [answers, version, from, shown]);
+  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, query, units)), [answers, version, from, shown]);
   const answer = answers.get(hovered == null ? shown : from + hovered);
   return html`
     <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
     <div class="legend">
       <span><i class="swatch sure" />estimate and interval</span><span><i class="swatch band" />threshold ± accuracy</span><span>a gap: not listed</span>
     </div>
-    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, units)}` : loaded ? 'No answer' : 'Reading…'}</small>
+    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, query, units)}` : loaded ? 'No answer' : 'Reading…'}</small>
   `;
 }

@@ -1,5 +1,7 @@
 package org.highwater.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -10,7 +12,10 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,18 +25,22 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
 import org.highwater.consensus.supervisor.RatisLog;
 import org.highwater.coordinator.alert.Alerter;
+import org.highwater.coordinator.api.AnswersFirst;
 import org.highwater.coordinator.api.ApiServer;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
+import org.highwater.coordinator.incident.IncidentRecorder;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.monitor.CertificateMeters;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
@@ -44,6 +53,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,6 +140,7 @@ public final class Coordinator implements AutoCloseable {
     Store store = owned(openStore());
     ClusterState state = new ClusterState(store, metrics);
     state.refuse(config.revokedSerials());
+    state.onOutdated(Coordinator::halt);
     RatisLog log = owned(RatisLog.start(config.logSettings(), state, metrics, clock));
     AnswerProposer proposals = new AnswerProposer(state, log, this::clusterTimeMs, timer, metrics);
     File disk = config.dataDir().toFile();
@@ -137,7 +148,8 @@ public final class Coordinator implements AutoCloseable {
         () -> proposals.setDiskRoom(DiskRoom.of(disk.getUsableSpace(), disk.getTotalSpace()));
     var reading = timer.scheduleWithFixedDelay(readDisk, 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
     parts.push(() -> reading.cancel(false));
-    fleet = owned(ReportPath.start(reportSettings(), proposals, metrics, clock)).fleet();
+    ReportPath reports = owned(ReportPath.start(reportSettings(), proposals, metrics, clock));
+    fleet = reports.fleet();
     long retentionMs = config.retentionSeconds() * 1000L;
     Retention retention =
         config.retentionMegabytes() > 0
@@ -145,17 +157,35 @@ public final class Coordinator implements AutoCloseable {
                 retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
             : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
     AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
-    Admission admission = owned(Admission.start(settings, fleet, state::catalog));
+    Admission admission =
+        owned(
+            Admission.start(
+                settings,
+                fleet,
+                state::catalog,
+                () -> AnswersFirst.isPublishing(state, reports.fleet())));
     PeriodicCommands periodicCommands = new PeriodicCommands(config, state, log, retention, fleet);
     CommandSubmitter submitter =
         new CommandSubmitter(log, this::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
     DeliveryConfirmer confirmer = new DeliveryConfirmer(state, log, fleet);
     owned(
         ApiServer.start(
-            new Backend(config, state, log, submitter, confirmer, fleet, admission, metrics)));
+            new Backend(
+                config,
+                state,
+                log,
+                submitter,
+                confirmer,
+                fleet,
+                reports.switchCertificates(),
+                admission,
+                metrics)));
     BooleanSupplier knowsTime = fleet::knowsClusterTime;
     BooleanSupplier mayAlert = () -> knowsTime.getAsBoolean() && proposals.takesAnswers();
-    owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, mayAlert, metrics));
+    Alerter alerter =
+        owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, mayAlert, metrics));
+    fleet.onEarlyNotice(notice -> alert(notice, state, alerter));
+    owned(IncidentRecorder.start(config.name(), state, log, fleet, admission, alerter));
 
     owned(new PeriodicGc());
     CertificateMeters.register(config, metrics);
@@ -163,18 +193,41 @@ public final class Coordinator implements AutoCloseable {
     Runnable raiseEnvelopes =
         () -> {
           if (periodicCommands.leads()) {
-            admission.raise(state.catalog()).ifPresent(periodicCommands::propose);
+            admission
+                .earlyForAlerts(state.alerts().queriesAlertingAtOnce(), state.catalog())
+                .or(() -> admission.raise(state.catalog()))
+                .ifPresent(periodicCommands::propose);
           }
         };
     owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
-    MemberCertificate certificate = ownCertificate();
+    Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
         timer.scheduleWithFixedDelay(
-            () -> maintain(periodicCommands, certificate, confirmer, state, log),
+            () -> maintain(periodicCommands, certificate.get(), confirmer, state, log),
             0,
             MAINTENANCE_MS,
             TimeUnit.MILLISECONDS);
     parts.push(() -> repeating.cancel(false));
+  }
+
+  /** A top N fires no more alerts early than its answer could. */
+  private static void alert(EarlyNotice notice, ClusterState state, Alerter alerter) {
+    if (state
+        .queries()
+        .findAskerOf(notice)
+        .filter(query -> !query.hasLimit() || notice.rank() <= query.limit())
+        .isPresent()) {
+      List<String> key = notice.key().stream().map(String::valueOf).toList();
+      alerter.notice(
+          notice.query(), notice.epoch(), key, (double) notice.lower(), notice.threshold());
+    }
+  }
+
+  /** As a crash would, which leaves the disk fit for the right build. No restart would help. */
+  private static void halt(String why) {
+    new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8)
+        .println("highwater: " + why);
+    Runtime.getRuntime().halt(2);
   }
 
   /** On a full disk it waits for room, as it would had the disk filled a moment later. */
@@ -203,6 +256,11 @@ public final class Coordinator implements AutoCloseable {
       RatisLog log) {
     try {
 
+      if (log.recovered() && state.isFormed() && state.wireVersion() < WireVersion.oldest()) {
+        halt(
+            "the cluster still writes wire version %d: finalize the last upgrade before this one"
+                .formatted(state.wireVersion()));
+      }
       periodicCommands.run();
       confirmer.run();
       periodicCommands.carry(log.revoked());

@@ -3,16 +3,18 @@ package org.highwater.identity;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
+import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.nist.NISTObjectIdentifiers;
 import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -42,7 +44,11 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.wire.config.PemFiles;
+import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.Credentials;
+import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.Serials;
 
 /**
  * A cluster's certificate authority: {@code ca.pem} and {@code ca.key} in one directory. It writes
@@ -93,7 +99,8 @@ public final class Authority {
           keyFile.toString(), null, "an authority is already here");
     }
     AsymmetricCipherKeyPair pair = newKeyPair();
-    X500Name name = new X500Name("CN=Highwater " + newSerial().shiftRight(96).toString(16));
+    X500Name name =
+        new X500Name("CN=Highwater " + Serials.fresh(RANDOM).shiftRight(96).toString(16));
     X509v3CertificateBuilder draft =
         draft(name, name, pair, OWN_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -166,6 +173,7 @@ public final class Authority {
 
   /**
    * Replaces one of this authority's certificates, and its key, with new ones for the same node.
+   * The old one is kept as {@code <name>-<serial>.old}, so that it can be revoked.
    */
   public Credentials rotate(Path certificateFile) throws IOException {
     return rotate(
@@ -179,10 +187,53 @@ public final class Authority {
       throw new IOException(certificateFile + ": issued by another authority");
     }
     Path into = requireNonNull(certificateFile.toAbsolutePath().getParent());
+    String kept = old.identity().name() + "-" + old.identity().serial().toString(16) + ".old";
+    DurableFiles.write(into.resolve(kept), Files.readAllBytes(certificateFile));
     return switch (old.identity().role()) {
       case SWITCH -> issueSwitch(old.identity().switchId(), maxSamplingRate, into);
       case COORDINATOR -> issueCoordinator(old.identity().name(), old.hosts(), into);
     };
+  }
+
+  /** Whether less than a third of the certificate's life is left. */
+  public static boolean isDueForRenewal(X509Certificate certificate) {
+    Instant expires = certificate.getNotAfter().toInstant();
+    return Instant.now().plus(lifeOf(certificate).dividedBy(3)).isAfter(expires);
+  }
+
+  private static Duration lifeOf(X509Certificate certificate) {
+    return Duration.between(
+        certificate.getNotBefore().toInstant().plus(BACKDATING),
+        certificate.getNotAfter().toInstant());
+  }
+
+  /**
+   * Signs one of this authority's certificates again, for the same key and as long a life.
+   *
+   * @throws IOException if it is not a node's, or another authority signed it
+   */
+  public X509Certificate renew(X509Certificate old) throws IOException {
+    String name = Identity.of(old).name();
+    X509CertificateHolder content;
+    try {
+      old.verify(PemFiles.certificate(certificate.getEncoded()).getPublicKey());
+      content = new X509CertificateHolder(old.getEncoded());
+    } catch (GeneralSecurityException e) {
+      throw new IOException("the certificate of " + name + " was issued by another authority", e);
+    }
+    Instant now = Instant.now();
+    X509v3CertificateBuilder draft =
+        new X509v3CertificateBuilder(
+            content.getIssuer(),
+            Serials.renewalOf(old.getSerialNumber(), RANDOM),
+            Date.from(now.minus(BACKDATING)),
+            Date.from(now.plus(lifeOf(old))),
+            content.getSubject(),
+            content.getSubjectPublicKeyInfo());
+    for (ASN1ObjectIdentifier id : content.getExtensions().getExtensionOIDs()) {
+      draft.addExtension(content.getExtension(id));
+    }
+    return PemFiles.certificate(sign(draft, key).getEncoded());
   }
 
   private Credentials issue(
@@ -228,7 +279,7 @@ public final class Authority {
         SubjectPublicKeyInfoFactory.createSubjectPublicKeyInfo(pair.getPublic());
     return new X509v3CertificateBuilder(
         issuer,
-        newSerial(),
+        Serials.fresh(RANDOM),
         Date.from(now.minus(BACKDATING)),
         Date.from(now.plus(validity)),
         subject,
@@ -252,9 +303,5 @@ public final class Authority {
     ECKeyPairGenerator generator = new ECKeyPairGenerator();
     generator.init(new ECKeyGenerationParameters(P256, RANDOM));
     return generator.generateKeyPair();
-  }
-
-  private static BigInteger newSerial() {
-    return new BigInteger(126, RANDOM).setBit(126);
   }
 }

@@ -11,6 +11,7 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
@@ -27,10 +28,19 @@ final class Printer {
       text.append(" WHERE ").append(String.join(" AND ", conditions));
     }
     text.append(" HAVING ").append(measure(query.measure()));
-    text.append(" > ").append(threshold(query.threshold(), query.measure()));
+    text.append(" > ").append(threshold(query));
+    if (query.hasWindow()) {
+      text.append(" OVER ").append(Amounts.duration(query.windowSeconds()));
+    }
     text.append(" WITHIN ").append(Amounts.percent(query.epsilon()));
     if (query.delta() != Query.DEFAULT_DELTA) {
       text.append(" DELTA ").append(Amounts.plain(query.delta()));
+    }
+    if (query.hasLimit()) {
+      text.append(" LIMIT ").append(query.limit());
+    }
+    if (query.early()) {
+      text.append(" EARLY");
     }
     if (!query.name().isEmpty()) {
       text.append(" NAMED ").append(quoted(query.name()));
@@ -47,7 +57,7 @@ final class Printer {
     for (int i = 0; i < parts.size(); i++) {
       String part = parts.get(i).toString();
       if (fields.get(i).field() == Field.PROTO) {
-        part = protocols(new Range(Integer.parseInt(part), Integer.parseInt(part)));
+        part = protocol(Integer.parseInt(part));
       } else if (fields.get(i).field() == Field.DEVICE) {
         String name = deviceNames.get(Integer.parseInt(part));
         part = name == null ? part : part + " (" + name + ")";
@@ -69,44 +79,78 @@ final class Printer {
     };
   }
 
-  private static String threshold(Threshold threshold, Measure measure) {
+  private static String threshold(Query query) {
+    Threshold threshold = query.threshold();
     return threshold.isShare()
         ? Amounts.percent(threshold.value())
             + " OF "
             + threshold.basis().name().toLowerCase(Locale.ROOT)
-        : Amounts.threshold(threshold.value(), measure.kind());
+        : (threshold.byLabel() == null ? "" : threshold.byLabel() + " ELSE ")
+            + Amounts.threshold(threshold.stated(), query.measure().kind(), query.windowEpochs());
   }
 
   private static List<String> conditions(Filter filter) {
     List<String> conditions = new ArrayList<>();
-    addOneOf(conditions, "device", filter.device(), Printer::range);
-    addOneOf(conditions, "in_if", filter.inIf(), range -> range(range.low(), range.high()));
-    addOneOf(conditions, "proto", filter.proto(), Printer::protocols);
-    addOneOf(conditions, "src_ip", filter.srcIp(), Printer::prefix);
-    addOneOf(conditions, "dst_ip", filter.dstIp(), Printer::prefix);
-    for (ListCondition condition : filter.lists()) {
-      List<String> labels = condition.labels().stream().map(Printer::quoted).toList();
-      conditions.add(
-          switch (labels.size()) {
-            case 0 -> condition.field().label() + " IN @" + condition.list();
-            case 1 -> condition.part() + " = " + labels.get(0);
-            default -> condition.part() + " IN (" + String.join(", ", labels) + ")";
-          });
-    }
-    addOneOf(conditions, "src_port", filter.srcPort(), Printer::range);
-    addOneOf(conditions, "dst_port", filter.dstPort(), Printer::range);
+    Field.NUMBERS.stream()
+        .filter(field -> !field.isInPacket())
+        .forEach(field -> addNumbers(conditions, filter, field));
+    addOneOf(conditions, "proto", filter.proto(), Printer::protocols, false);
+    addAddresses(conditions, filter::prefixes, filter.lists(), false);
+    Negations not = filter.not();
+    addAddresses(conditions, not::prefixes, not.lists(), true);
+    addNumbers(conditions, filter, Field.SRC_PORT);
+    addNumbers(conditions, filter, Field.DST_PORT);
     if (filter.flagMask() != 0 || filter.flagValue() != 0) {
-      conditions.add("tcp_flags " + flags(filter.flagMask(), filter.flagValue()));
+      conditions.add("tcp_flags " + flags(filter.flagMask(), filter.flagValue(), false));
+    }
+    if (not.flagMask() != 0) {
+      conditions.add("tcp_flags " + flags(not.flagMask(), not.flagValue(), true));
     }
     return conditions;
   }
 
+  private static void addNumbers(List<String> conditions, Filter filter, Field field) {
+    addOneOf(
+        conditions,
+        field.label(),
+        filter.numbers(field),
+        range -> range(range.low(), range.high()),
+        false);
+  }
+
+  private static void addAddresses(
+      List<String> conditions,
+      Function<Field, List<Prefix>> prefixes,
+      List<ListCondition> lists,
+      boolean negated) {
+    for (Field address : List.of(Field.SRC_IP, Field.DST_IP)) {
+      addOneOf(conditions, address.label(), prefixes.apply(address), Printer::prefix, negated);
+    }
+    for (ListCondition condition : lists) {
+      List<String> labels = condition.labels().stream().map(Printer::quoted).toList();
+      conditions.add(
+          labels.isEmpty()
+              ? condition.field().label() + (negated ? " NOT" : "") + " IN @" + condition.list()
+              : condition.part() + oneOf(String.join(", ", labels), labels.size() == 1, negated));
+    }
+  }
+
+  private static String oneOf(String list, boolean isOneValue, boolean negated) {
+    return isOneValue
+        ? (negated ? " != " : " = ") + list
+        : (negated ? " NOT" : "") + " IN (" + list + ")";
+  }
+
   private static <T> void addOneOf(
-      List<String> conditions, String field, List<T> values, Function<T, String> printer) {
+      List<String> conditions,
+      String field,
+      List<T> values,
+      Function<T, String> printer,
+      boolean negated) {
     String list = values.stream().map(printer).collect(Collectors.joining(", "));
     if (!values.isEmpty()) {
       boolean isOneValue = values.size() == 1 && !list.contains("-") && !list.contains("/");
-      conditions.add(field + (isOneValue ? " = " + list : " IN (" + list + ")"));
+      conditions.add(field + oneOf(list, isOneValue, negated));
     }
   }
 
@@ -122,6 +166,10 @@ final class Printer {
     return low + (low == high ? "" : "-" + high);
   }
 
+  static String protocol(int number) {
+    return protocols(new Range(number, number));
+  }
+
   private static String protocols(Range range) {
     return Vocabulary.PROTOCOLS.entrySet().stream()
         .filter(known -> range.equals(new Range(known.getValue(), known.getValue())))
@@ -130,9 +178,9 @@ final class Printer {
         .orElse(range(range));
   }
 
-  private static String flags(int mask, int value) {
+  private static String flags(int mask, int value, boolean negated) {
     if (mask >= 1 << Vocabulary.FLAGS.size() || (value & ~mask) != 0) {
-      return "& " + mask + " = " + value;
+      return "& " + mask + (negated ? " != " : " = ") + value;
     }
     List<String> names = new ArrayList<>();
     for (int bit = 0; bit < Vocabulary.FLAGS.size(); bit++) {
@@ -140,6 +188,6 @@ final class Printer {
         names.add(((value >> bit & 1) == 0 ? "NOT " : "") + Vocabulary.FLAGS.get(bit));
       }
     }
-    return "HAS (" + String.join(", ", names) + ")";
+    return (negated ? "NOT " : "") + "HAS (" + String.join(", ", names) + ")";
   }
 }

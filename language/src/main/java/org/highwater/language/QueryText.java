@@ -2,9 +2,11 @@ package org.highwater.language;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.list.ColumnValue;
 import org.highwater.core.query.Query;
 import org.highwater.language.grammar.QueryLanguageLexer;
 import org.highwater.language.grammar.QueryLanguageParser;
@@ -50,6 +52,21 @@ public final class QueryText {
    */
   public static String printKey(Query query, List<?> parts, Map<Integer, String> deviceNames) {
     return Printer.key(query.key(), parts, deviceNames);
+  }
+
+  /** A value for a list's column, written as a threshold is: {@code 2000} or {@code 2 Gbps}. */
+  public static Optional<ColumnValue> parseColumnValue(String text) {
+    return Amounts.parseColumnValue(text.strip());
+  }
+
+  /** The text that {@link #parseColumnValue} reads back to an equal value. */
+  public static String printColumnValue(ColumnValue value) {
+    return Amounts.columnValue(value);
+  }
+
+  /** Its name if it has one, and otherwise its number. */
+  public static String printProtocol(int number) {
+    return Printer.protocol(number);
   }
 
   private static QueryLanguageParser parser(String text) {

@@ -64,9 +64,16 @@ final class SyntaxErrors extends BaseErrorListener {
   private static Optional<String> habit(Token found, List<String> expected) {
     boolean isOtherUnit =
         expected.contains("WITHIN")
-            && found.getText().matches("(?i)[kmgt]?(b|bits?|bytes?|packets?)(/s|/sec)?");
+            && found.getText().matches("(?i)[kmgt]?(b|[bps]{2,4}|bits?|bytes?|packets?)(/s|/sec)?");
     if (isOtherUnit || found.getType() == QueryLanguageParser.RATE_UNIT) {
       return Optional.of(Amounts.RATE_HINT);
+    }
+    if (expected.contains("WITHIN") && found.getText().equals(",")) {
+      return Optional.of("Write numbers without commas, like 2000 or 0.5%.");
+    }
+    if (expected.contains("WITHIN") && found.getText().equals("*")) {
+      return Optional.of(
+          "Arithmetic and baselines are not supported: write one number, rate or share.");
     }
     boolean quoted = found.getType() == QueryLanguageParser.STRING;
     return Optional.ofNullable(
@@ -75,7 +82,9 @@ final class SyntaxErrors extends BaseErrorListener {
               "List one field's choices with IN, as in dst_port IN (80, 443);"
                   + " choices across fields take a query each.";
           case "GROUP" -> "Leave out GROUP BY: the fields after SELECT are the key.";
-          case "ORDER", "LIMIT" -> "Leave it out: an answer lists all keys, the largest first.";
+          case "ORDER" -> "Leave it out: an answer lists the largest keys first.";
+          case "LIMIT" -> "Put it after WITHIN, as in WITHIN 10% LIMIT 20.";
+          case "OVER" -> "Put it after the threshold, as in > 1 Gbps OVER 1m WITHIN 10%.";
           case "*" ->
               expected.contains("DISTINCT")
                   ? "To count packets, write SUM(packets)."

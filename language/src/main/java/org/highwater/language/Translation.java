@@ -15,10 +15,12 @@ import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
 import org.highwater.language.grammar.QueryLanguageParser;
 import org.highwater.language.grammar.QueryLanguageParser.AmountContext;
 import org.highwater.language.grammar.QueryLanguageParser.DistinctContext;
 import org.highwater.language.grammar.QueryLanguageParser.MeasureContext;
+import org.highwater.language.grammar.QueryLanguageParser.OptionContext;
 import org.highwater.language.grammar.QueryLanguageParser.QueryContext;
 import org.highwater.language.grammar.QueryLanguageParser.WordsContext;
 
@@ -27,6 +29,9 @@ import org.highwater.language.grammar.QueryLanguageParser.WordsContext;
  * come to accept different queries. It remembers which word gave each field, to point back at it.
  */
 final class Translation {
+  private static final String COLUMN_HINT =
+      "Write SELECT dst_ip HAVING SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps.";
+
   private record Origin(Token token, String suggestion) {}
 
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -54,15 +59,46 @@ final class Translation {
     }
     json.set("filter", WhereClause.toJson(query.condition(), names));
     addMeasure(query.measure());
-    addThreshold(query.threshold, query.basis);
+    if (query.duration() != null) {
+      json.put("window_seconds", Amounts.parseSeconds(query.duration()));
+      origins.put("window_seconds", new Origin(query.duration().start, Amounts.WINDOW_HINT));
+    }
+    addThreshold(query.otherwise == null ? query.threshold : query.otherwise, query.basis);
+    if (query.otherwise != null) {
+      addColumn(query.threshold);
+    }
     json.put("epsilon", amount(query.epsilon, "epsilon", "Write a percentage, as in WITHIN 10%."));
-    if (query.delta != null) {
-      json.put("delta", amount(query.delta, "delta", "Write a small chance, as in DELTA 1e-6."));
+    query.option().forEach(this::addOption);
+  }
+
+  private void addOption(OptionContext option) {
+    String field = option.NAMED() != null ? "name" : Spelling.lower(option.start);
+    if (json.has(field)) {
+      throw new QueryTextException(
+          field, option.start, Spelling.quote(option.start) + " is given twice", "Leave one out.");
     }
-    if (query.name != null) {
-      json.put("name", Spelling.unquote(query.name));
-      origins.put("name", new Origin(query.name, "Choose a short, plain name."));
+    if (option.DELTA() != null) {
+      json.put(field, amount(option.amount(), field, "Write a small chance, as in DELTA 1e-6."));
+    } else if (option.LIMIT() != null) {
+      double limit =
+          amount(option.amount(), field, "Write LIMIT 20, with one threshold for all keys.");
+      json.set(field, limit == (int) limit ? json.numberNode((int) limit) : json.numberNode(limit));
+    } else if (option.EARLY() != null) {
+      json.put(field, true);
+      origins.put(
+          field,
+          new Origin(
+              option.start, "Leave it out, or write a threshold like SUM(bytes) > 10 Gbps."));
+    } else {
+      json.put(field, Spelling.unquote(option.stop));
+      origins.put(field, new Origin(option.stop, "Choose a short, plain name."));
     }
+  }
+
+  private void addColumn(AmountContext column) {
+    String unit = column.getText().substring(column.start.getText().length());
+    json.withObjectProperty("threshold").put("by_label", Vocabulary.fieldText(column.start) + unit);
+    origins.put("threshold.by_label", new Origin(column.start, COLUMN_HINT));
   }
 
   private void addFields(ArrayNode list, String path, WordsContext words) {
@@ -91,6 +127,13 @@ final class Translation {
   }
 
   private void addThreshold(AmountContext amount, Token basis) {
+    if (amount.getText().contains("@")) {
+      throw new QueryTextException(
+          "threshold.absolute",
+          amount.start,
+          "a column needs ELSE and a threshold for the keys that it lacks",
+          COLUMN_HINT);
+    }
     ObjectNode threshold = json.putObject("threshold");
     if (amount.percent == null) {
       JsonNode measure = json.get("measure");
@@ -99,7 +142,10 @@ final class Translation {
               ? Measure.Kind.DISTINCT
               : Measure.Kind.valueOf(measure.asText().toUpperCase(Locale.ROOT));
       origins.put("threshold.absolute", new Origin(amount.start, "Write a count like 2000."));
-      threshold.put("absolute", Amounts.parseThreshold(amount, kind, "threshold.absolute"));
+      int windowEpochs =
+          Math.max(1, json.path("window_seconds").asInt() / (Epochs.LENGTH_MS / 1000));
+      threshold.put(
+          "absolute", Amounts.parseThreshold(amount, kind, windowEpochs, "threshold.absolute"));
     } else {
       String suggestion =
           json.get("measure").isObject()

@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.Token;
+import org.highwater.core.json.FilterJson;
 import org.highwater.core.query.Field;
 
 /** The names that are not keywords: fields, protocols and TCP flags. */
 final class Vocabulary {
   static final List<String> KEY_FIELDS = Field.labels();
-  static final List<String> FILTER_FIELDS =
-      List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "tcp_flags", "device", "in_if");
+  static final List<String> FILTER_FIELDS = FilterJson.FIELDS;
 
   /** By bit, from the lowest. */
   static final List<String> FLAGS = List.of("fin", "syn", "rst", "psh", "ack", "urg", "ece", "cwr");

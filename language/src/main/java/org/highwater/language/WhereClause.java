@@ -7,11 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.Token;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.FilterJson;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
-import org.highwater.core.query.InterfaceRange;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.NumberSet;
 import org.highwater.language.grammar.QueryLanguageParser.BetweenContext;
 import org.highwater.language.grammar.QueryLanguageParser.ComparisonContext;
 import org.highwater.language.grammar.QueryLanguageParser.ConditionContext;
@@ -24,10 +25,6 @@ import org.highwater.language.grammar.QueryLanguageParser.ValueContext;
 
 /** Turns conditions into a filter in JSON. Conditions on one numeric field are intersected. */
 final class WhereClause {
-  private static final int MAX_PORT = 65_535;
-  private static final int MAX_PROTO = 255;
-  private static final int MAX_FLAGS = 65_535;
-
   private final ObjectNode filter = JsonNodeFactory.instance.objectNode();
   private final Map<String, NumberSet> numbers = new HashMap<>();
   private final DeviceNames names;
@@ -54,7 +51,9 @@ final class WhereClause {
     field = Vocabulary.fieldText(condition.field);
     Vocabulary.requireField(
         field.split("@", 2)[0], Vocabulary.FILTER_FIELDS, "filter", condition.field);
-    if (filter.has(field)) {
+    // Prefixes and labels that are left out simply add up.
+    boolean addsUp = isNegated(condition.test()) && !field.equals("tcp_flags");
+    if (!addsUp && sideOf(condition.test()).has(field)) {
       throw mistake(
           condition.field,
           field + " has a condition already",
@@ -73,24 +72,27 @@ final class WhereClause {
     switch (field) {
       case "src_ip", "dst_ip" -> addPrefixes(condition.test());
       case "tcp_flags" -> addFlags(condition.test());
-      case "in_if" -> addNumbers(condition, InterfaceRange.MAX_INDEX);
-      case "device" -> addNumbers(condition, DeviceSet.ID_LIMIT - 1);
-      default -> addNumbers(condition, field.equals("proto") ? MAX_PROTO : MAX_PORT);
+      default -> addNumbers(condition, Field.labelled(field).max());
     }
   }
 
+  private ObjectNode sideOf(TestContext test) {
+    return isNegated(test) ? filter.withObjectProperty("not") : filter;
+  }
+
   private void addPrefixes(TestContext test) {
-    if (!(test instanceof OneOfContext oneOf) || isNegated(oneOf)) {
+    if (!(test instanceof OneOfContext oneOf)) {
       throw mistake(
           test.start,
           "an address can only be matched against prefixes",
           "List those that you want, as in " + field + " IN (192.0.2.0/24, 2001:db8::/32).");
     }
-    ArrayNode prefixes = filter.putArray(field);
+    ArrayNode prefixes = sideOf(test).withArrayProperty(field);
     for (ValueContext value : oneOf.values().value()) {
       requireUnquoted(value);
       if (value.getText().startsWith("@")) {
-        if (!value.getText().matches("@" + PrefixList.NAME) || oneOf.values().value().size() > 1) {
+        if (!value.getText().matches("@" + PrefixList.NAME)
+            || (oneOf.values().value().size() > 1 && !isNegated(test))) {
           throw mistake(
               value.start,
               "expected the name of one prefix list, and nothing beside it",
@@ -113,10 +115,10 @@ final class WhereClause {
       throw mistake(
           condition.field, "expected an address, @ and the name of a prefix list", example);
     }
-    if (!(condition.test() instanceof OneOfContext oneOf) || isNegated(oneOf)) {
+    if (!(condition.test() instanceof OneOfContext oneOf)) {
       throw mistake(condition.test().start, "a label can only be matched with = or IN", example);
     }
-    ArrayNode labels = filter.putArray(field);
+    ArrayNode labels = sideOf(oneOf).withArrayProperty(field);
     for (ValueContext value : oneOf.values().value()) {
       if (value.STRING() == null || !PrefixList.isLabel(Spelling.unquote(value.start))) {
         throw mistake(value.start, "expected a label in single quotes", example);
@@ -138,8 +140,8 @@ final class WhereClause {
     int mask = 0;
     int value = 0;
     if (test instanceof MaskedFlagsContext masked) {
-      mask = (int) number(masked.mask, MAX_FLAGS);
-      value = (int) number(masked.bits, MAX_FLAGS);
+      mask = (int) number(masked.mask, FilterJson.MAX_FLAGS);
+      value = (int) number(masked.bits, FilterJson.MAX_FLAGS);
     } else if (test instanceof NamedFlagsContext named) {
       for (FlagContext flag : named.flag()) {
         int bit = flagBit(flag.stop);
@@ -155,7 +157,7 @@ final class WhereClause {
           "flags are tested with HAS or with a mask",
           "Write tcp_flags HAS (syn, NOT ack), or tcp_flags & 18 = 2.");
     }
-    filter.putObject(field).put("mask", mask).put("value", value);
+    sideOf(test).putObject(field).put("mask", mask).put("value", value);
   }
 
   private int flagBit(Token name) {
@@ -256,8 +258,14 @@ final class WhereClause {
     return value;
   }
 
-  private static boolean isNegated(OneOfContext test) {
-    return test.NOT() != null || (test.op != null && !test.op.getText().equals("="));
+  private static boolean isNegated(TestContext test) {
+    return switch (test) {
+      case OneOfContext oneOf ->
+          oneOf.NOT() != null || (oneOf.op != null && !oneOf.op.getText().equals("="));
+      case NamedFlagsContext named -> named.NOT() != null;
+      case MaskedFlagsContext masked -> !masked.op.getText().equals("=");
+      default -> false;
+    };
   }
 
   private QueryTextException mistake(Token at, String mistake, String suggestion) {

@@ -77,13 +77,16 @@ class QueryTextTest {
           SELECT src_ip WHERE dst_port = @70000...                     | 0 to 65535
           SELECT src_ip WHERE dst_port IN (@9-3)...                    | Put 3 first
           SELECT src_ip WHERE src_ip = @10.0.0/8...                    | 192.0.2.0/24
-          SELECT src_ip WHERE src_ip @!= 10.0.0.0/8...                 | List those
+          SELECT src_ip WHERE src_ip @>= 10.0.0.0/8...                 | List those
           SELECT src_ip WHERE tcp_flags @= syn...                      | HAS (syn
           SELECT src_ip HAVING SUM(@byte) > 1 WITHIN 1%                | Did you mean bytes?
           SELECT src_ip HAVING COUNT(@*) > 1 WITHIN 1%                 | SUM(packets)
           SELECT src_ip HAVING COUNT(DISTINCT proto) > @1% WITHIN 1%   | a count
           SELECT src_ip HAVING bytes @< 1 WITHIN 1%                    | SUM(bytes) > 1G
           SELECT src_ip HAVING bytes > @1GB WITHIN 1%                  | 5-second epoch
+          SELECT src_ip HAVING bytes > 10 @Gpbs WITHIN 1%              | 10 Gbps
+          SELECT src_ip HAVING bytes > 2@,000 WITHIN 1%                | without commas
+          SELECT src_ip HAVING bytes > 5 @* BASELINE WITHIN 1%         | not supported
           SELECT src_ip HAVING bytes > 1 @GB/s WITHIN 1%               | 10 Gbps
           SELECT src_ip HAVING bytes > 1 @GBps WITHIN 1%               | bits or bytes
           SELECT src_ip HAVING bytes > @1kpps WITHIN 1%                | SUM(packets)
@@ -113,7 +116,7 @@ class QueryTextTest {
         "SELECT src_ip HAVING SUM(bits) > 10G WITHIN 1%",
         "SELECT src_ip HAVING SUM(kbytes) > 10G WITHIN 1%",
         "SELECT src_ip HAVING pps > 100k WITHIN 1%",
-        "SELECT src_as" + TAIL,
+        "SELECT src_tos" + TAIL,
         "SELECT src_if" + TAIL,
         "SELECT src_mac" + TAIL,
         "SELECT dst_ip6" + TAIL,

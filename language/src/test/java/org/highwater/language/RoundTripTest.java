@@ -6,11 +6,11 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
 
 /** Every query that JSON can say survives being printed and read again, in both forms. */
@@ -37,7 +37,8 @@ class RoundTripTest {
       threshold.put("share", fraction(random)).put("of", pick(random, "total", "matched"));
     }
     for (int i = random.nextInt(12); i > 0; i--) {
-      addCondition(json.withObjectProperty("filter"), random);
+      ObjectNode filter = json.withObjectProperty("filter");
+      addCondition(random.nextInt(3) == 0 ? filter.withObjectProperty("not") : filter, random);
     }
     return json.put("epsilon", fraction(random)).put("delta", fraction(random));
   }
@@ -80,7 +81,7 @@ class RoundTripTest {
           .withArrayProperty(field)
           .add(new Prefix(v6, high, random.nextLong(), length).toString());
     } else {
-      long limit = 1L << Map.of("proto", 8, "device", 20, "in_if", 32).getOrDefault(field, 16);
+      long limit = Field.labelled(field).max() + 1;
       long low = random.nextLong(limit);
       long high = random.nextBoolean() ? low : random.nextLong(low, limit);
       filter.withArrayProperty(field).addArray().add(low).add(high);

@@ -89,11 +89,11 @@ class ArchitectureTest {
   @Test
   void sumsAndDistinctCountsShareOnlyTheirAccounts() {
     mayNotUse("agent.count.sum", List.of("agent.count.pair"));
-    mayNotUse("agent.count.pair", List.of("agent.count.sum"));
+    mayNotUse("agent.count.pair", List.of("agent.count.sum", "agent.count.table"));
   }
 
   @Test
-  void whatHelperThreadsRunTouchesNoCounter() {
+  void samplingTouchesNoCounter() {
     mayNotUse("agent.sample", List.of("agent.count"));
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.capture.Capture;
@@ -112,6 +113,11 @@ final class CaptureSource implements RecordSource {
   }
 
   @Override
+  public int lackingFields() {
+    return UnknownFields.ROUTING;
+  }
+
+  @Override
   public boolean isLive() {
     return true;
   }
@@ -140,6 +146,11 @@ final class CaptureSource implements RecordSource {
     losses.sealing(epoch);
     boolean complete = epoch > partialEpoch && !losses.hasGap(epoch);
     return new InputQuality(complete, InputSampling.NONE).plus(losses.lossIn(epoch));
+  }
+
+  @Override
+  public synchronized InputQuality qualitySoFar(long epoch) {
+    return new InputQuality(!losses.hasGap(epoch), InputSampling.NONE).plus(losses.lossIn(epoch));
   }
 
   @Override

@@ -21,7 +21,7 @@ final class ExportSource implements RecordSource {
   private final KnownStreams known;
   private final LocalProbes probes;
   private final Clock clock;
-  private volatile Collector collector;
+  private volatile Inbox inbox;
   private long lastEpoch;
   private boolean isPolled;
 
@@ -37,15 +37,26 @@ final class ExportSource implements RecordSource {
     this.settings = settings;
     this.clock = clock;
     maySample = settings.samplingRate() != 1 && settings.maxSamplingRate() > 1;
-    collector = startCollector();
+    inbox = startCollector();
   }
 
-  private Collector startCollector() {
+  private Inbox startCollector() {
     Collector started = new Collector(settings, known, counters, clock.unixMs());
     started.onNewSender(
-        from -> probes.watch(from, why -> collector.lostBeforeExport(why, clock.unixMs())));
-    feed.add(started);
-    return started;
+        from -> probes.watch(from, why -> caughtUp().lostBeforeExport(why, clock.unixMs())));
+    Inbox added = new Inbox(started);
+    feed.add(added);
+    return added;
+  }
+
+  private Collector collector() {
+    return inbox.collector();
+  }
+
+  private Collector caughtUp() {
+    Inbox present = inbox;
+    present.deliver();
+    return present.collector();
   }
 
   /**
@@ -69,7 +80,7 @@ final class ExportSource implements RecordSource {
 
   @Override
   public void read(RecordBatch batch) {
-    collector.poll(batch);
+    caughtUp().poll(batch);
     if (batch.size == 0 && feed.failure() != null) {
       throw feed.failure();
     }
@@ -81,6 +92,8 @@ final class ExportSource implements RecordSource {
       isPolled = true;
       feed.allAdded();
     }
+    inbox.noteReader();
+    inbox.deliver();
   }
 
   @Override
@@ -90,13 +103,14 @@ final class ExportSource implements RecordSource {
 
   @Override
   public long completeUntilMs(long nowMs) {
-    return collector.completeUntilMs();
+    return collector().completeUntilMs();
   }
 
   @Override
   public boolean rewind() {
-    Collector old = collector;
-    collector = startCollector();
+    Inbox old = inbox;
+    old.deliver();
+    inbox = startCollector();
     feed.remove(old);
     return true;
   }
@@ -104,22 +118,31 @@ final class ExportSource implements RecordSource {
   @Override
   public InputQuality quality(long epoch) {
     lastEpoch = epoch;
-    boolean complete = collector.isComplete(epoch);
+    boolean complete = collector().isComplete(epoch);
     return new InputQuality(
         complete,
-        complete ? collector.sampling(epoch) : withoutLosses(collector.sampling(epoch)),
-        collector.unknownFields(epoch),
-        collector.countedLoss(epoch));
+        complete ? collector().sampling(epoch) : withoutLosses(collector().sampling(epoch)),
+        collector().unknownFields(epoch),
+        collector().countedLoss(epoch));
+  }
+
+  @Override
+  public InputQuality qualitySoFar(long epoch) {
+    return new InputQuality(
+        collector().isSoundSoFar(epoch),
+        collector().sampling(epoch),
+        collector().unknownFields(epoch),
+        collector().countedLoss(epoch));
   }
 
   @Override
   public String problem() {
-    return collector.problem(lastEpoch);
+    return collector().problem(lastEpoch);
   }
 
   @Override
   public InputSampling recentSampling() {
-    return withoutLosses(collector.sampling(Epochs.at(collector.completeUntilMs())));
+    return withoutLosses(collector().sampling(Epochs.at(collector().completeUntilMs())));
   }
 
   /** Losses that are in no answer must not make admission refuse the whole fleet's queries. */
@@ -131,21 +154,21 @@ final class ExportSource implements RecordSource {
 
   @Override
   public int lackingFields() {
-    return collector.lackingFields();
+    return collector().lackingFields();
   }
 
   @Override
   public Holding holding() {
     return new Holding(
-        collector.delayMs(),
+        collector().delayMs(),
         settings.longestWaitMs(),
-        collector.bufferedBytes(),
-        collector.bufferLimitBytes());
+        collector().bufferedBytes(),
+        collector().bufferLimitBytes());
   }
 
   @Override
   public HeldTraffic heldTraffic() {
-    return collector.heldTraffic();
+    return collector().heldTraffic();
   }
 
   @Override
@@ -155,12 +178,13 @@ final class ExportSource implements RecordSource {
 
   @Override
   public Map<String, Long> counters() {
+    inbox.deliver();
     return counters.snapshot();
   }
 
   @Override
   public void close() {
-    feed.remove(collector);
+    feed.remove(inbox);
     known.flush();
   }
 }

@@ -31,4 +31,8 @@ public record InputQuality(
   public InputQuality plus(InputLoss more) {
     return new InputQuality(complete, sampling, unknownFields, loss.plus(more));
   }
+
+  public InputQuality withUnknown(int moreFields) {
+    return new InputQuality(complete, sampling, unknownFields | moreFields, loss);
+  }
 }

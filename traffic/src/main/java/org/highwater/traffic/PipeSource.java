@@ -170,6 +170,11 @@ final class PipeSource implements RecordSource {
   }
 
   @Override
+  public InputQuality qualitySoFar(long epoch) {
+    return path.qualitySoFar(epoch);
+  }
+
+  @Override
   public String problem() {
     return path.problem();
   }

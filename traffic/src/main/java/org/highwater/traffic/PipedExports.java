@@ -24,7 +24,7 @@ final class PipedExports implements ExportFeed {
 
   private final PipeInput pipe;
   private final Clock clock;
-  private final List<Collector> collectors = new CopyOnWriteArrayList<>();
+  private final List<Inbox> inboxes = new CopyOnWriteArrayList<>();
   private volatile boolean ended;
 
   PipedExports(PipeInput pipe, Clock clock) {
@@ -32,17 +32,17 @@ final class PipedExports implements ExportFeed {
     this.clock = clock;
   }
 
-  /** Reads on the caller's thread, until the pipe ends or no collector is left. */
+  /** Reads on the caller's thread, until the pipe ends or no inbox is left. */
   void read(ReadBuffer window) throws IOException {
     // A read of a pipe has no timeout, so another thread tells of the time that passes meanwhile.
     Thread.ofPlatform().name("traffic-pipe-timer").daemon().start(this::tellTime);
     byte[] message = new byte[ReadBuffer.CAPACITY];
     try {
-      for (int length; !collectors.isEmpty() && (length = IpfixDecoder.fillMessage(window)) > 0; ) {
+      for (int length; !inboxes.isEmpty() && (length = IpfixDecoder.fillMessage(window)) > 0; ) {
         System.arraycopy(window.bytes, window.position(), message, 0, length);
         window.skip(length);
-        for (Collector collector : collectors) {
-          collector.accept(WRITER, message, length, clock.unixMs());
+        for (Inbox inbox : inboxes) {
+          inbox.collector().accept(WRITER, message, length, clock.unixMs());
         }
       }
     } finally {
@@ -51,11 +51,11 @@ final class PipedExports implements ExportFeed {
   }
 
   private void tellTime() {
-    while (!collectors.isEmpty()) {
-      for (Collector collector : collectors) {
+    while (!inboxes.isEmpty()) {
+      for (Inbox inbox : inboxes) {
         long nowMs = clock.unixMs();
         if (ended || pipe.isDrainedFor(0)) {
-          collector.drained(nowMs);
+          inbox.collector().drained(nowMs);
         }
       }
       LockSupport.parkNanos(LOOK.toNanos());
@@ -63,13 +63,13 @@ final class PipedExports implements ExportFeed {
   }
 
   @Override
-  public void add(Collector collector) {
-    collectors.add(collector);
+  public void add(Inbox inbox) {
+    inboxes.add(inbox);
   }
 
   @Override
-  public void remove(Collector collector) {
-    collectors.remove(collector);
+  public void remove(Inbox inbox) {
+    inboxes.remove(inbox);
   }
 
   /** Its failures reach the caller of {@link #read}. */

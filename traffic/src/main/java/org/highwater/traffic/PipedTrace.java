@@ -247,6 +247,11 @@ final class PipedTrace implements RecordSource {
   }
 
   @Override
+  public synchronized InputQuality qualitySoFar(long epoch) {
+    return new InputQuality(!losses.hasGap(epoch), InputSampling.NONE).plus(losses.lossIn(epoch));
+  }
+
+  @Override
   public synchronized String problem() {
     return losses.problem(sealedEpoch);
   }

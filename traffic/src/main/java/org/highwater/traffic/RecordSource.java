@@ -75,6 +75,14 @@ public interface RecordSource extends AutoCloseable {
     return InputQuality.EXACT;
   }
 
+  /**
+   * The same for the records that have been read of an epoch that has not ended. It is not complete
+   * while some of them may belong to another epoch.
+   */
+  default InputQuality qualitySoFar(long epoch) {
+    return new InputQuality(true, recentSampling());
+  }
+
   /** Why the last incomplete epoch was so, and what an operator can do about it. */
   default String problem() {
     return "its input was interrupted, or records were dropped; see its events and its log";

@@ -7,7 +7,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,11 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sources {
   private static final String CAPTURE = "capture://";
 
-  private record Port(UdpListener listener, List<Prefix> exporters) {}
-
   private final Clock clock;
   private final LocalProbes probes = new LocalProbes();
-  private final Map<InetSocketAddress, Port> ports = new HashMap<>();
+  private final Map<InetSocketAddress, UdpListener> ports = new HashMap<>();
 
   public Sources(Clock clock) {
     this.clock = clock;
@@ -110,9 +107,9 @@ public final class Sources {
     ListenAddress listen = ListenAddress.parse(spec);
     InetSocketAddress address = listen.socket();
     CollectorSettings settings = ExportSettings.ofListener(listen, options, maxSamplingRate);
-    Port port = ports.get(address);
-    if (port == null) {
-      port = new Port(new UdpListener(spec, address, clock), new ArrayList<>());
+    UdpListener port = ports.get(address);
+    if (port == null || port.isClosed()) {
+      port = new UdpListener(spec, address, clock);
       ports.put(address, port);
     }
     for (Prefix taken : port.exporters()) {
@@ -120,8 +117,7 @@ public final class Sources {
           settings.exporters().stream().noneMatch(each -> overlap(each, taken)),
           "two routers on " + spec + " have an exporter's address in common");
     }
-    port.exporters().addAll(settings.exporters());
-    return new ExportSource(port.listener(), settings, known, probes, clock);
+    return new ExportSource(port, settings, known, probes, clock);
   }
 
   static void require(boolean holds, String problem) {

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.util.Map;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -44,6 +45,7 @@ final class TraceSource implements RecordSource {
   private long skipToMs = Long.MIN_VALUE;
   private boolean ended;
   private boolean warned;
+  private volatile int lackingFields;
   private @Nullable TraceException failure;
 
   /** The time of the last record that was read, once shifted. */
@@ -129,6 +131,11 @@ final class TraceSource implements RecordSource {
   }
 
   @Override
+  public int lackingFields() {
+    return lackingFields;
+  }
+
+  @Override
   public String problem() {
     if (sealedGap == null) {
       return "";
@@ -159,6 +166,7 @@ final class TraceSource implements RecordSource {
       if (decoder == null) {
         return false;
       }
+      lackingFields = decoder instanceof FrameDecoder ? UnknownFields.ROUTING : UnknownFields.NONE;
     }
     if (skipToMs > shiftMs) {
       decoder.skipTo(skipToMs - shiftMs);

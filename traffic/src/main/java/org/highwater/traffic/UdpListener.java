@@ -11,11 +11,11 @@ import java.nio.channels.SelectionKey;
 import java.nio.channels.Selector;
 import java.util.List;
 import java.util.stream.Stream;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Clock;
-import org.highwater.traffic.collector.Collector;
 import org.jspecify.annotations.Nullable;
 
-/** A socket and its thread, which give each datagram to the {@link Collector} of its router. */
+/** A socket and its thread, which give each datagram to the {@link Inbox} of its router. */
 final class UdpListener implements ExportFeed {
   /**
    * Linux grants no more than {@code net.core.rmem_max}. At 200,000 records a second this holds a
@@ -40,13 +40,13 @@ final class UdpListener implements ExportFeed {
   private final DatagramChannel channel;
   private final Selector selector;
   private final Thread thread = new Thread(this::run, "traffic-udp");
-  private volatile List<Collector> collectors = List.of();
+  private volatile List<Inbox> inboxes = List.of();
   private volatile boolean hasAllRouters;
   private volatile boolean closed;
   private volatile @Nullable TraceException failure;
 
   // Only the listening thread uses these.
-  private CollectorsBySender present = new CollectorsBySender(List.of());
+  private InboxesBySender present = new InboxesBySender(List.of());
   private long drainedMs = Long.MIN_VALUE;
 
   UdpListener(String name, InetSocketAddress address, Clock clock) throws IOException {
@@ -69,14 +69,23 @@ final class UdpListener implements ExportFeed {
     return channel.socket().getLocalPort();
   }
 
+  /** It closes with its last inbox. */
+  boolean isClosed() {
+    return closed;
+  }
+
+  List<Prefix> exporters() {
+    return inboxes.stream().flatMap(each -> each.exporters().stream()).toList();
+  }
+
   @Override
   public @Nullable TraceException failure() {
     return failure;
   }
 
   @Override
-  public synchronized void add(Collector collector) {
-    collectors = Stream.concat(collectors.stream(), Stream.of(collector)).toList();
+  public synchronized void add(Inbox inbox) {
+    inboxes = Stream.concat(inboxes.stream(), Stream.of(inbox)).toList();
     if (thread.getState() == Thread.State.NEW) {
       thread.start();
     }
@@ -88,9 +97,9 @@ final class UdpListener implements ExportFeed {
   }
 
   @Override
-  public synchronized void remove(Collector collector) {
-    collectors = collectors.stream().filter(each -> !each.equals(collector)).toList();
-    if (closed || !collectors.isEmpty()) {
+  public synchronized void remove(Inbox inbox) {
+    inboxes = inboxes.stream().filter(each -> !each.equals(inbox)).toList();
+    if (closed || !inboxes.isEmpty()) {
       return;
     }
     closed = true;
@@ -106,25 +115,25 @@ final class UdpListener implements ExportFeed {
   }
 
   private void run() {
-    ByteBuffer datagram = ByteBuffer.allocate(1 << 16);
+    ByteBuffer datagram = ByteBuffer.allocateDirect(1 << 16);
     try {
       // Linux keeps twice what it reports.
       long socketBytes = 2L * channel.getOption(StandardSocketOptions.SO_RCVBUF);
-      List<Collector> told = collectors;
+      List<Inbox> told = inboxes;
       long toldAtMs = clock.monotonicMs();
       boolean isIdle = true;
       long offsetMs = clock.unixMs() - clock.monotonicMs();
       while (!closed) {
         // One that is added after the clock was set back must not hear of a time from before.
-        List<Collector> earlier = told;
-        told = collectors;
+        List<Inbox> earlier = told;
+        told = inboxes;
         long beforeMs = clock.monotonicMs();
         long beganMs = clock.unixMs();
         long afterMs = clock.monotonicMs();
         // A pause between these readings is no step.
         long expectedMs = Math.max(beforeMs + offsetMs, Math.min(beganMs, afterMs + offsetMs));
         if (Math.abs(beganMs - expectedMs) > LARGEST_STEP_MS) {
-          earlier.forEach(collector -> collector.clockStepped(expectedMs, beganMs));
+          postToAll(earlier, collector -> collector.clockStepped(expectedMs, beganMs));
           drainedMs = Long.MIN_VALUE;
         }
         offsetMs += beganMs - expectedMs;
@@ -132,7 +141,7 @@ final class UdpListener implements ExportFeed {
         drainedMs = beganMs;
         if (isIdle || Math.abs(afterMs - toldAtMs) >= IDLE_MS) {
           toldAtMs = afterMs;
-          told.forEach(collector -> collector.drained(beganMs));
+          postToAll(told, collector -> collector.drained(beganMs));
         }
         isIdle = empty && selector.select(unused -> {}, IDLE_MS) == 0;
       }
@@ -142,29 +151,43 @@ final class UdpListener implements ExportFeed {
   }
 
   /** Reads all that was in the socket at the call, even if it never runs empty. */
-  @SuppressWarnings("ByteBufferBackingArray") // The buffer covers the whole of its array.
   private boolean receive(ByteBuffer datagram, long socketBytes) throws IOException {
     for (long read = 0; read < socketBytes && !closed; ) {
       InetSocketAddress from = (InetSocketAddress) channel.receive(datagram.clear());
       if (from == null) {
         return true;
       }
-      Collector collector = collectorOf(from.getAddress());
-      if (collector != null) {
-        collector.accept(from, datagram.array(), datagram.position(), drainedMs, clock.unixMs());
-      }
       read += datagram.position() + DATAGRAM_OVERHEAD;
+      Inbox inbox = inboxOf(from.getAddress());
+      if (inbox != null) {
+        inbox.post(from, datagram.flip(), drainedMs, clock.unixMs());
+        deliverIfAlone(inbox);
+      }
     }
     return false;
   }
 
-  /** The last collector counts the datagrams of strangers, once no router is still to be added. */
-  @SuppressWarnings("ReferenceEquality") // Each change makes a new list.
-  private @Nullable Collector collectorOf(InetAddress sender) {
-    if (present.all != collectors) {
-      present = new CollectorsBySender(collectors);
+  private void postToAll(List<Inbox> all, Inbox.Notice notice) {
+    for (Inbox inbox : all) {
+      inbox.post(notice);
+      deliverIfAlone(inbox);
     }
-    Collector found = present.find(sender);
+  }
+
+  /** A router that has this thread to itself is decoded on it, beside its switch's counting. */
+  private void deliverIfAlone(Inbox inbox) {
+    if (inboxes.size() == 1) {
+      inbox.deliver();
+    }
+  }
+
+  /** The last router counts the datagrams of strangers, once no router is still to be added. */
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new list.
+  private @Nullable Inbox inboxOf(InetAddress sender) {
+    if (present.all != inboxes) {
+      present = new InboxesBySender(inboxes);
+    }
+    Inbox found = present.find(sender);
     return found == null && hasAllRouters && !present.all.isEmpty() ? present.all.getLast() : found;
   }
 }

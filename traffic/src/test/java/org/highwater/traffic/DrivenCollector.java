@@ -4,7 +4,10 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -36,6 +39,10 @@ abstract class DrivenCollector {
   Collector collector;
   List<Row> given;
   List<Integer> givenInterfaces;
+
+  /** The routing fields that each record has, as text. */
+  final List<String> givenRouting = new ArrayList<>();
+
   long nowMs;
 
   void expectSflow() {
@@ -87,6 +94,7 @@ abstract class DrivenCollector {
       collector.drained(nowMs);
       for (collector.poll(batch); batch.size > 0; collector.poll(batch)) {
         given.addAll(Row.of(batch));
+        givenRouting.addAll(routingOf(batch));
         Arrays.stream(batch.inIf, 0, batch.size).forEach(givenInterfaces::add);
       }
     } while (nowMs < untilMs);
@@ -96,5 +104,18 @@ abstract class DrivenCollector {
     runUntil(arrivalMs);
     collector.accept(router, datagram, datagram.length, arrivalMs);
     runUntil(arrivalMs);
+  }
+
+  static List<String> routingOf(RecordBatch batch) {
+    return IntStream.range(0, batch.size)
+        .mapToObj(
+            row ->
+                Field.ROUTING.stream()
+                    .filter(field -> batch.shows(field, row))
+                    .map(
+                        field ->
+                            field.label() + "=" + Integer.toUnsignedLong(batch.column(field)[row]))
+                    .collect(Collectors.joining(" ")))
+        .toList();
   }
 }

@@ -34,7 +34,7 @@ abstract class DrivenPipe {
   volatile long nowMs = 1_000;
   RecordSource source;
 
-  private final AtomicLong clockReadings = new AtomicLong();
+  private final AtomicLong timerRounds = new AtomicLong();
   private AtomicLong takenBytes;
   private long writtenBytes;
 
@@ -62,12 +62,7 @@ abstract class DrivenPipe {
         };
     source =
         new PipeSource(
-            "pipe",
-            () -> pipe,
-            Optional::empty,
-            options,
-            Integer.MAX_VALUE,
-            Clock.of(this::readClock));
+            "pipe", () -> pipe, Optional::empty, options, Integer.MAX_VALUE, new DrivenClock());
   }
 
   @AfterEach
@@ -83,9 +78,20 @@ abstract class DrivenPipe {
     writer.flush();
   }
 
-  private long readClock() {
-    clockReadings.incrementAndGet();
-    return nowMs;
+  /** The timer of piped exports begins each of its rounds by reading the Unix time. */
+  private final class DrivenClock implements Clock {
+    @Override
+    public long unixMs() {
+      if (Thread.currentThread().getName().equals("traffic-pipe-timer")) {
+        timerRounds.incrementAndGet();
+      }
+      return nowMs;
+    }
+
+    @Override
+    public long monotonicMs() {
+      return nowMs;
+    }
   }
 
   /** Waits until the reader has dealt with all that was written, and has asked for more. */
@@ -96,8 +102,8 @@ abstract class DrivenPipe {
   }
 
   /** Waits until the timer of piped exports has acted on the present time. */
-  void awaitClockReadings() throws InterruptedException {
-    for (long before = clockReadings.get(); clockReadings.get() < before + 2; ) {
+  void awaitTimer() throws InterruptedException {
+    for (long before = timerRounds.get(); timerRounds.get() < before + 2; ) {
       Thread.sleep(1);
     }
   }

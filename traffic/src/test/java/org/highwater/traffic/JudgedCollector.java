@@ -15,12 +15,26 @@ abstract class JudgedCollector extends DrivenCollector {
   KnownStreams known = new KnownStreams();
   long unjudged = 1;
 
+  /** By epoch, the bytes that have been given, and the most that an early report could have had. */
+  private final Map<Long, Long> soFar = new HashMap<>();
+
+  private final Map<Long, Long> reportedEarly = new TreeMap<>();
+  private int rowsAdded;
+
+  @Override
+  void start(KnownStreams streams) {
+    super.start(streams);
+    soFar.clear();
+    rowsAdded = 0;
+  }
+
   @Override
   void runUntil(long untilMs) {
     do {
       // The disk takes no time on this clock.
       known.flush();
       super.runUntil(Math.min(untilMs, nowMs + 100));
+      lookEarly();
       for (; Epochs.closeMs(unjudged) <= collector.completeUntilMs(); unjudged++) {
         if (collector.isComplete(unjudged)) {
           complete.put(
@@ -32,6 +46,17 @@ abstract class JudgedCollector extends DrivenCollector {
         }
       }
     } while (nowMs < untilMs);
+  }
+
+  private void lookEarly() {
+    for (rowsAdded = Math.min(rowsAdded, given.size()); rowsAdded < given.size(); rowsAdded++) {
+      soFar.merge(
+          Epochs.at(given.get(rowsAdded).timeMs()), given.get(rowsAdded).bytes(), Long::sum);
+    }
+    long epoch = Epochs.at(nowMs);
+    if (collector.isSoundSoFar(epoch)) {
+      reportedEarly.put(epoch, soFar.getOrDefault(epoch, 0L));
+    }
   }
 
   /** Notes that the bytes flowed evenly over this time. */
@@ -52,5 +77,10 @@ abstract class JudgedCollector extends DrivenCollector {
           }
         });
     assertThat(wrong).as("complete epochs whose bytes are wrong").isEmpty();
+    reportedEarly.forEach(
+        (epoch, bytes) ->
+            assertThat(bytes)
+                .as("the early reports of epoch %d", epoch)
+                .isLessThanOrEqualTo(flowed.getOrDefault(epoch, bytes) * 101 / 100));
   }
 }

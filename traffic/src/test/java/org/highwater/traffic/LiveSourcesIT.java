@@ -226,11 +226,16 @@ class LiveSourcesIT {
             new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true));
     nowMs = 0;
     AtomicInteger clockReads = new AtomicInteger();
+    // Version 9 is placed by its arrival, so any wait of the listener for a core would make its
+    // flows as much later. The clock stands still until they have been read.
+    long stillMs = System.currentTimeMillis();
     Clock clock =
         Clock.of(
             () -> {
               clockReads.incrementAndGet();
-              return System.currentTimeMillis() + nowMs;
+              return version.equals("9") && nowMs == 0
+                  ? stillMs
+                  : System.currentTimeMillis() + nowMs;
             });
 
     try (ExportSource source =
@@ -274,6 +279,24 @@ class LiveSourcesIT {
         assertThat(first.counters()).doesNotContainKey("datagrams_not_allowed");
         assertThat(second.counters()).containsEntry("datagrams_not_allowed", 1L);
       }
+    }
+  }
+
+  @Test
+  void aSampleOnASharedPortKeepsItsTimeOfArrivalHoweverLateItsSwitchReads() throws Exception {
+    nowMs = 1_000;
+    Sources sources = new Sources(Clock.of(() -> nowMs));
+    try (ExportSource late = listenTo(sources, "127.0.0.2");
+        ExportSource prompt = listenTo(sources, "127.0.0.3")) {
+      int port = ((UdpListener) late.feed()).port();
+      late.check();
+      sendSample("127.0.0.2", port);
+      sendSample("127.0.0.3", port);
+      readUntil(prompt, () -> given.size() == 1);
+      nowMs = 9_000;
+      readUntil(late, () -> given.size() == 2);
+
+      assertThat(given).extracting(Row::timeMs).containsOnly(1_000L);
     }
   }
 

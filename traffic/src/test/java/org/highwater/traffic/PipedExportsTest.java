@@ -40,7 +40,7 @@ class PipedExportsTest extends DrivenPipe {
   private void plainAt(int domain, long timeMs) throws Exception {
     nowMs = timeMs;
     if (sequences[1] > 0) {
-      awaitClockReadings();
+      awaitTimer();
     }
     Octets onePacket = big().ints(8, timeMs).ints(4, 1, 2).ints(1, 17).ints(4, 1, 300).ints(2, 1);
     export(domain, Ipfix.PLAIN, Ipfix.set(256, onePacket.bytes()));
@@ -201,9 +201,9 @@ class PipedExportsTest extends DrivenPipe {
     openWithDelay(1_000);
     runUntil(6_000, 1);
     nowMs = 13_000;
-    awaitClockReadings();
+    awaitTimer();
     export(1, Ipfix.set(256, Ipfix.plain(7_000, 1)));
-    awaitClockReadings();
+    awaitTimer();
     readUntil(() -> true);
     assertThat(isSealedWhole(1)).isFalse();
   }

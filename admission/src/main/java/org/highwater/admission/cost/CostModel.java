@@ -6,6 +6,8 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.budget.WindowMemory;
+import org.highwater.core.early.EarlySettings;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Filter;
@@ -15,7 +17,7 @@ import org.highwater.core.query.Threshold;
 /**
  * What one query would take on each switch. It asks the code that switches run ({@link
  * ErrorBudgetAllocator}, {@link PairLevels}) for the local threshold, quantum or probability, and
- * the snapshot for how many keys those leave. docs/admission.md compares the result with real use.
+ * the snapshot for how many keys those leave. docs/admission.md explains the model.
  */
 public final class CostModel {
   /** A measurement's own state and its filter's. */
@@ -27,6 +29,11 @@ public final class CostModel {
    * (docs/reference/wire-format.md).
    */
   static final int SUMMARY_BYTES = 10;
+
+  // A negation of flags can cut their values into 128 ranges, or 32,768 if it reads high ones.
+  // Those are cheaper than prefixes, and are charged so that a plan holds a few dozen at most.
+  private static final int LOW_FLAGS_ENTRIES = 128;
+  private static final int HIGH_FLAGS_ENTRIES = 2_048;
 
   private final PairLevels levels = new PairLevels();
 
@@ -83,9 +90,32 @@ public final class CostModel {
       Arrays.setAll(load.processorMicros, at -> growth * load.processorMicros[at]);
       Arrays.setAll(load.serialMicros, at -> growth * load.serialMicros[at]);
     }
-    load.answerKeys = listedKeys(query, matching, growth, wholeGrowth);
+    if (query.early() || envelope.earlyForAlerts()) {
+      EarlySettings early = EarlySettings.of(query, envelope);
+      load.addUnshared(EarlyCost.of(early, matching, growth, places));
+    }
+    double keys = listedKeys(query, matching, growth, wholeGrowth);
+    // Whatever the limit, a merge exchanges the coupons of every key above the threshold. A window
+    // pays for those in memory.
+    load.answerKeys =
+        query.measure().isDistinct() && !query.hasWindow() ? keys : query.listedOf(keys);
+
+    if (query.hasWindow()) {
+      load.windowBytes =
+          WindowMemory.panes(query) * paneCost(query, envelope).expected(matching, growth, sampled);
+    }
     load.dropNonFinite();
     return load;
+  }
+
+  /** For a query with a window. */
+  public PaneCost paneCost(Query query, Envelope envelope) {
+    return new PaneCost(
+        query,
+        envelope,
+        query.measure().isDistinct()
+            ? PairSampling.neededBy(query).reportedPart(levels.ample(query, envelope, 0))
+            : 1);
   }
 
   /** The level of a distinct count that is good for any traffic; 0 if there may be none. */
@@ -95,20 +125,19 @@ public final class CostModel {
 
   /** A filter's prefixes, ranges and labels. */
   public static int filterEntries(Filter filter) {
-    return filter.srcIp().size()
-        + filter.dstIp().size()
-        + filter.srcPort().size()
-        + filter.dstPort().size()
-        + filter.proto().size()
-        + filter.device().size()
-        + filter.inIf().size()
-        + filter.lists().stream().mapToInt(condition -> 1 + condition.labels().size()).sum();
+    int ofFlags =
+        filter.not().flagMask() == 0
+            ? 0
+            : filter.not().readsHighFlags() ? HIGH_FLAGS_ENTRIES : LOW_FLAGS_ENTRIES;
+    return filter.values()
+        + ofFlags
+        + filter.listsRead().stream().mapToInt(condition -> 1 + condition.labels().size()).sum();
   }
 
   /** About how many keys an answer would list. */
   private static double listedKeys(
       Query query, FilteredTraffic matching, double growth, double wholeGrowth) {
-    double total = matching.total * growth;
+    double total = matching.total * growth * query.windowEpochs();
     if (total <= 0) {
       return 0;
     }
@@ -117,10 +146,10 @@ public final class CostModel {
         switch (threshold.basis()) {
           case ABSOLUTE -> 1;
           case MATCHED -> total;
-          case TOTAL -> Math.max(total, matching.wholeTotal * wholeGrowth);
+          case TOTAL -> Math.max(total, matching.wholeTotal * wholeGrowth * query.windowEpochs());
         };
     double share = Math.max(1, threshold.value() * base) / total;
-    double flows = matching.flows * growth;
+    double flows = matching.flows * growth * query.windowEpochs();
     // As the threshold nears the size of one flow, a key needs no repeats to pass it.
     double single =
         matching.networkKeys.keysIn(Math.min(flows, 1 / share)) * Math.min(1, 1 / share / flows);

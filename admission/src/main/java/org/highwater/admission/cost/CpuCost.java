@@ -16,10 +16,10 @@ import org.highwater.core.query.Query;
 /**
  * What a query takes of each switch's processor. A switch that runs out falls behind and drops out
  * of every answer, so this only has to catch links that are near that. The costs are in nanoseconds
- * on a busy 32-core AMD EPYC VM; journal/packet-path.md holds them against a switch.
+ * on a busy 32-core AMD EPYC VM; journal/looking-up-on-any-thread.md holds them against a switch.
  *
- * <p>A switch's threads share the selecting. All counting is <em>serial</em>: only the switch's own
- * thread can do it.
+ * <p>A switch's threads share the selecting, and the looking up of keys. Changing a counter is
+ * <em>serial</em>: only the switch's own thread can do it.
  */
 public final class CpuCost {
   /**
@@ -30,7 +30,10 @@ public final class CpuCost {
   /** Most counts share one of a few hashes, so this is their mean. */
   private static final double HASH_PAIR = 0.5;
 
-  /** Listing an update or a pair that was sampled. */
+  /** Listing a sum's sampled record, and finding its key. */
+  private static final double LOOK_UP_UPDATE = 40;
+
+  /** Listing a pair that was sampled. */
   private static final double SELECT_SAMPLED = 4;
 
   /** In a large prefix list, for a mix of both families. */
@@ -41,23 +44,28 @@ public final class CpuCost {
   /** Serial: a record's totals and samples. */
   private static final double TAKE_RECORD = 7;
 
-  /**
-   * Profiles give about 30. The rest is a margin, since six real switches fell behind with what 35
-   * admits (journal/dividing-packets-among-threads.md).
-   */
-  private static final double UPDATE_TABLE = 60;
+  /** Adding to an entry or taking a token, with its part of the eviction passes. */
+  private static final double UPDATE_TABLE = 13;
+
+  /** Serial: what early notices take for a matching record that they do not sample. */
+  private static final double PASS_EARLY = 3;
 
   private static final double LOOK_UP_PAIR = 10;
   private static final double REPORT_PAIR = 150;
 
-  /** With helpers all work takes so much longer, since records move between the cores' caches. */
-  private static final double SHARING = 1.2;
+  /**
+   * With helpers all work takes so much longer. Lists move between the cores' caches, threads wait
+   * for each other, and on a full machine two of them share a core. Six real switches fell behind
+   * at 1.2.
+   */
+  private static final double SHARING = 2.4;
 
   /**
    * A share's sampling threshold starts at a twentieth of its final value, and then follows the
-   * traffic so far. That passes this many times the records that the final one would.
+   * traffic so far. That would pass 1 + ln 20 = 4 times the records that the final one does. This
+   * is what was counted, with tuning that is 300 ms late and leaves the largest switch out.
    */
-  private static final double TIMES_FINAL_THRESHOLD = 1 + Math.log(20);
+  private static final double TIMES_FINAL_THRESHOLD = 6.2;
 
   /**
    * An absolute threshold's record threshold is known from the epoch's start, but is rounded down
@@ -71,6 +79,20 @@ public final class CpuCost {
    */
   private static final double COARSE_FROM_UPDATES = 2e6;
 
+  /**
+   * The same for a share in a large fleet. There one core can carry a live link, but only if it
+   * keeps up with an epoch's start, when a share makes five times its mean updates.
+   */
+  private static final double COARSE_SHARE_FROM_UPDATES = 1.5e5;
+
+  /** The same on a fast link of a small fleet, whose processor is as scarce as its counters. */
+  private static final double COARSE_IN_SMALL_FLEET_FROM_UPDATES = 7e5;
+
+  /**
+   * A looser share makes few updates for its counters, and coarse samples would clog its buckets.
+   */
+  private static final double MAX_EPSILON_BOUND_BY_START = 0.1;
+
   private CpuCost() {}
 
   /**
@@ -82,9 +104,20 @@ public final class CpuCost {
       return envelope;
     }
     double threshold = finalRecordThreshold(query, envelope, matching);
+    boolean large = matching.snapshot.switches() > ErrorBudgetAllocator.SMALL_FLEET;
     for (int at : matching.snapshot.places) {
+      double usual =
+          !large && matching.snapshot.isFastLink(at)
+              ? COARSE_IN_SMALL_FLEET_FROM_UPDATES
+              : COARSE_FROM_UPDATES;
+      boolean boundByStart =
+          large
+              && query.threshold().isShare()
+              && query.epsilon() <= MAX_EPSILON_BOUND_BY_START
+              && matching.snapshot.isFastLink(at);
       if (measuredRecords(matching.snapshot, at) > COARSE_FROM_UPDATES
-          && updates(query, matching, at, threshold) > COARSE_FROM_UPDATES) {
+          && updates(query, matching, at, threshold)
+              > (boundByStart ? COARSE_SHARE_FROM_UPDATES : usual)) {
         return envelope.withCoarseSampling(true);
       }
     }
@@ -117,8 +150,8 @@ public final class CpuCost {
   /** The labels that measurements with these filters need of every record. */
   static Set<KeyPart> labelsOf(Stream<Filter> filters) {
     return filters
-        .filter(filter -> !filter.lists().isEmpty())
-        .flatMap(filter -> filter.lists().stream())
+        .filter(filter -> !filter.listsRead().isEmpty())
+        .flatMap(filter -> filter.listsRead().stream())
         .map(ListCondition::part)
         .collect(Collectors.toSet());
   }
@@ -166,7 +199,7 @@ public final class CpuCost {
         charge(load, at, helpers, times * selecting, times * serial);
       } else {
         double updates = times * updates(query, matching, at, recordThreshold);
-        charge(load, at, helpers, SELECT_SAMPLED * updates, UPDATE_TABLE * updates);
+        charge(load, at, helpers, LOOK_UP_UPDATE * updates, UPDATE_TABLE * updates);
       }
     }
   }
@@ -193,5 +226,16 @@ public final class CpuCost {
     return Math.max(
         1,
         allocator.recordThreshold(allocator.thresholdAtLeast(matching.total, matching.wholeTotal)));
+  }
+
+  /** The work of a query's early notices, which take one sample for so much traffic. */
+  static void addEarly(
+      SwitchLoads load, FilteredTraffic matching, double sampleWeight, double growth) {
+    for (int at : load.costed) {
+      double records = matchingRecords(matching, at, matching.snapshot.records[at]);
+      double updates = Math.min(records, matching.mass[at] / sampleWeight);
+      double serial = growth * (PASS_EARLY * records + UPDATE_TABLE * updates);
+      charge(load, at, matching.snapshot.helpers[at], 0, serial);
+    }
   }
 }

@@ -24,6 +24,9 @@ final class PairCost {
    */
   private static final double FOUND_NEW = 0.85;
 
+  /** The smaller filter of {@link SingletonSuppression#keysPart} finds this part of those. */
+  private static final double FOUND_BY_SMALL_FILTER = 0.85;
+
   /**
    * An envelope says nothing of keys, and as many pairs can come on fewer of them than today. So no
    * more than this part of the reports is taken to be withheld, which was chosen by judgement.
@@ -107,13 +110,17 @@ final class PairCost {
       double withheld =
           withholding
               ? Math.min(
-                  MAX_WITHHELD * passing, FOUND_NEW * keysIn(matching, packing, query, passing))
+                      MAX_WITHHELD * passing, FOUND_NEW * keysIn(matching, packing, query, passing))
+                  * (eviction.equals(FilterEvictionCost.NONE) ? FOUND_BY_SMALL_FILTER : 1)
               : 0;
       double reports = passing * eviction.sends() - withheld;
       // A key's first report would have had the whole key, where others may share one.
       double withKeys = Math.max(0, passing * eviction.sends() - withheld / keysAPackedPair);
       double present = Math.min(1, matching.draws[at] * growth);
-      load.counters[at] = pairs * eviction.filterPart() * sampling.countersAPair(withholding);
+      load.counters[at] =
+          pairs
+              * eviction.filterPart()
+              * sampling.countersAPair(withholding ? SingletonSuppression.keysPart(eviction) : 0);
       load.closingBytes[at] = CostModel.SUMMARY_BYTES * present;
       load.uplinkBytes[at] =
           Math.max(

@@ -8,7 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
+import org.highwater.admission.traffic.DistinctKeyCurve;
 import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.FilteredTrafficCache;
 import org.highwater.admission.traffic.TrafficSnapshot;
@@ -39,11 +41,14 @@ public final class Reservations {
    */
   private static final double MAX_PROMISED_TIMES_MODEL = 3;
 
-  /**
-   * Two samples of the same traffic can price a filtered query this many times apart. A standing
-   * query is held at its reservation until its price has moved further than that.
-   */
+  /** Two small samples of the same traffic can price a query this many times apart. */
   private static final double SAMPLING_NOISE = 4;
+
+  /**
+   * With n matching rows, they differ by less than this over the root of n. A standing query is
+   * held at its reservation until its price has risen by more.
+   */
+  private static final double NOISE_OF_ONE_ROW = 12;
 
   /** An epoch with this part of a switch's recent peak is typical: four times the usual noise. */
   private static final double TYPICAL_PART = 0.8;
@@ -72,9 +77,18 @@ public final class Reservations {
       boolean distinct = queries.get(0).query().measure().isDistinct();
       toPromised.add(promised, distinct, times);
       toHeld.add(held, distinct, times);
-      if (queries.stream().allMatch(each -> each.envelope().reserved().fromReserve())) {
-        toPromised.ofReserve().add(promised, times);
+      if (allTook(reserves -> reserves != 0)) {
+        SwitchLoads taken = promised.only(budget -> allTook(budget::isAmong));
+        toPromised.ofReserve().add(taken, times);
+        if (allTook(reserves -> (reserves & Budget.TAKEN_IN_STORM) != 0)) {
+          toPromised.ofStorm().add(taken, times);
+        }
       }
+    }
+
+    private boolean allTook(IntPredicate reserves) {
+      return queries.stream()
+          .allMatch(each -> reserves.test(each.envelope().reserved().reserves()));
     }
   }
 
@@ -101,6 +115,9 @@ public final class Reservations {
   /** The same, but at today's traffic for the queries that are beyond their envelope. */
   public final ReservedCapacity held;
 
+  /** What traffic beyond the envelopes adds to each budget, at the place where that is most. */
+  public final Cost overrun;
+
   private final CostModel model;
   private final FilteredTrafficCache filteredTraffic;
   private final Ledger ledger;
@@ -122,13 +139,14 @@ public final class Reservations {
     queries = plan.standing().size();
     promised = ledger.promised.corrected(error.inside, MAX_PROMISED_TIMES_MODEL);
     held = ledger.held.corrected(error.all, Double.POSITIVE_INFINITY);
+    overrun = ledger.held.all().copy().add(ledger.promised.all(), -1).highest();
   }
 
   /** Prices every query afresh, which takes up to a millisecond for each measurement. */
   public static Reservations of(CostModel model, TrafficSnapshot snapshot, Plan plan) {
     FilteredTrafficCache filteredTraffic = new FilteredTrafficCache(snapshot);
     SwitchLoads none = new SwitchLoads(snapshot);
-    ReservedCapacity nothing = new ReservedCapacity(none, none, none);
+    ReservedCapacity nothing = new ReservedCapacity(none, none, none, none);
     Reservations empty =
         new Reservations(
             model,
@@ -301,8 +319,8 @@ public final class Reservations {
       double within = matching.growthWithin(envelope);
       SwitchLoads own = priceAt(each, matching, growth);
       // What a list's labels cost changes with the list.
-      if (growth <= within && each.measurement().filter().listNames().isEmpty()) {
-        own.scaleTo(envelope.reserved(), SAMPLING_NOISE);
+      if (growth <= within && each.listNames().isEmpty()) {
+        own.scaleTo(envelope.reserved(), 1 / noiseOf(matching), SAMPLING_NOISE);
       }
       if (growth < 1) {
         // Today's traffic is not the kind that it was admitted for, so it says little of that.
@@ -313,13 +331,18 @@ public final class Reservations {
     return requireNonNull(load);
   }
 
+  private static double noiseOf(FilteredTraffic matching) {
+    int rows = Math.clamp(matching.rows, 1, DistinctKeyCurve.MAX_DRAWS);
+    return Math.min(SAMPLING_NOISE, 1 + NOISE_OF_ONE_ROW / Math.sqrt(rows));
+  }
+
   /** The query's envelope, with the reservation that it would be given today. */
   public Envelope repriced(PlannedQuery query) {
     FilteredTraffic matching = matching(query.measurement());
     Envelope envelope = query.envelope();
     Cost cost = priceAt(query, matching, matching.growthWithin(envelope)).highest();
     return envelope.withReservation(
-        cost.counters(), cost.uplinkBytes(), envelope.reserved().fromReserve());
+        cost.counters(), cost.uplinkBytes(), envelope.reserved().reserves());
   }
 
   private SwitchLoads priceAt(PlannedQuery query, FilteredTraffic matching, double growth) {
@@ -363,7 +386,8 @@ public final class Reservations {
       // need.
       double counters = stats.countersNeeded() - expected.at(Budget.COUNTERS, at);
       int ofHelpers = snapshot.helpers[at] > 0 ? Budgets.HELPER_COUNTERS : 0;
-      error.counters[at] = Math.max(ofHelpers, stats.throttled() > 0 ? counters : 0);
+      error.counters[at] =
+          Math.max(ofHelpers + stats.pairSample().size(), stats.throttled() > 0 ? counters : 0);
       double uplink = stats.reportBytes() - expected.uplinkBytes[at];
       boolean typical =
           stats.throttled() == 0 && stats.records() > TYPICAL_PART * snapshot.records[at];

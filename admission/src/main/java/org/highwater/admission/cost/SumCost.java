@@ -49,18 +49,11 @@ final class SumCost {
 
   // On a fast link, sampled packets all weigh the same, so a bucket has 4 bits and is seldom empty.
   // The next three take the places of those above. They were fitted together, to the mix's totals
-  // on
-  // `dense` and `carrier` (journal/admission-refit.md).
+  // on `dense` and `carrier` (journal/the-mix-on-full-links.md).
 
-  private static final double FAST_LINK_HEAVY_PART = 0.95;
+  private static final double FAST_LINK_HEAVY_PART = 1.08;
   private static final double FAST_LINK_COLLIDING_PART = 0.1;
-  private static final double FAST_LINK_COUNTERS_EACH = 0.11;
-
-  /**
-   * A sum's first epoch begins with hardly any slack. A fast link of a small fleet cannot evict by
-   * sampling either, so its counters then peak this part above their later level.
-   */
-  private static final double FAST_LINK_START_PEAK = 0.33;
+  private static final double FAST_LINK_COUNTERS_EACH = 0.125;
 
   /** A fast link that flushes early sends this many times its entries, since most come back. */
   private static final double FAST_LINK_FLUSHES = 1.7;
@@ -86,7 +79,17 @@ final class SumCost {
    */
   private static final double LARGE_FLEET = 2_000;
 
-  /** The part of that margin for a query that matches little, which is costed high already. */
+  /**
+   * That margin on a fast link, whose sums need this part more in about one epoch of six. Early
+   * reports free nothing there, so running short degrades answers
+   * (journal/the-mix-on-full-links.md).
+   */
+  private static final double FAST_LINK_SWING = 0.13;
+
+  /**
+   * The part of a small fleet's margin for a query that matches little, which is costed high
+   * already.
+   */
   private static final double MIN_MARGIN = 0.2;
 
   /** The least that a broad query is charged on a light switch, margin included. */
@@ -136,8 +139,7 @@ final class SumCost {
   /** From 1 to 2: what counters are multiplied by in a small fleet. See {@link #LARGE_FLEET}. */
   private final double smallFleetMargin;
 
-  /** From 1 for a small fleet to 0 for a large one. */
-  private final double fleetSmallness;
+  private final double fastLinkMargin;
 
   /** 1 for a query that matches all the traffic. */
   private final double breadth;
@@ -170,9 +172,10 @@ final class SumCost {
     double sampleShortfall = 1 - Math.min(1, (double) matching.rows / ENOUGH_ROWS);
     localPart = LOCAL_PART * (1 - SMALL_SAMPLE_BIAS * sampleShortfall);
     double fleet = Math.max(SMALL_FLEET, Math.min(LARGE_FLEET, matching.snapshot.switches()));
-    fleetSmallness = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
+    double fleetSmallness = Math.log(LARGE_FLEET / fleet) / Math.log(LARGE_FLEET / SMALL_FLEET);
     breadth = Math.min(1, Math.sqrt(matching.total / Math.max(1, matching.wholeTotal)));
     smallFleetMargin = 1 + fleetSmallness * (MIN_MARGIN + (1 - MIN_MARGIN) * breadth);
+    fastLinkMargin = 1 + fleetSmallness * FAST_LINK_SWING;
     transferRates =
         allocator.takesTransfers()
             ? matching.snapshot.transferRates(wholeGrowth)
@@ -207,10 +210,10 @@ final class SumCost {
         ErrorBudgetAllocator.evictionThresholdFor(
             ErrorBudgetAllocator.EVICTION_PART * errorBudget, price);
 
+    boolean fastLink = matching.snapshot.isFastLink(at);
     boolean samples =
         evictionThreshold > ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS * localThreshold;
-    boolean fastLink = matching.snapshot.isFastLink(at);
-    double margin = fastLink ? 1 : smallFleetMargin;
+    double margin = fastLink ? fastLinkMargin : smallFleetMargin;
 
     // Counters: the choice that Evictor makes, between sampling and token buckets.
     double entries;
@@ -246,8 +249,6 @@ final class SumCost {
             Math.min(keysSeen, (entries + margin * buckets) / MAX_FILL_AFTER_EVICTION)
                 * Math.max(overflowing, Math.min(1, BROAD_PART * breadth / margin)),
             held * Math.max(overflowing, breadth));
-
-    load.counters[at] *= fastLink ? 1 + FAST_LINK_START_PEAK * fleetSmallness : 1;
 
     // Uplink: a switch with few records has most of its error budget left for one coarse rounding
     // at the close. The factor 1.5 is that by which ErrorBudget.quantum prefers rounding down.

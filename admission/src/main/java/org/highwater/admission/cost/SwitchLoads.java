@@ -2,10 +2,12 @@ package org.highwater.admission.cost;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Reservation;
+import org.jspecify.annotations.Nullable;
 
 /** An amount of each budget, switch by switch. Arrays are indexed as the snapshot's. */
 public final class SwitchLoads {
@@ -29,12 +31,16 @@ public final class SwitchLoads {
 
   double mergeReports;
   public double answerKeys;
+  public double windowBytes;
   double planEntries;
 
   /** Of one query's load: the most that a flood of its own traffic takes at any switch. */
   public double floodCounters;
 
   public double floodBytes;
+
+  /** Of one measurement's load: the part that its queries do not share. It is never changed. */
+  private @Nullable SwitchLoads unshared;
 
   private boolean priced = true;
 
@@ -62,6 +68,7 @@ public final class SwitchLoads {
     }
     mergeReports = finite(mergeReports);
     answerKeys = finite(answerKeys);
+    windowBytes = finite(windowBytes);
   }
 
   private double finite(double amount) {
@@ -75,7 +82,53 @@ public final class SwitchLoads {
   }
 
   public SwitchLoads copy() {
-    return new SwitchLoads(counters.length, costed).add(this, 1);
+    SwitchLoads copy = new SwitchLoads(counters.length, costed).add(this, 1);
+    copy.unshared = unshared;
+    return copy;
+  }
+
+  /** A copy with nothing of the other budgets. */
+  SwitchLoads only(Predicate<Budget> kept) {
+    SwitchLoads copy = copy();
+    Budget.COSTED.stream().filter(kept.negate()).forEach(copy::clear);
+    return copy;
+  }
+
+  private void clear(Budget budget) {
+    switch (budget) {
+      case COUNTERS -> {
+        Arrays.fill(counters, 0);
+        fixedCounters = 0;
+      }
+      case UPLINK -> Arrays.fill(uplinkBytes, 0);
+      case CLOSING_BURST -> Arrays.fill(closingBytes, 0);
+      case PROCESSOR -> {
+        Arrays.fill(processorMicros, 0);
+        Arrays.fill(serialMicros, 0);
+      }
+      case MERGE -> mergeReports = 0;
+      case ANSWER_KEYS -> answerKeys = 0;
+      case PLAN_ENTRIES -> planEntries = 0;
+      case WINDOW_MEMORY -> windowBytes = 0;
+      case ACCURACY -> {}
+    }
+  }
+
+  /** Adds what a query takes even if it shares its measurement. */
+  SwitchLoads addUnshared(@Nullable SwitchLoads own) {
+    if (own != null) {
+      unshared = unshared == null ? own : unshared.copy().add(own, 1);
+      add(own, 1);
+    }
+    return this;
+  }
+
+  private SwitchLoads removeUnshared() {
+    if (unshared != null) {
+      add(unshared, -1);
+      unshared = null;
+    }
+    return this;
   }
 
   public SwitchLoads add(SwitchLoads other, double times) {
@@ -89,12 +142,20 @@ public final class SwitchLoads {
     fixedCounters += times * other.fixedCounters;
     mergeReports += times * other.mergeReports;
     answerKeys += times * other.answerKeys;
+    windowBytes += times * other.windowBytes;
     planEntries += times * other.planEntries;
     return this;
   }
 
   /** Adds a query of the same measurement: it is run once, as the stricter needs it. */
   public SwitchLoads share(SwitchLoads other) {
+    if (unshared != null || other.unshared != null) {
+      SwitchLoads own = unshared;
+      return removeUnshared()
+          .share(other.copy().removeUnshared())
+          .addUnshared(own)
+          .addUnshared(other.unshared);
+    }
     for (int at = 0; at < counters.length; at++) {
       counters[at] = Math.max(counters[at], other.counters[at]);
       uplinkBytes[at] = Math.max(uplinkBytes[at], other.uplinkBytes[at]);
@@ -105,6 +166,7 @@ public final class SwitchLoads {
     fixedCounters = Math.max(fixedCounters, other.fixedCounters);
     mergeReports = Math.max(mergeReports, other.mergeReports);
     answerKeys += other.answerKeys;
+    windowBytes += other.windowBytes;
     planEntries += other.planEntries;
     return this;
   }
@@ -125,12 +187,14 @@ public final class SwitchLoads {
    * Scales the load so that its most expensive switch takes what was reserved, if that was for
    * traffic that was seen.
    *
-   * @param mostTimes no amount is multiplied or divided by more than this
+   * @param leastTimes no amount is multiplied by less than this
+   * @param mostTimes nor by more than this
    */
-  void scaleTo(Reservation reserved, double mostTimes) {
+  void scaleTo(Reservation reserved, double leastTimes, double mostTimes) {
     if (reserved.uplinkBytes() > 0) {
-      double ofCounters = factor(counters, reserved.counters() - fixedCounters, mostTimes);
-      double ofBytes = factor(uplinkBytes, (double) reserved.uplinkBytes(), mostTimes);
+      double ofCounters =
+          factor(counters, reserved.counters() - fixedCounters, leastTimes, mostTimes);
+      double ofBytes = factor(uplinkBytes, (double) reserved.uplinkBytes(), leastTimes, mostTimes);
       for (int at = 0; at < counters.length; at++) {
         counters[at] *= ofCounters;
         uplinkBytes[at] *= ofBytes;
@@ -139,9 +203,10 @@ public final class SwitchLoads {
     }
   }
 
-  private static double factor(double[] amounts, double wanted, double mostTimes) {
+  private static double factor(
+      double[] amounts, double wanted, double leastTimes, double mostTimes) {
     double most = Arrays.stream(amounts).max().orElse(0);
-    return most > 0 ? Math.clamp(wanted / most, 1 / mostTimes, mostTimes) : 1;
+    return most > 0 ? Math.clamp(wanted / most, leastTimes, mostTimes) : 1;
   }
 
   /** The places that have their own amount of a budget: each switch, or only the network. */
@@ -159,6 +224,7 @@ public final class SwitchLoads {
       case MERGE -> mergeReports;
       case ANSWER_KEYS -> answerKeys;
       case PLAN_ENTRIES -> planEntries;
+      case WINDOW_MEMORY -> windowBytes;
       case ACCURACY -> 0;
     };
   }

@@ -5,10 +5,12 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.stats.OutlierLimit;
@@ -27,6 +29,7 @@ import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.slf4j.Logger;
@@ -50,16 +53,17 @@ public final class Admission implements AutoCloseable {
 
   /**
    * Reading a large fleet's statistics takes milliseconds. While they are complete, it is followed
-   * by a millisecond's rest for every so many messages, up to a second.
+   * by a millisecond's rest for every so many messages, up to half an epoch.
    */
   private static final int MESSAGES_A_MS_OF_REST = 10;
 
-  private static final int MAX_POLL_REST_MS = 1_000;
+  private static final int MAX_POLL_REST_MS = Epochs.LENGTH_MS / 2;
 
   private final AdmissionPolicy policy;
   private final Fleet fleet;
   private final DeviceSet trustedSwitches;
   private final Supplier<Catalog> catalog;
+  private final BooleanSupplier publishing;
 
   /** One for each task, so that sampling rates are read while a refresh runs. */
   private final ScheduledExecutorService threads =
@@ -74,19 +78,32 @@ public final class Admission implements AutoCloseable {
   private long readRatesAtMs = Long.MIN_VALUE;
 
   private Admission(
-      AdmissionPolicy policy, DeviceSet trustedSwitches, Fleet fleet, Supplier<Catalog> catalog) {
+      AdmissionPolicy policy,
+      DeviceSet trustedSwitches,
+      Fleet fleet,
+      Supplier<Catalog> catalog,
+      BooleanSupplier publishing) {
     this.policy = policy;
     this.fleet = fleet;
     this.trustedSwitches = trustedSwitches;
     this.catalog = catalog;
+    this.publishing = publishing;
   }
 
-  /** Starts the threads that refresh the snapshot, off the request path. */
+  /**
+   * Starts the threads that refresh the snapshot, off the request path.
+   *
+   * @param publishing whether an epoch's answers are being made, which a long refresh waits for
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static Admission start(
-      AdmissionSettings settings, Fleet fleet, Supplier<Catalog> catalog) {
+      AdmissionSettings settings,
+      Fleet fleet,
+      Supplier<Catalog> catalog,
+      BooleanSupplier publishing) {
     Admission admission =
-        new Admission(new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog);
+        new Admission(
+            new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog, publishing);
     admission.threads.scheduleWithFixedDelay(admission::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
     admission.threads.scheduleWithFixedDelay(
         admission::readRates, 0, POLL_MS, TimeUnit.MILLISECONDS);
@@ -108,12 +125,22 @@ public final class Admission implements AutoCloseable {
    * The plans that it is shown reach no other caller.
    */
   public Admission forBatch(Catalog start) {
-    return new Admission(policy.fork(start), trustedSwitches, fleet, catalog);
+    return new Admission(policy.fork(start), trustedSwitches, fleet, catalog, publishing);
   }
 
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
   public Verdict assess(Proposal proposal, Catalog catalog) {
     return policy.assess(proposal, catalog);
+  }
+
+  /** As {@link #assess}, for a query that may take the room which is kept for follow-ups. */
+  public Verdict assessFollowUp(Query query, Cost taken, Catalog catalog) {
+    return policy.assessFollowUp(query, taken, catalog);
+  }
+
+  /** Whether other queries must leave room for the follow-ups of incidents from now on. */
+  public void keepRoomForFollowUps(boolean keeps) {
+    policy.keepRoomForFollowUps(keeps);
   }
 
   /** For a query that fits the budgets, but not its caller's quota. */
@@ -151,6 +178,13 @@ public final class Admission implements AutoCloseable {
         && trafficOf(query).filter(seen -> seen.partOf(query.envelope()) > 1).isPresent();
   }
 
+  /**
+   * Turns early notices on for these queries where they fit, and off for others that did not ask.
+   */
+  public Optional<EnvelopeIncrease> earlyForAlerts(Set<Long> alerting, Catalog catalog) {
+    return hasSnapshot() ? policy.earlyForAlerts(alerting, catalog) : Optional.empty();
+  }
+
   /** Larger envelopes that fit, for the queries that need them. It can take a second. */
   public Optional<EnvelopeIncrease> raise(Catalog catalog) {
     return hasSnapshot() ? policy.raise(catalog) : Optional.empty();
@@ -182,7 +216,7 @@ public final class Admission implements AutoCloseable {
       if (whole.isPresent()) {
         double weight = weight(whole.get());
         schedule.noteSampling(whole.get());
-        pollAtMs = restedAtMs(startMs, whole.get());
+        pollAtMs = Math.min(restedAtMs(startMs, whole.get()), nowMs() + untilNextRoundMs());
         refreshIfDue(whole.get(), weight);
         trust.renew();
       } else if (coverage.lacksSwitches()) {
@@ -197,10 +231,11 @@ public final class Admission implements AutoCloseable {
   private void readRates() {
     trust.tick();
     long startMs = nowMs();
-    if (startMs < readRatesAtMs) {
-      return;
-    }
     try {
+      coverage.noteContact(fleet, startMs);
+      if (startMs < readRatesAtMs) {
+        return;
+      }
       long epoch = Epochs.at(fleet.clusterTimeMs());
       List<TrafficStats> held = fleet.recentStats();
       policy.noteSampling(held.stream().filter(one -> one.isFreshIn(epoch)).toList());
@@ -208,6 +243,11 @@ public final class Admission implements AutoCloseable {
     } catch (RuntimeException e) {
       LOG.error("Could not read the switches' sampling rates", e);
     }
+  }
+
+  /** A routine refresh begins on time, so that it has ended by the next close. */
+  private long untilNextRoundMs() {
+    return Math.floorMod(REFRESH_AFTER_CLOSE_MS - fleet.clusterTimeMs(), Epochs.LENGTH_MS);
   }
 
   private static long restedAtMs(long startMs, List<TrafficStats> read) {
@@ -232,7 +272,9 @@ public final class Admission implements AutoCloseable {
     long round = Epochs.at(fleet.clusterTimeMs() - REFRESH_AFTER_CLOSE_MS);
 
     long startMs = nowMs();
-    if (schedule.isDue(round, weight, startMs)) {
+    // Without a snapshot, requests are waiting.
+    boolean merging = trust.holds() && publishing.getAsBoolean();
+    if (schedule.isDue(round, weight, merging, startMs)) {
       policy.refresh(believed(recentStats), catalog.get());
       schedule.refreshed(weight, startMs, nowMs());
     }

@@ -23,6 +23,8 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.WindowMemory;
+import org.highwater.core.early.EarlySettings;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -47,10 +49,15 @@ final class AdmissionCheck {
   private static final int MAX_OVERTAKING = 1_024;
 
   /**
-   * What the version that an edit replaces was promised. The edit may take that much however full
-   * the budgets are, and whatever a newcomer would be allowed.
+   * What the version that an edit replaces was promised, or a follow-up's part of the room that is
+   * kept for those. The query may take that much however full the budgets are, and whatever a
+   * newcomer would be allowed.
    */
-  record Released(SwitchLoads load, boolean fromReserve) {}
+  record Released(Load load, int reserves) {}
+
+  interface Load {
+    double at(Budget budget, int place);
+  }
 
   final Envelope envelope;
   final SwitchLoads added;
@@ -119,6 +126,7 @@ final class AdmissionCheck {
       @Nullable AdmissionCheck like,
       int[] places,
       @Nullable PlannedQuery given) {
+    query = standing.plan.atLeastThreshold(query, PlannedQuery.STANDING);
     this.query = query;
     this.standing = standing;
     this.inputs = inputs;
@@ -328,22 +336,24 @@ final class AdmissionCheck {
         free.available(budget, place), released == null ? 0 : released.load().at(budget, place));
   }
 
-  /** Whether it fits only because some of a budget is kept for cheap queries. */
-  boolean needsReserve() {
+  /** The budgets that it fits only because some is kept for cheap queries, as a set of bits. */
+  int reservesNeeded() {
+    int reserves = 0;
     for (Budget budget : Budget.COSTED) {
       for (int place : added.places(budget)) {
         double needed = added.at(budget, place);
         if (needed >= 1
             && !(budget.isPerSwitch() && isLeftOut(place))
             && (released == null
-                || released.fromReserve()
+                || budget.isAmong(released.reserves())
                 || needed > released.load().at(budget, place))
             && free.needsReserve(budget, place)) {
-          return true;
+          reserves |= budget.reserveBit();
+          break;
         }
       }
     }
-    return false;
+    return reserves != 0 && free.storm ? reserves | Budget.TAKEN_IN_STORM : reserves;
   }
 
   /** What the state machine must still find true when it saves the query. */
@@ -359,10 +369,13 @@ final class AdmissionCheck {
         fallbacks());
   }
 
-  /** What the shared measurement costs without this query. Each query has keys of its own. */
+  /**
+   * What the shared measurement costs without this query. Each query has its own keys and panes.
+   */
   private Cost spared() {
     long[] amounts = requireNonNull(shared).highest().toArray();
     amounts[Budget.ANSWER_KEYS.ordinal()] = 0;
+    amounts[Budget.WINDOW_MEMORY.ordinal()] = 0;
     return Cost.of(amounts);
   }
 
@@ -399,7 +412,7 @@ final class AdmissionCheck {
   }
 
   /** What would rule the query out even if it were the only one. */
-  private @Nullable Shortage inItself(double usable) {
+  @Nullable Shortage inItself(double usable) {
     int entries = CostModel.filterEntries(query.filter());
     if (entries > MAX_ENTRIES_A_QUERY) {
       return Shortage.of(
@@ -416,6 +429,13 @@ final class AdmissionCheck {
           0,
           "It needs %,.0f counters for a measurement of its own, and %,.0f are free for that: "
               + String.format(Locale.ROOT, "switches hold at most %,d.", Budgets.MEASUREMENTS));
+    }
+    if (query.early() && earlyCounters(query, envelope) > usable * freeEarlyCounters()) {
+      return Shortage.of(
+          Budget.COUNTERS,
+          earlyCounters(query, envelope),
+          freeEarlyCounters(),
+          "Its early notices need %,.0f counters on each switch, and %,.0f are free for those.");
     }
     if (!alone.isPriced()) {
       return new Shortage(
@@ -468,20 +488,28 @@ final class AdmissionCheck {
           ListingCutoff.MAX_KEYS,
           "Its answers would list about %,.0f keys, and one answer can list %,.0f.");
     }
+    double mostWindowBytes = (double) WindowMemory.MAX_PANE_BYTES * WindowMemory.panes(query);
+    if (alone.windowBytes > usable * mostWindowBytes) {
+      return Shortage.of(
+          Budget.WINDOW_MEMORY,
+          alone.windowBytes,
+          mostWindowBytes,
+          "Its window needs %,.0f bytes of each coordinator's memory, and one of that length may have %,.0f.");
+    }
     boolean floodMustFit = !FilteredTraffic.isShareOfOtherTraffic(query);
     if (floodMustFit && alone.floodCounters > usable * limits.of(Budget.COUNTERS)) {
       return Shortage.of(
           Budget.COUNTERS,
           alone.floodCounters,
           limits.of(Budget.COUNTERS),
-          "A flood of forged keys inside its envelope would need %,.0f counters on one switch, and there are %,.0f.");
+          "Its threshold is too low or its accuracy too fine: if every packet had a new key, it would need %,.0f counters on one switch, and there are %,.0f.");
     }
     if (floodMustFit && alone.floodBytes > usable * limits.of(Budget.UPLINK)) {
       return Shortage.of(
           Budget.UPLINK,
           alone.floodBytes,
           limits.of(Budget.UPLINK),
-          "A flood of forged keys inside its envelope would need %,.0f report bytes an epoch from one switch, and there are %,.0f.");
+          "Its threshold is too low or its accuracy too fine: if every packet had a new key, it would need %,.0f report bytes an epoch from one switch, and there are %,.0f.");
     }
     double mostKeys = matching.mostListedKeys(query, envelope);
     if (mostKeys > usable * ListingCutoff.MAX_KEYS) {
@@ -492,6 +520,22 @@ final class AdmissionCheck {
           "Traffic inside its envelope could bring %,.0f keys to its threshold, and one answer can list %,.0f.");
     }
     return null;
+  }
+
+  /** With no traffic to go by, an envelope is only a guess, and the smallest table may do. */
+  private int earlyCounters(Query of, Envelope within) {
+    return standing.snapshot.isIdle()
+        ? EarlySettings.countersFor(EarlySettings.MIN_ENTRIES)
+        : EarlySettings.of(of, within).counters();
+  }
+
+  private int freeEarlyCounters() {
+    int taken =
+        standing.plan.standing().stream()
+            .filter(PlannedQuery::givesNotices)
+            .mapToInt(each -> earlyCounters(each.query(), each.envelope()))
+            .sum();
+    return Math.max(0, EarlySettings.MAX_COUNTERS - taken);
   }
 
   private String where(Budget budget, int place) {

@@ -1,12 +1,11 @@
 package org.highwater.admission.decision;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.BudgetLimits;
@@ -19,7 +18,6 @@ import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
@@ -29,11 +27,10 @@ import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
-import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
-import org.highwater.core.query.QueryIds;
+import org.jspecify.annotations.Nullable;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class AdmissionPolicy {
@@ -43,6 +40,7 @@ public final class AdmissionPolicy {
   private final ExportLag lag = new ExportLag();
   private final SampleHistory history = new SampleHistory();
   private Reservations reservations;
+  private volatile boolean keepsRoomForFollowUps;
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
   public AdmissionPolicy(AdmissionSettings settings) {
@@ -60,6 +58,7 @@ public final class AdmissionPolicy {
     AdmissionPolicy copy = new AdmissionPolicy(settings);
     copy.reservations = standing(catalog).with(catalog.plan());
     copy.newestInputs = newestInputs;
+    copy.keepsRoomForFollowUps = keepsRoomForFollowUps;
     return copy;
   }
 
@@ -100,12 +99,37 @@ public final class AdmissionPolicy {
   }
 
   public Verdict assess(Proposal proposal, Catalog catalog) {
-    AdmissionCheck fit = check(proposal, catalog);
+    return verdictOf(check(proposal, catalog, null), proposal, catalog);
+  }
+
+  /** Whether other queries must leave room for the follow-ups of incidents from now on. */
+  public void keepRoomForFollowUps(boolean keeps) {
+    keepsRoomForFollowUps = keeps;
+  }
+
+  /**
+   * A follow-up may take whatever any query could, or a part of what is left of the room that is
+   * kept.
+   *
+   * @param taken by the follow-ups that stand
+   */
+  public Verdict assessFollowUp(Query query, Cost taken, Catalog catalog) {
+    BudgetLimits limits = limits(catalog);
+    AdmissionCheck.Released part =
+        new AdmissionCheck.Released(
+            (budget, place) ->
+                (limits.keptForFollowUps(budget) - taken.toArray()[budget.ordinal()]) / 2,
+            0);
+    Proposal proposal = Proposal.of(query);
+    return verdictOf(check(proposal, catalog, part), proposal, catalog);
+  }
+
+  private Verdict verdictOf(AdmissionCheck fit, Proposal proposal, Catalog catalog) {
     Shortage shortage = fit.shortage(1);
     if (shortage == null) {
       Cost alone = fit.alone.highest();
       return new Verdict.Admitted(
-          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes(), fit.needsReserve()),
+          fit.envelope.withReservation(alone.counters(), alone.uplinkBytes(), fit.reservesNeeded()),
           fit.claim(),
           fit.ownMeasurement);
     }
@@ -123,7 +147,8 @@ public final class AdmissionPolicy {
 
   /** For a query that fits the budgets, but not its caller's quota. */
   public Offers offers(Proposal proposal, Catalog catalog) {
-    return CounterOffers.to(check(proposal, catalog), proposal.maxShare(), catalog.enrolled());
+    return CounterOffers.to(
+        check(proposal, catalog, null), proposal.maxShare(), catalog.enrolled());
   }
 
   /** The largest part of any budget that this cost takes. */
@@ -131,84 +156,29 @@ public final class AdmissionPolicy {
     return cost.shareOf(limits(catalog)::of);
   }
 
-  private AdmissionCheck check(Proposal proposal, Catalog catalog) {
+  private AdmissionCheck check(
+      Proposal proposal, Catalog catalog, AdmissionCheck.@Nullable Released released) {
     Reservations others = standing(catalog);
-    AdmissionCheck.Released released = null;
     if (proposal.replaces().isPresent()) {
       long number = proposal.replaces().getAsLong();
       Reservations all = others;
       others = all.with(all.plan.asIfCancelled(number));
       released =
           new AdmissionCheck.Released(
-              all.promised.all().copy().add(others.promised.all(), -1),
+              all.promised.all().copy().add(others.promised.all(), -1)::at,
               all.plan.standing().stream()
-                  .anyMatch(
-                      each -> each.number() == number && each.envelope().reserved().fromReserve()));
+                  .filter(each -> each.number() == number)
+                  .mapToInt(each -> each.envelope().reserved().reserves())
+                  .reduce(0, (one, other) -> one | other));
     }
     SampledInputs inputs =
         others.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());
     return new AdmissionCheck(proposal.query(), others, inputs, model, limits(catalog), released);
   }
 
-  /**
-   * Whether a prefix list may be given these entries. More labels, or prefixes that match other
-   * traffic, can make the standing queries that use it cost more at the same envelopes.
-   */
+  /** Whether a prefix list may be given this content. */
   public ListVerdict assessList(String name, PrefixList entries, Catalog catalog) {
-    Reservations before = standing(catalog);
-    Reservations after =
-        before.with(
-            before.plan.withList(
-                new ListVersion(0, name, 0, 0, PlannedQuery.STANDING, 0, entries)));
-    long[] room = new long[Budget.COSTED.size()];
-    Arrays.fill(room, Long.MAX_VALUE);
-    for (Budget budget : Budget.COSTED) {
-      long limit = limits(catalog).of(budget);
-      for (int place : after.promised.all().places(budget)) {
-        double needed = after.promised.all().at(budget, place);
-        double added = needed - before.promised.all().at(budget, place);
-        // As for a new query, what is cheap may go ahead on a switch that is full.
-        if (added <= BudgetLimits.CHEAP_PART * limit) {
-          continue;
-        }
-        if (needed > limit) {
-          String objection =
-              String.format(
-                  Locale.ROOT,
-                  "With these entries the queries that use %s would need %,.0f more %s, and %,.0f of %,d are free. Cancel or loosen those queries first.",
-                  name,
-                  added,
-                  budget.unit(),
-                  Math.max(0, limit - needed + added),
-                  limit);
-          return new ListVerdict(Optional.of(objection), Optional.empty());
-        }
-        room[budget.ordinal()] = Math.min(room[budget.ordinal()], (long) (limit - needed));
-      }
-    }
-    boolean cheap = Arrays.stream(room).allMatch(left -> left == Long.MAX_VALUE);
-    return new ListVerdict(
-        objectionToKeys(name, before, after),
-        cheap ? Optional.empty() : Optional.of(Cost.of(room)));
-  }
-
-  private static Optional<String> objectionToKeys(
-      String name, Reservations before, Reservations after) {
-    for (PlannedQuery user : after.plan.standing()) {
-      if (user.uses(name)) {
-        double keys = after.listedKeys(user);
-        if (keys > ListingCutoff.MAX_KEYS && keys > before.listedKeys(user)) {
-          return Optional.of(
-              String.format(
-                  Locale.ROOT,
-                  "With these entries the answers of %s would list about %,.0f keys, and one answer can list %,d. Cancel or loosen that query first.",
-                  QueryIds.of(user.number()),
-                  keys,
-                  ListingCutoff.MAX_KEYS));
-        }
-      }
-    }
-    return Optional.empty();
+    return new ListAssessment(name, entries, standing(catalog), model, limits(catalog)).verdict();
   }
 
   /** Takes note of the matching traffic that an answer states. */
@@ -226,6 +196,10 @@ public final class AdmissionPolicy {
     Reservations standing = standing(catalog);
     growth.retain(standing.plan);
     return growth.propose(standing, model, limits(catalog));
+  }
+
+  public Optional<EnvelopeIncrease> earlyForAlerts(Set<Long> alerting, Catalog catalog) {
+    return EarlyForAlerts.propose(alerting, standing(catalog), model, limits(catalog));
   }
 
   /** What is held of a switch's budget, by the id of each switch that has traffic. */
@@ -279,7 +253,8 @@ public final class AdmissionPolicy {
         settings.reportsWithinDeadline(catalog.members()),
         catalog.aggregators().size(),
         catalog.enrolled().size(),
-        settings.keysOnDisk());
+        settings.keysOnDisk(),
+        keepsRoomForFollowUps);
   }
 
   private static long highest(TrafficSnapshot snapshot, ToLongFunction<TrafficStats> amount) {

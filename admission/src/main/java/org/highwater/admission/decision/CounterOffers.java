@@ -15,6 +15,7 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Offers;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
+import org.highwater.core.query.Threshold;
 
 /**
  * The nearest round epsilon, and the nearest round threshold, at which a refused query fits both
@@ -90,8 +91,20 @@ final class CounterOffers {
         threshold,
         withoutDevices,
         phrases.isEmpty()
-            ? "No other epsilon or threshold would fit."
-            : "It would fit with " + String.join(", or with ", phrases) + ".");
+            ? "No other epsilon or threshold would fit." + leastOfColumn(query)
+            : "It would fit with "
+                + String.join(", or with ", phrases)
+                + "."
+                + leastOfColumn(query));
+  }
+
+  /** A sentence for a query whose price a list decides; otherwise nothing. */
+  private static String leastOfColumn(Query query) {
+    Threshold threshold = query.threshold();
+    return threshold.value() < threshold.stated()
+        ? " Its price follows the least value in %s, which is %s."
+            .formatted(threshold.byLabel(), Rates.format(query, threshold.value()))
+        : "";
   }
 
   private static boolean isServedByItsInput(AdmissionCheck check) {
@@ -107,10 +120,10 @@ final class CounterOffers {
     if (offered.epsilon() != asked.epsilon()) {
       return "an epsilon of " + percent(offered.epsilon());
     }
-    double value = offered.threshold().value();
+    double value = offered.threshold().stated();
     return offered.threshold().isShare()
         ? "a share of " + percent(value)
-        : "a threshold of " + Rates.format(offered.measure().kind(), value);
+        : "a threshold of " + Rates.format(offered, value);
   }
 
   private static String percent(double fraction) {
@@ -131,7 +144,7 @@ final class CounterOffers {
 
   private OptionalDouble threshold() {
     boolean share = query.threshold().isShare();
-    double above = Math.max(query.threshold().value(), share ? 0 : 1);
+    double above = Math.max(query.threshold().stated(), share ? 0 : 1);
     return least(
         roundNumbers(above, share ? LARGEST_SHARE : LARGEST_ABSOLUTE), query::withThreshold);
   }

@@ -166,7 +166,7 @@ final class EnvelopeGrowth {
     return Math.ceil(Math.min(headroom * traffic, MAX_TIMES_ESTIMATED * estimated));
   }
 
-  private static boolean takesOnlyPlentifulRoom(
+  static boolean takesOnlyPlentifulRoom(
       Reservations before, Reservations after, BudgetLimits limits) {
     SwitchLoads was = before.promised.all();
     for (Budget budget : Budget.COSTED) {
@@ -182,7 +182,7 @@ final class EnvelopeGrowth {
     return true;
   }
 
-  private static boolean wouldBeAdmitted(
+  static boolean wouldBeAdmitted(
       PlannedQuery planned,
       Envelope wanted,
       Reservations standing,
@@ -192,10 +192,10 @@ final class EnvelopeGrowth {
     AdmissionCheck check =
         AdmissionCheck.ofRaised(
             planned.withEnvelope(wanted, planned.changedVersion()), others, model, limits);
-    return check.shortage(1) == null && !check.needsReserve();
+    return check.shortage(1) == null && check.reservesNeeded() == 0;
   }
 
-  private static Plan replaced(Plan plan, PlannedQuery planned, Envelope envelope) {
+  static Plan replaced(Plan plan, PlannedQuery planned, Envelope envelope) {
     return plan.withQueries(
         plan.queries().stream()
             .map(
@@ -206,7 +206,7 @@ final class EnvelopeGrowth {
             .toList());
   }
 
-  private static CapacityClaim claim(Reservations before, Reservations after, BudgetLimits limits) {
+  static CapacityClaim claim(Reservations before, Reservations after, BudgetLimits limits) {
     long[] room = after.promised.all().highest().toArray();
     for (Budget budget : Budget.COSTED) {
       room[budget.ordinal()] = Math.max(0, limits.of(budget) - room[budget.ordinal()]);

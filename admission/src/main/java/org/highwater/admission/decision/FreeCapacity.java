@@ -6,6 +6,7 @@ import org.highwater.admission.cost.ReservedCapacity;
 import org.highwater.admission.cost.SwitchLoads;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.budget.Budget;
+import org.highwater.wire.frame.PairPacker;
 
 /**
  * How much of each budget one new query may take, at each place.
@@ -30,12 +31,26 @@ final class FreeCapacity {
    */
   private static final double MIN_BYTES_A_COUNTER = 20;
 
+  /**
+   * A fast link's heavy keys are back so soon that early reports free nothing. It can only sort so
+   * many fewer pairs together.
+   */
+  private static final int OF_PACKER = PairPacker.CAPACITY - PairPacker.MIN_CAPACITY;
+
+  /**
+   * All of that adds 4.5 bits to each pair, which is so many bytes for each counter of its filter.
+   */
+  private static final double SMALL_PACKER_BYTES = 8;
+
   private final Reservations standing;
   private final BudgetLimits limits;
   private final QueryAllowance usualAllowance;
   private final QueryAllowance fastLinkAllowance;
   private final boolean distinct;
   private final SwitchLoads added;
+
+  /** Whether traffic beyond the envelopes takes half a reserve's worth of any budget, anywhere. */
+  final boolean storm;
 
   /**
    * @param distinct whether the query is a distinct count
@@ -48,6 +63,9 @@ final class FreeCapacity {
     this.added = added;
     usualAllowance = new QueryAllowance(limits, distinct, standing.queries(), false);
     fastLinkAllowance = new QueryAllowance(limits, distinct, standing.queries(), true);
+    long[] overrun = standing.overrun.toArray();
+    storm =
+        Budget.COSTED.stream().anyMatch(each -> overrun[each.ordinal()] > limits.reserve(each) / 2);
   }
 
   /** What the query may take. */
@@ -110,20 +128,27 @@ final class FreeCapacity {
 
   /**
    * Only the queries that were admitted on the reserve count against it. All others fitted beside
-   * it when they came, so a later and higher estimate of them cannot shut out a cheap query.
+   * it when they came, so a later and higher estimate of them cannot shut out a cheap query. Under
+   * churn many take the same room in turn, so the half for storms counts only those that came in
+   * one.
    */
   private double reserveLeft(Budget budget, int place) {
     double open = limits.reserve(budget) - keptForOverload(budget, place);
-    return Math.max(0, open - standing.promised.ofReserve().at(budget, place));
+    double ofStormsHalf =
+        storm ? limits.reserve(budget) / 2 - standing.promised.ofStorm().at(budget, place) : 0;
+    return Math.max(
+        0, Math.max(ofStormsHalf, open - standing.promised.ofReserve().at(budget, place)));
   }
 
   /**
-   * Half of the reserve opens only once the standing queries hold all the rest. Cheap queries alone
-   * cannot bring that about, so that half is still there when a storm comes.
+   * Half of the reserve opens only in a storm, or where the standing queries hold all the rest.
+   * Cheap queries alone bring about neither, so that half is still there when a storm comes. A
+   * storm opens it at every switch, since a query also needs room at the full ones that the storm
+   * spares.
    */
   private double keptForOverload(Budget budget, int place) {
     double half = limits.reserve(budget) / 2;
-    return standing.held.all().at(budget, place) > limits.of(budget) - half ? 0 : half;
+    return storm || standing.held.all().at(budget, place) > limits.of(budget) - half ? 0 : half;
   }
 
   private double allowed(boolean cheap, Budget budget, int place) {
@@ -171,8 +196,8 @@ final class FreeCapacity {
     return switch (budget) {
       case COUNTERS -> {
         double spare = unreserved(cheap, Budget.UPLINK, place) - added.at(Budget.UPLINK, place);
-        // A fast link's heavy keys are back so soon that early reports free nothing.
-        yield isFastLink(place) ? free : free + Math.max(0, spare) / bytesACounter(place);
+        double standIns = Math.max(0, spare) / bytesACounter(place);
+        yield free + (isFastLink(place) ? Math.min(standIns, OF_PACKER) : standIns);
       }
       case UPLINK -> {
         double standingIn = -unreserved(cheap, Budget.COUNTERS, place) * bytesACounter(place);
@@ -185,10 +210,19 @@ final class FreeCapacity {
 
   private double unreserved(boolean cheap, Budget budget, int place) {
     double reserve = cheap ? keptForOverload(budget, place) : limits.reserve(budget);
-    return limits.of(budget) - reserve - account(cheap).all().at(budget, place);
+    return limits.of(budget)
+        - reserve
+        - limits.keptForFollowUps(budget)
+        - account(cheap).all().at(budget, place);
   }
 
   private double bytesACounter(int place) {
+    if (isFastLink(place)) {
+      double ofPairs =
+          standing.held.pairs().at(Budget.COUNTERS, place)
+              + (distinct ? added.at(Budget.COUNTERS, place) : 0);
+      return Math.max(MIN_BYTES_A_COUNTER, SMALL_PACKER_BYTES * ofPairs / OF_PACKER);
+    }
     TrafficSnapshot snapshot = standing.snapshot;
     double part = snapshot.isIdle() ? 1 : snapshot.records[place] / snapshot.allRecords;
     return Math.max(MIN_BYTES_A_COUNTER, BYTES_A_COUNTER_ALONE * Math.sqrt(part));

@@ -9,29 +9,39 @@ import org.highwater.core.budget.Budget;
  * is an online knapsack. While fewer queries stand than a cluster is made for, one count may take
  * only a part of what is free, and that part grows to the whole as the plan fills.
  *
- * <p>A sum may take all that is free. journal/admission-refit.md has the rules and figures that
- * were tried.
+ * <p>A sum may take all that is free, except of a fast link's processor. journal/admission-refit.md
+ * has the rules and figures that were tried.
  */
 final class QueryAllowance {
   /** How many standing queries a cluster is made for. */
   private static final int EXPECTED_QUERIES = 500;
 
-  /** A query may always take so many times an even share of what is free. */
-  private static final double TIMES_EVEN_SHARE = 20;
+  /**
+   * @param timesEvenShare a query may always take so many times an even share of what is free
+   * @param partEach one that takes more leaves this part of the budget for each query that is still
+   *     expected
+   */
+  private record Rule(double timesEvenShare, double partEach) {}
 
-  /** One that takes more leaves this part of the budget for each query that is still expected. */
-  private static final double PART_EACH = 0.0008;
+  private static final Rule USUAL = new Rule(20, 0.0008);
+  private static final Rule UNLIMITED = new Rule(EXPECTED_QUERIES, 0);
 
   /**
-   * Of a fast link's counters it leaves more, since no uplink stands in for them, and the mix's
-   * sums alone take two thirds of them.
+   * No uplink stands in for a fast link's counters, and the mix's sums alone take two thirds of
+   * them.
    */
-  private static final double COUNTERS_PART_EACH = 0.0015;
+  private static final Rule FAST_COUNTERS = new Rule(4.5, 0.0015);
 
-  /** And it may always take only so many times an even share of them. */
-  private static final double TIMES_EVEN_SHARE_OF_COUNTERS = 3;
+  /** With the usual rule, strict sums shut 25 cheap queries out of {@code dense}. */
+  private static final Rule FAST_PROCESSOR = new Rule(7, 0.001);
 
-  /** It also leaves room for one as large as itself among every so many of those. */
+  /** A count that needs no more than this part of an uplink is an ordinary one. */
+  private static final double ORDINARY_PART = 0.03;
+
+  /** It may always take this part of what is free there. */
+  private static final double ORDINARY_PART_OF_FREE = 0.2;
+
+  /** A large query leaves room for one like itself among every so many that are still expected. */
   private static final double ALIKE_ONE_IN = 250;
 
   /**
@@ -41,18 +51,31 @@ final class QueryAllowance {
   private static final double FEW_PART = 0.1;
 
   /** That count leaves only this part for each one that is still expected. */
-  private static final double PART_EACH_BESIDE_LARGE = 0.0003;
+  private static final double PART_EACH_BESIDE_LARGE = 0.00025;
+
+  /** The first so many queries may each take all that is free of a processor. */
+  private static final int FEW_QUERIES = 20;
 
   private final BudgetLimits limits;
   private final boolean fastLink;
 
-  /** How many more queries this one must leave room for. */
-  private final int expected;
+  private final boolean distinct;
+  private final int stillExpected;
 
   QueryAllowance(BudgetLimits limits, boolean distinct, int standingQueries, boolean fastLink) {
     this.fastLink = fastLink;
     this.limits = limits;
-    expected = distinct ? Math.max(0, EXPECTED_QUERIES - 1 - standingQueries) : 0;
+    this.distinct = distinct;
+    stillExpected = Math.max(0, EXPECTED_QUERIES - 1 - standingQueries);
+  }
+
+  /** How many more queries this one must leave room for. */
+  private int expected(Budget budget) {
+    return distinct || isFastProcessor(budget) ? stillExpected : 0;
+  }
+
+  private boolean isFastProcessor(Budget budget) {
+    return fastLink && budget == Budget.PROCESSOR && stillExpected < EXPECTED_QUERIES - FEW_QUERIES;
   }
 
   /**
@@ -62,6 +85,7 @@ final class QueryAllowance {
    */
   double of(Budget budget, double free, double heldByCounts) {
     double usual = Math.max(free * evenPart(budget), (free - kept(budget)) / alike(budget));
+    usual = Math.max(usual, Math.min(ordinary(budget), ORDINARY_PART_OF_FREE * free));
     double large = mayBeLarge(budget, heldByCounts) ? free - keptBesideLarge(budget) : 0;
     return Math.max(0, Math.max(usual, large));
   }
@@ -70,38 +94,47 @@ final class QueryAllowance {
   double spare(Budget budget, double free, double heldByCounts, double needed) {
     double usual =
         free - Math.min(needed / evenPart(budget), kept(budget) + alike(budget) * needed);
+    if (needed <= ordinary(budget)) {
+      usual = Math.max(usual, free - needed / ORDINARY_PART_OF_FREE);
+    }
     double large =
         Math.min(
             free - keptBesideLarge(budget) - needed, FEW_PART * limits.of(budget) - heldByCounts);
     return mayBeLarge(budget, heldByCounts) ? Math.max(usual, large) : usual;
   }
 
+  private double ordinary(Budget budget) {
+    return budget == Budget.UPLINK ? ORDINARY_PART * limits.of(budget) : 0;
+  }
+
   private double evenPart(Budget budget) {
-    return switch (budget) {
-      case COUNTERS ->
-          Math.min(
-              1, (fastLink ? TIMES_EVEN_SHARE_OF_COUNTERS : TIMES_EVEN_SHARE) / (expected + 1));
-      case UPLINK, MERGE -> Math.min(1, TIMES_EVEN_SHARE / (expected + 1));
-      default -> 1;
-    };
+    return Math.min(1, rule(budget).timesEvenShare() / (expected(budget) + 1));
   }
 
   private double kept(Budget budget) {
-    return expected
-        * (fastLink && budget == Budget.COUNTERS ? COUNTERS_PART_EACH : PART_EACH)
-        * limits.of(budget);
+    return expected(budget) * rule(budget).partEach() * limits.of(budget);
+  }
+
+  private Rule rule(Budget budget) {
+    return switch (budget) {
+      case COUNTERS -> fastLink ? FAST_COUNTERS : USUAL;
+      case UPLINK, MERGE -> USUAL;
+      default -> isFastProcessor(budget) ? FAST_PROCESSOR : UNLIMITED;
+    };
   }
 
   private double keptBesideLarge(Budget budget) {
-    return expected * PART_EACH_BESIDE_LARGE * limits.of(budget);
+    return expected(budget) * PART_EACH_BESIDE_LARGE * limits.of(budget);
   }
 
   /** For how many queries of its size a switch must have room, itself included. */
   private double alike(Budget budget) {
-    return budget.isPerSwitch() ? 1 + expected / ALIKE_ONE_IN : 1;
+    return budget.isPerSwitch() ? 1 + expected(budget) / ALIKE_ONE_IN : 1;
   }
 
   private boolean mayBeLarge(Budget budget, double heldByCounts) {
-    return budget.isPerSwitch() && heldByCounts <= FEW_PART * limits.of(budget);
+    return budget.isPerSwitch()
+        && !isFastProcessor(budget)
+        && heldByCounts <= FEW_PART * limits.of(budget);
   }
 }

@@ -2,6 +2,7 @@ package org.highwater.admission.decision;
 
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.PaneCost;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.traffic.KeyFields;
 import org.highwater.admission.traffic.TrafficSnapshot;
@@ -10,6 +11,7 @@ import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
@@ -47,11 +49,25 @@ final class WorstCaseEnvelope {
   static Envelope of(
       Query query, CostModel model, BudgetLimits limits, Reservations standing, int others) {
     int place = others + (standing.snapshot.isIdle() ? 1 : FIRST_BESIDE_TRAFFIC);
-    double part = 1 / (HARMONIC_SUM * place);
+    return ofPart(1 / (HARMONIC_SUM * place), query, model, limits, standing);
+  }
+
+  /** What this part of every budget carries. */
+  static Envelope ofPart(
+      double part, Query query, CostModel model, BudgetLimits limits, Reservations standing) {
     Envelope counted = countable(query, model, limits, standing, part);
     long keysOfEnvelopes = Math.min(KeyAllowance.KEYS_OF_ENVELOPES, limits.keysOnDisk());
     double keys = Math.min(ListingCutoff.MAX_KEYS, part * keysOfEnvelopes);
-    double listed = Math.floor(listable(query, keys));
+    double listed = Math.floor(listable(query, keys) / query.windowEpochs());
+
+    if (query.hasWindow()) {
+      double paneBytes = part * limits.of(Budget.WINDOW_MEMORY) / WindowMemory.panes(query);
+      PaneCost cost = model.paneCost(query, counted);
+      listed = Math.min(listed, counted.total());
+      while (listed > 0 && cost.most(listed) > paneBytes) {
+        listed = Math.floor(listed / 1.25);
+      }
+    }
     // Its spread stays, since switches choose their way of counting by that.
     return counted.loweredTo(listed, listed);
   }
@@ -61,6 +77,7 @@ final class WorstCaseEnvelope {
     double leastListed = (1 - query.epsilon()) * query.threshold().value();
     boolean isShare = query.threshold().isShare();
     if ((isShare && 1 / leastListed <= keys)
+        || (query.hasLimit() && query.limit() <= keys)
         || (query.key().stream().allMatch(KeyPart::isInHeader)
             && new KeyFields(query.key()).domain(1) <= keys)) {
       return Double.POSITIVE_INFINITY;

@@ -149,6 +149,7 @@ public final class ExportLag {
         volume.bytes,
         List.of(),
         List.of(),
+        List.of(),
         volume.flows,
         volume.addressPairs,
         stats.countersPeak(),

@@ -113,6 +113,7 @@ public final class OutlierLimit {
         bytes,
         within(first(rows, stats.sample()), packets, bytes),
         first(rows, stats.flowSample()),
+        first(Budgets.pairSampleSize(Long.MAX_VALUE, switches), stats.pairSample()),
         believe(Figure.FLOWS, stats),
         believe(Figure.ADDRESS_PAIRS, stats),
         stats.countersPeak(),

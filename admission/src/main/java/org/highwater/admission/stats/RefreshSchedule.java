@@ -23,6 +23,9 @@ public final class RefreshSchedule {
   /** Such extra refreshes take at most a quarter of a core, however the traffic swings. */
   private static final int MIN_REST_TIMES_WORK = 3;
 
+  /** A refresh that takes less than this delays no merge. */
+  private static final int BRIEF_MS = 50;
+
   private long lastRound = -1;
   private long refreshedRound = -1;
   private double refreshedWeight;
@@ -36,6 +39,10 @@ public final class RefreshSchedule {
 
   /** Takes the sampling rates from the statistics that a refresh would now use. */
   public void noteSampling(List<TrafficStats> recentStats) {
+    if (recentStats.stream().noneMatch(stats -> stats.input().sampling().isSampled())) {
+      rates = Map.of();
+      return;
+    }
     Map<Integer, TrafficStats> newest = new HashMap<>();
     for (TrafficStats stats : recentStats) {
       newest.merge(
@@ -52,14 +59,20 @@ public final class RefreshSchedule {
   /**
    * @param round rises at the moment of each epoch that suits a refresh
    * @param weight any measure of the traffic
+   * @param merging whether an epoch's answers are being made, which only a brief refresh may
+   *     overlap
    */
-  public boolean isDue(long round, double weight, long nowMs) {
+  public boolean isDue(long round, double weight, boolean merging, long nowMs) {
+    if (merging && tookMs >= BRIEF_MS) {
+      return false;
+    }
     boolean suits = round != lastRound;
     lastRound = round;
     long restedMs = nowMs - endedMs;
-    boolean changed =
-        Math.abs(weight - refreshedWeight) > NOTABLE_CHANGE * Math.min(weight, refreshedWeight)
-            || isAnyCoarser();
+    boolean urgent = weight > (1 + NOTABLE_CHANGE) * refreshedWeight || isAnyCoarser();
+    // Too large an envelope breaks no promise, so a fall is not worth a core during a merge.
+    boolean fallen = refreshedWeight > (1 + NOTABLE_CHANGE) * weight;
+    boolean changed = urgent || (fallen && (suits || tookMs < BRIEF_MS));
     return refreshedRound < 0
         || Math.abs(round - refreshedRound) >= MAX_ROUNDS_APART
         || (suits && restedMs >= ROUTINE_REST_TIMES_WORK * tookMs)

@@ -17,7 +17,7 @@ public final class SampleHistory {
   /** Two minutes. */
   private static final int MAX_EPOCHS = 24;
 
-  /** The fleet's, recent ones included. With 512 records each, they are about 75,000 rows. */
+  /** The fleet's, recent ones included. With 400 records each, they are about 58,000 rows. */
   private static final int MAX_MESSAGES = 144;
 
   /** A switch with so many flows an epoch samples under a thousandth of them. */

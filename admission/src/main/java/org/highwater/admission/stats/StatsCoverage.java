@@ -12,7 +12,8 @@ import org.highwater.core.time.Epochs;
 /**
  * Decides whether the statistics messages that this coordinator holds are a complete view of the
  * network: one with a fresh statistics message from every connected switch. A switch that has gone
- * silent stays in it with its last ones, since its traffic is likely to return.
+ * silent stays in it with its last ones, since its traffic is likely to return. Safe for any
+ * thread.
  */
 public final class StatsCoverage {
   /** A complete view is trusted for so long, while this coordinator is cut off. */
@@ -33,7 +34,11 @@ public final class StatsCoverage {
    */
   public static final int GAP_MS = 2_000;
 
-  /** After a longer gap, the last closed epoch's statistics are waited for so long. */
+  /**
+   * After a longer gap, the last closed epoch's statistics are waited for. Those of switches that
+   * are not connected are given up after so long. The others' may have been lost, and then come
+   * with the next close.
+   */
   static final int CATCH_UP_MS = 1_500;
 
   /** A few switches that join or lag do not hold up admission for all the others. */
@@ -43,21 +48,21 @@ public final class StatsCoverage {
   private boolean listening;
   private long listeningSinceMs;
   private long inTouchMs;
-  private long catchUpUntilMs = Long.MIN_VALUE;
+  private boolean catchingUp;
+  private long backInTouchMs;
   private boolean wasWhole;
 
   /**
-   * Call it several times a second.
+   * Call it several times a second, even while a refresh keeps {@link #look} from being called.
    *
-   * @param nowMs monotonic
-   * @return the statistics messages to use, or nothing while they are not whole
+   * @return whether this coordinator hears the fleet
    */
-  public Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
+  public synchronized boolean noteContact(Fleet fleet, long nowMs) {
     List<Fleet.Peer> peers = fleet.peers();
     long reached = peers.stream().filter(Fleet.Peer::reachable).count();
     // The members include non-voters, and those that a forced start has left behind.
     if (!fleet.hasMajority() && 2 * reached < Math.max(1, peers.size())) {
-      return Optional.empty();
+      return false;
     }
     if (!listening || nowMs - inTouchMs > TRUSTED_MS) {
       listening = true;
@@ -65,9 +70,23 @@ public final class StatsCoverage {
       awaitedSinceMs.clear();
       wasWhole = false;
     } else if (nowMs - inTouchMs > GAP_MS) {
-      catchUpUntilMs = nowMs + CATCH_UP_MS;
+      catchingUp = true;
+      backInTouchMs = nowMs;
     }
     inTouchMs = nowMs;
+    return true;
+  }
+
+  /**
+   * Call it at least twice an epoch.
+   *
+   * @param nowMs monotonic
+   * @return the statistics messages to use, or nothing while they are not whole
+   */
+  public synchronized Optional<List<TrafficStats>> look(Fleet fleet, long nowMs) {
+    if (!noteContact(fleet, nowMs)) {
+      return Optional.empty();
+    }
     long epoch = Epochs.at(fleet.clusterTimeMs());
     List<TrafficStats> held = fleet.recentStats();
     BitSet fresh = new BitSet();
@@ -79,23 +98,25 @@ public final class StatsCoverage {
       // doing.
       estimated.forEach(one -> known.set(one.device()));
     }
-    wasWhole = isWhole(fleet.devices(), known, nowMs);
-    if (isCatchingUp() && hasCaughtUp(held, epoch)) {
-      catchUpUntilMs = Long.MIN_VALUE;
-    }
+    List<Fleet.Device> devices = fleet.devices();
+    wasWhole = isWhole(devices, known, nowMs);
+    catchingUp = catchingUp && !hasCaughtUp(held, devices, epoch, nowMs - backInTouchMs);
     return lacksSwitches() ? Optional.empty() : Optional.of(estimated);
   }
 
-  private boolean isCatchingUp() {
-    return inTouchMs < catchUpUntilMs;
-  }
-
   /** Whether nearly all switches that report promptly have told of the last closed epoch. */
-  private static boolean hasCaughtUp(List<TrafficStats> held, long epoch) {
+  private static boolean hasCaughtUp(
+      List<TrafficStats> held, List<Fleet.Device> devices, long epoch, long waitedMs) {
+    BitSet awaited = new BitSet();
+    devices.stream()
+        .filter(device -> waitedMs < (device.connected() ? STATS_TIMEOUT_MS : CATCH_UP_MS))
+        .forEach(device -> awaited.set(device.id()));
     BitSet prompt = new BitSet();
     BitSet current = new BitSet();
     for (TrafficStats stats : held) {
-      if (stats.isFreshIn(epoch) && stats.input().delayMs() < Epochs.LENGTH_MS) {
+      if (awaited.get(stats.device())
+          && stats.isFreshIn(epoch)
+          && stats.input().delayMs() < Epochs.LENGTH_MS) {
         prompt.set(stats.device());
         if (stats.epoch() >= epoch - 1) {
           current.set(stats.device());
@@ -106,8 +127,8 @@ public final class StatsCoverage {
   }
 
   /** Whether the view is known to be partial, as opposed to merely out of touch for now. */
-  public boolean lacksSwitches() {
-    return !wasWhole || isCatchingUp();
+  public synchronized boolean lacksSwitches() {
+    return !wasWhole || catchingUp;
   }
 
   private boolean isWhole(List<Fleet.Device> devices, BitSet known, long nowMs) {

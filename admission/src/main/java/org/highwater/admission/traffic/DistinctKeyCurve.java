@@ -19,7 +19,7 @@ public final class DistinctKeyCurve {
    * More rows than this say little more, and hashing them would be most of the time that costing a
    * query takes.
    */
-  private static final int MAX_DRAWS = 8192;
+  public static final int MAX_DRAWS = 8192;
 
   /** The curve is kept at each power of two. */
   private static final int OCTAVES = 64;

@@ -1,6 +1,7 @@
 package org.highwater.admission.traffic;
 
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * The part of each switch's traffic that a filter matches, from a few sampled rows a switch.
@@ -14,6 +15,9 @@ final class FilterSelectivity {
   /** A filter that no row matches is taken to have just missed this many. */
   private static final double UNSEEN_HITS = 1;
 
+  /** So many standard errors of the hits' scatter are put down to chance. */
+  private static final double SCATTER_ERRORS = 1.5;
+
   /** With no sample at all, a filter is taken to match this much. */
   private static final double UNSAMPLED_RATE = 0.002;
 
@@ -21,10 +25,28 @@ final class FilterSelectivity {
    * How many records or flows match, by place.
    *
    * @param highest at any one of its switches
-   * @param error the relative standard error of the network's total; 0 if switches have counted it
+   * @param variances of those sums; 0 if switches have counted them
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Matches(double[] highest, double[] sums, double error) {}
+  record Matches(double[] highest, double[] sums, double[] variances) {
+    /** The relative standard error of the network's total. */
+    double error() {
+      return errorAt(place -> true);
+    }
+
+    /** The same for the total of some places. */
+    double errorAt(IntPredicate places) {
+      double sum = 0;
+      double variance = 0;
+      for (int place = 0; place < sums.length; place++) {
+        if (places.test(place)) {
+          sum += sums[place];
+          variance += variances[place];
+        }
+      }
+      return sum > 0 ? Math.sqrt(variance) / sum : 0;
+    }
+  }
 
   final TrafficSample sample;
   private final SwitchGroups groups;
@@ -42,6 +64,10 @@ final class FilterSelectivity {
       rowsEach[place] /= groups.members[place].length;
     }
     pairsOfRows = Arrays.stream(sample.rowsAt).mapToDouble(rows -> rows * (rows - 1.0)).sum();
+  }
+
+  boolean coversEverySwitch() {
+    return sample.size > 0 && Arrays.stream(sample.rowsAt).allMatch(rows -> rows > 0);
   }
 
   /**
@@ -67,7 +93,7 @@ final class FilterSelectivity {
       highest[place] = Math.max(highest[place], aRow * (hits + priorWeight * rate));
       sums[place] += aRow * hits;
     }
-    return new Matches(highest, sums, relativeError(sums, population));
+    return new Matches(highest, sums, variances(sums, population));
   }
 
   /** How many of the rows from this one on are of its switch. */
@@ -86,19 +112,19 @@ final class FilterSelectivity {
       hits = hitsFrom(rows, first);
       pairsOfHits += hits * (hits - 1.0);
     }
-    double correlation = (pairsOfHits / pairsOfRows - rate * rate) / (rate * (1 - rate));
+    double byChance = rate * rate * pairsOfRows;
+    double excess = pairsOfHits - byChance - SCATTER_ERRORS * (1 - rate) * Math.sqrt(2 * byChance);
+    double correlation = excess / pairsOfRows / (rate * (1 - rate));
     return correlation > 1e-6 ? Math.max(0.01, 1 / correlation - 1) : 1e6;
   }
 
   /** A row stands for many records at a busy switch, and for few at a light one. */
-  private double relativeError(double[] sums, SwitchFigure population) {
-    double sum = 0;
-    double variance = 0;
-    for (int place = 0; place < sums.length; place++) {
-      sum += sums[place];
-      variance +=
-          rowsEach[place] == 0 ? 0 : sums[place] * population.highest[place] / rowsEach[place];
-    }
-    return sum > 0 ? Math.sqrt(variance) / sum : 0;
+  private double[] variances(double[] sums, SwitchFigure population) {
+    double[] variances = new double[sums.length];
+    Arrays.setAll(
+        variances,
+        place ->
+            rowsEach[place] == 0 ? 0 : sums[place] * population.highest[place] / rowsEach[place]);
+    return variances;
   }
 }

@@ -2,6 +2,9 @@ package org.highwater.admission.traffic;
 
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.FilterSelectivity.Matches;
@@ -28,15 +31,23 @@ public final class FilteredTraffic {
    */
   private static final double MAX_FLOWS_A_PAIR = 2;
 
-  // The next four were chosen so that under 1% of the mix's envelopes are below the next epoch's
+  // The next six were chosen so that under 1% of the mix's envelopes are below the next epoch's
   // traffic on each of six workloads. `lab study coverage` measures that, and
   // journal/envelope-coverage.md has the other choices.
 
-  /** A count of pairs is taken to be low by at most so many standard errors of its sample. */
-  private static final double PAIR_ERRORS = 5;
+  /**
+   * A count of pairs is taken to be low by at most so many standard errors of its sampled flows.
+   */
+  private static final double ERRORS_OF_FLOWS = 5;
+
+  /** Sampled address pairs need less, since no guess at the flows of a pair comes in. */
+  private static final double ERRORS_OF_PAIRS = 2.5;
 
   /** The same for bytes or packets, whose flows' sizes have a heavy tail. */
   private static final double SUM_ERRORS = 10;
+
+  /** A fast link's packets have no such tail. */
+  private static final double ERRORS_OF_PACKETS = 4;
 
   /**
    * Even an exact sum says little of the next epoch if it has few flows, since one new flow can
@@ -47,13 +58,22 @@ public final class FilteredTraffic {
   /** However many rows match, the flows that they missed may carry this part of the traffic. */
   private static final double MIN_MISSED = 0.6;
 
+  /** So many rows give a part to within 1%. */
+  private static final int ENOUGH_ROWS = 4_096;
+
+  private static final int ACK = 0x10;
+  private static final int SYN_RST_ACK = 0x16;
+
   /** A bare TCP segment over IPv4. */
   private static final double FLOOD_PACKET_BYTES = 40;
 
   public final TrafficSnapshot snapshot;
 
-  /** The relative standard error of the sum of the draws; 0 if switches have counted them. */
-  private final double error;
+  /** The records, flows or address pairs that the mass rests on. */
+  private final Matches estimated;
+
+  /** By how many of their standard errors they may be too few. */
+  private final double standardErrors;
 
   final TrafficSample sample;
 
@@ -125,7 +145,8 @@ public final class FilteredTraffic {
     boolean distinct = measurement.measure().isDistinct();
     Filter filter = measurement.filter();
     boolean unfiltered = filter.onAnyDevice().equals(Filter.ALL);
-    FilterSelectivity selectivity = snapshot.sampleFor(filter, lists, distinct);
+    FilterSelectivity selectivity =
+        (distinct ? snapshot.flowSamples : snapshot.recordSamples).forFilter(filter, lists);
     sample = selectivity.sample;
     SwitchFigure population =
         snapshot.onlyAt(filter, distinct ? snapshot.switchFlows : snapshot.switchRecords);
@@ -135,10 +156,9 @@ public final class FilteredTraffic {
     seen = (rows.length > 0 || unfiltered) && snapshot.switchesIn(filter) > 0;
     Matches matches =
         unfiltered
-            ? new Matches(population.highest, population.sums, 0)
+            ? new Matches(population.highest, population.sums, new double[population.sums.length])
             : selectivity.of(rows, population);
     draws = matches.highest();
-    error = matches.error();
     shortFlowFactor =
         distinct || unfiltered
             ? 1
@@ -164,6 +184,7 @@ public final class FilteredTraffic {
     double[] drawSums = matches.sums();
     multiplicity = new double[draws.length];
     Arrays.setAll(multiplicity, at -> draws[at] > 0 ? drawSums[at] / draws[at] : 1);
+    double errors = SUM_ERRORS;
     if (distinct) {
       whole = null;
       wholeSums = null;
@@ -174,11 +195,22 @@ public final class FilteredTraffic {
                   .toList(),
               lists,
               1);
-      mass = pairs(pair, measurement.filter(), new DistinctKeyCurve(sample, rows, pair, v6Share));
+      DistinctKeyCurve curve = new DistinctKeyCurve(sample, rows, pair, v6Share);
+      Optional<Matches> addressPairs =
+          unfiltered || !pair.isAddressesOnly()
+              ? Optional.empty()
+              : MatchingAddressPairs.of(snapshot, filter);
+      mass =
+          addressPairs
+              .map(known -> pairsAmong(known.highest(), rows, curve))
+              .orElseGet(() -> pairs(pair, filter, rows, curve));
+      estimated = addressPairs.orElse(matches);
+      errors = addressPairs.isPresent() ? ERRORS_OF_PAIRS : ERRORS_OF_FLOWS;
       massSums = new double[mass.length];
       Arrays.setAll(massSums, at -> mass[at] * multiplicity[at]);
     } else {
       boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+      estimated = matches;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
       SwitchFigure everywhere = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
       whole = everywhere.highest;
@@ -189,6 +221,7 @@ public final class FilteredTraffic {
       massSums =
           meanWeights == null ? included.sums : volumes(drawSums, included.sums, meanWeights);
     }
+    standardErrors = errors;
     double sum = 0;
     double wholeSum = 0;
     double most = 0;
@@ -228,17 +261,36 @@ public final class FilteredTraffic {
   public Envelope envelope(Threshold threshold, double growth) {
     double most = growth * total;
     double mostAtOne = growth * busiest;
+    double error = standardErrors * estimated.error();
     if (error > 0 && whole == null) {
-      most = Math.max(most, withCountingError(total * (1 + PAIR_ERRORS * error)));
-      mostAtOne = Math.max(mostAtOne, withCountingError(busiest * (1 + PAIR_ERRORS * error)));
+      most = Math.max(most, withCountingError(total * (1 + error)));
+      mostAtOne = Math.max(mostAtOne, withCountingError(busiest * (1 + error)));
     } else if (error > 0) {
-      double turnover = threshold.isShare() ? FLOW_ERRORS / Math.sqrt(Math.max(1, flows)) : 0;
-      double missed = Math.max(MIN_MISSED, Math.hypot(SUM_ERRORS * error, turnover)) * total;
+      double missed = missedOfSum(threshold);
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
     }
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
         .withSpread(busiest > 0 ? total / busiest : 1);
+  }
+
+  /**
+   * A fast link's packets are sampled one by one, so no large flow can hide from its sample. A
+   * share of the matching traffic is not held to that, since a wider envelope costs it next to
+   * nothing.
+   */
+  private double missedOfSum(Threshold threshold) {
+    IntPredicate wellKnown =
+        at -> snapshot.isFastLink(at) && threshold.basis() != Threshold.Basis.MATCHED;
+    double known =
+        IntStream.of(snapshot.places).filter(wellKnown).mapToDouble(at -> massSums[at]).sum();
+    double turnover = FLOW_ERRORS / Math.sqrt(Math.max(1, flows));
+    double ofRecords = standardErrors * estimated.errorAt(wellKnown.negate());
+    double ofPackets = ERRORS_OF_PACKETS * estimated.errorAt(wellKnown);
+    return Math.hypot(
+        Math.max(MIN_MISSED, Math.hypot(ofRecords, threshold.isShare() ? turnover : 0))
+            * (total - known),
+        Math.hypot(ofPackets, turnover) * known);
   }
 
   /**
@@ -268,7 +320,7 @@ public final class FilteredTraffic {
 
   /** The highest of thousands of Poisson counts with this mean is seldom more. */
   private static double withCountingError(double mean) {
-    return mean + PAIR_ERRORS * Math.sqrt(mean);
+    return mean + ERRORS_OF_FLOWS * Math.sqrt(mean);
   }
 
   /** How far this traffic could grow, keeping its shape, and stay inside the envelope. */
@@ -276,19 +328,56 @@ public final class FilteredTraffic {
     return total > 0 ? Math.min(envelope.total() / total, envelope.busiestSwitch() / busiest) : 1;
   }
 
-  private double[] pairs(KeyFields pair, Filter filter, DistinctKeyCurve curve) {
+  /** Prefixes of the addresses make fewer pairs. */
+  private double[] pairsAmong(double[] addressPairs, int[] rows, DistinctKeyCurve curve) {
+    DistinctKeyCurve ofAddresses =
+        new DistinctKeyCurve(sample, rows, KeyFields.ADDRESS_PAIR, v6Share);
+    double[] pairs = new double[addressPairs.length];
+    for (int at = 0; at < pairs.length; at++) {
+      double flowsAt = Math.max(1, draws[at]);
+      pairs[at] =
+          addressPairs[at] * Math.min(1, curve.keysIn(flowsAt) / ofAddresses.keysIn(flowsAt));
+    }
+    return pairs;
+  }
+
+  private double[] pairs(KeyFields pair, Filter filter, int[] rows, DistinctKeyCurve curve) {
     boolean addressesOnly = pair.isAddressesOnly();
     // A pair's flows differ in ports and in flags, which are taken to count alike.
     double alike = (addressesOnly ? 0.5 : 0) + (filter.flagMask() == 0 ? 0.5 : 0);
+    double lone = partOfRows(rows, FilteredTraffic::hasNoPortOfItsOwn);
+    double inSessions = alike == 1 ? partOfRows(rows, FilteredTraffic::isInTcpSession) : 0;
     double[] pairs = new double[draws.length];
     for (int at = 0; at < pairs.length; at++) {
       double most = addressesOnly ? snapshot.addressPairs[at] : snapshot.flows[at];
       double estimate = curve.keysIn(draws[at]) * snapshot.pairCorrection[at];
       double flowsAPair = snapshot.flows[at] / Math.max(1, snapshot.addressPairs[at]);
       double repeats = Math.pow(Math.max(1, Math.min(MAX_FLOWS_A_PAIR, flowsAPair)), alike);
-      pairs[at] = Math.min(most, Math.min(draws[at] / repeats, estimate));
+      double aFlow =
+          lone + inSessions / Math.max(1, flowsAPair) + (1 - lone - inSessions) / repeats;
+      pairs[at] = Math.min(most, Math.min(draws[at] * aFlow, estimate));
     }
     return pairs;
+  }
+
+  /** As in ICMP or a tunnel. Its pair has no other such flow. */
+  private static boolean hasNoPortOfItsOwn(long header) {
+    return Header.srcPort(header) == Header.dstPort(header);
+  }
+
+  /** Each set of flags is a flow, so its pair has at least as many flows as the average one. */
+  private static boolean isInTcpSession(long header) {
+    return (Header.tcpFlags(header) & SYN_RST_ACK) == ACK && !hasNoPortOfItsOwn(header);
+  }
+
+  private double partOfRows(int[] rows, LongPredicate ofHeader) {
+    int stride = 1 + rows.length / ENOUGH_ROWS;
+    double passing = 0;
+    double looked = 0;
+    for (int i = 0; i < rows.length; i += stride, looked++) {
+      passing += ofHeader.test(sample.header[rows[i]]) ? 1 : 0;
+    }
+    return passing / Math.max(1, looked);
   }
 
   private static double[] volumes(double[] draws, double[] whole, double[] meanWeights) {
@@ -344,7 +433,7 @@ public final class FilteredTraffic {
   }
 
   private static double v6Share(TrafficSample sample, int[] rows) {
-    int stride = 1 + rows.length / 4096;
+    int stride = 1 + rows.length / ENOUGH_ROWS;
     // One made-up row, a quarter IPv6, decides when there are no others.
     double v6 = 0.25;
     double looked = 1;

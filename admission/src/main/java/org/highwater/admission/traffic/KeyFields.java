@@ -3,6 +3,7 @@ package org.highwater.admission.traffic;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.list.LabelTable;
@@ -12,16 +13,23 @@ import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
-import org.highwater.core.query.Range;
+import org.highwater.core.query.WideRange;
 import org.highwater.wire.frame.KeyLayout;
 
 /** The fields that a key, or a pair of key and item, is made of. */
 public final class KeyFields {
+  static final KeyFields ADDRESS_PAIR =
+      new KeyFields(List.of(KeyPart.whole(Field.SRC_IP), KeyPart.whole(Field.DST_IP)));
+
   private final List<KeyPart> parts;
   private final KeyLayout layout;
+  private final Map<String, PrefixList> lists;
 
   private final Map<KeyPart, LabelTable> tables = new LinkedHashMap<>();
-  private final boolean byInterface;
+
+  /** The places among the {@link Field#COLUMNS} of those that it has. */
+  private final int[] columns;
+
   private final boolean byDevice;
 
   /** How many values the parts beyond the header can have together. */
@@ -37,17 +45,25 @@ public final class KeyFields {
    * @param switches 1 for the keys at one switch, where the device is always the same
    */
   KeyFields(List<KeyPart> parts, Map<String, PrefixList> lists, int switches) {
-    byInterface = parts.contains(KeyPart.whole(Field.IN_IF));
+    columns =
+        parts.stream()
+            .mapToInt(part -> Field.COLUMNS.indexOf(part.field()))
+            .filter(place -> place >= 0)
+            .distinct()
+            .toArray();
     byDevice = switches > 1 && parts.contains(KeyPart.whole(Field.DEVICE));
-    wideDomain *= (byInterface ? 0x1p32 : 1) * (byDevice ? switches : 1);
+    wideDomain *= Math.scalb(1.0, Integer.SIZE * columns.length) * (byDevice ? switches : 1);
     for (KeyPart part : parts) {
       PrefixList list = lists.get(part.list());
       if (list != null) {
         tables.put(part, list.table());
-        wideDomain *= Math.max(1, list.labelCount());
+        // A whole address has only one label.
+        wideDomain *=
+            parts.contains(KeyPart.whole(part.field())) ? 1 : Math.max(1, list.labelCount());
       }
     }
     this.parts = parts;
+    this.lists = lists;
     layout = new KeyLayout(parts);
   }
 
@@ -55,10 +71,10 @@ public final class KeyFields {
   long fingerprint(TrafficSample sample, int row) {
     long hash = sample.header[row] & layout.headerMask;
     if (layout.isWide()) {
-      hash =
-          absorb(
-              absorb(hash, byInterface ? sample.inIf[row] : 0),
-              byDevice ? sample.switchOf[row] : 0);
+      for (int column : columns) {
+        hash = absorb(hash, sample.columns[column][row]);
+      }
+      hash = absorb(hash, byDevice ? sample.switchOf[row] : 0);
       for (var table : tables.entrySet()) {
         hash = absorb(hash, sample.label(row, table.getKey().field(), table.getValue()));
       }
@@ -110,16 +126,22 @@ public final class KeyFields {
     return Math.min(domain(1), wideDomain * (v4 + v6));
   }
 
-  private static double values(KeyPart part, Filter filter, boolean v6) {
+  private double values(KeyPart part, Filter filter, boolean v6) {
     int length = v6 ? part.v6Length() : part.v4Length();
-    return switch (part.field()) {
-      case SRC_IP -> networks(filter.srcIp(), length, v6);
-      case DST_IP -> networks(filter.dstIp(), length, v6);
-      case SRC_PORT -> numbers(filter.srcPort(), 1 << 16);
-      case DST_PORT -> numbers(filter.dstPort(), 1 << 16);
-      case PROTO -> numbers(filter.proto(), 1 << 8);
-      case DEVICE, IN_IF -> 1;
-    };
+    Field field = part.field();
+    return field.isAddress()
+        ? Math.min(networks(filter.prefixes(field), length, v6), listed(field, filter, v6))
+        : numbers(filter.numbers(field), field.max() + 1.0);
+  }
+
+  /** The addresses of the smallest list that the filter wants this address to be in. */
+  private double listed(Field address, Filter filter, boolean v6) {
+    return filter.lists().stream()
+        .filter(condition -> condition.field() == address)
+        .flatMap(condition -> Stream.ofNullable(lists.get(condition.list())))
+        .mapToDouble(list -> list.addresses(v6))
+        .min()
+        .orElse(Double.POSITIVE_INFINITY);
   }
 
   private static double networks(List<Prefix> allowed, int length, boolean v6) {
@@ -131,10 +153,10 @@ public final class KeyFields {
             .sum();
   }
 
-  private static double numbers(List<Range> allowed, int all) {
+  private static double numbers(List<WideRange> allowed, double all) {
     return allowed.isEmpty()
         ? all
-        : allowed.stream().mapToDouble(range -> range.high() - range.low() + 1).sum();
+        : allowed.stream().mapToDouble(range -> range.high() - range.low() + 1.0).sum();
   }
 
   /** Whether a switch has at most one such key for each pair of addresses. */

@@ -54,7 +54,9 @@ public final class LackingFields {
     String sentence =
         String.format(
             Locale.ROOT,
-            "Switch %d%s gets flow records, which do not show each packet's %s.",
+            (lacking(query, first) & UnknownFields.ALL) == 0
+                ? "Switch %d%s has records without %s."
+                : "Switch %d%s gets flow records, which do not show each packet's %s.",
             first,
             unfit.size() > 1 ? ", one of " + unfit.size() + " that cannot serve this query," : "",
             UnknownFields.describe(lacking(query, first)));

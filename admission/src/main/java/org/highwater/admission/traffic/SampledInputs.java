@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
@@ -13,9 +14,11 @@ import java.util.stream.IntStream;
 import org.highwater.admission.Shortage;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.ErrorBudgetAllocator;
+import org.highwater.core.bound.PaneFloor;
 import org.highwater.core.bound.SampledSumBound;
 import org.highwater.core.bound.SampledVolume;
 import org.highwater.core.bound.SampledVolume.Stratum;
+import org.highwater.core.bound.SumNoise;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
@@ -184,7 +187,11 @@ public final class SampledInputs {
    */
   private boolean entersElsewhere(Query query, FilteredTraffic matching) {
     DeviceSet sampled = within(query.filter());
-    if (sampled.isEmpty() || matching.matchingRows == null || matching.rows == 0) {
+    // A window leaves no switch out.
+    if (sampled.isEmpty()
+        || query.hasWindow()
+        || matching.matchingRows == null
+        || matching.rows == 0) {
       return sampled.isEmpty();
     }
     TrafficSnapshot snapshot = matching.snapshot;
@@ -233,9 +240,14 @@ public final class SampledInputs {
         volume(query, query.filter(), matching.snapshot, matching.massSums, growth);
     SampledVolume whole = volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth);
     ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
-    double threshold = allocator.thresholdAtLeast(matched.estimate(), whole.estimate());
-    SampledSumBound bound =
-        new SampledSumBound(query, allocator.mostNoise(threshold), matched, whole);
+    int epochs = query.windowEpochs();
+    double threshold =
+        allocator.thresholdAtLeast(matched.estimate() / epochs, whole.estimate() / epochs);
+    SumNoise noise =
+        allocator
+            .mostNoise(threshold)
+            .overWindow(epochs, PaneFloor.ofSum(query, envelope, threshold));
+    SampledSumBound bound = new SampledSumBound(query, noise, matched, whole);
     return bound.epsilonAt(bound.cutoff());
   }
 
@@ -258,7 +270,7 @@ public final class SampledInputs {
     for (int at = 0; at < requireNonNull(mass).length; at++) {
       int device = snapshot.device(at);
       int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
-      masses[Stratum.numberOf(rate)] += growth * mass[at];
+      masses[Stratum.numberOf(rate)] += query.windowEpochs() * growth * mass[at];
     }
     List<Stratum> strata = new ArrayList<>();
     for (int number = 1; number < Stratum.LIMIT; number++) {
@@ -267,9 +279,12 @@ public final class SampledInputs {
       }
     }
     long moreJumboBytes = (long) (Math.max(0, growth - 1) * all.jumboBytes());
-    InputSampling spare =
-        new InputSampling(1, 0, moreJumboBytes, (long) SPARE_SAMPLES * all.rate());
+    InputSampling ofEpoch = all.plus(new InputSampling(1, 0, moreJumboBytes, 0));
+    InputSampling spare = new InputSampling(1, 0, 0, (long) SPARE_SAMPLES * all.rate());
+    InputSampling inWindow =
+        Collections.nCopies(query.windowEpochs(), ofEpoch).stream()
+            .reduce(spare, InputSampling::plus);
     return new SampledVolume(
-        query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, all.plus(spare));
+        query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, inWindow);
   }
 }

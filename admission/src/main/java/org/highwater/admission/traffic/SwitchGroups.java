@@ -33,6 +33,14 @@ final class SwitchGroups {
   /** No group has more than one part in so many of the fleet. It bounds the over-estimate. */
   private static final int MIN_GROUPS = 128;
 
+  /**
+   * Switches with this part of the busiest's records could seem fuller than it, in large groups.
+   */
+  private static final double NEARLY_BUSIEST_PART = 0.75;
+
+  /** So their groups are so many times smaller. */
+  private static final int FINER_NEAR_BUSIEST = 5;
+
   /** Groups are kept for a minute at most. */
   private static final int MAX_AGE_EPOCHS = 12;
 
@@ -62,9 +70,10 @@ final class SwitchGroups {
                     .thenComparingDouble(at -> switches.get(at).records()))
             .mapToInt(Integer::intValue)
             .toArray();
+    double mostRecords = switches.stream().mapToDouble(SwitchPeaks::records).max().orElse(1);
     for (int first = 0, end; first < rest.length; first = end) {
       SwitchPeaks smallest = switches.get(rest[first]);
-      int limit = Math.min(rest.length, first + switches.size() / MIN_GROUPS);
+      int limit = Math.min(rest.length, first + mostMembers(smallest.records() / mostRecords));
       end = first + 1;
       while (end < limit && isAlike(smallest, switches.get(rest[end]))) {
         end++;
@@ -77,6 +86,11 @@ final class SwitchGroups {
         placeOf[at] = place;
       }
     }
+  }
+
+  private int mostMembers(double partOfBusiest) {
+    int usual = switches.size() / MIN_GROUPS;
+    return partOfBusiest < NEARLY_BUSIEST_PART ? usual : Math.ceilDiv(usual, FINER_NEAR_BUSIEST);
   }
 
   /**

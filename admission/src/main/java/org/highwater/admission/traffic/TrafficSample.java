@@ -8,6 +8,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.SampledRecord;
@@ -15,9 +17,10 @@ import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.InterfaceRange;
 import org.highwater.core.query.ListCondition;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Range;
+import org.highwater.core.query.WideRange;
 
 /** Sampled records of all switches, in columns that a filter can run over in microseconds. */
 public final class TrafficSample {
@@ -25,6 +28,9 @@ public final class TrafficSample {
   static final int DESTINATION = 2;
 
   private static final int ADDRESS_WORDS = 4;
+
+  /** Each takes at most half a megabyte. */
+  private static final int MAX_KEPT_SCANS = 96;
 
   final int size;
 
@@ -35,7 +41,10 @@ public final class TrafficSample {
   final int[] rowsAt;
 
   final long[] header;
-  final int[] inIf;
+
+  /** In the order of {@link Field#COLUMNS}. */
+  final int[][] columns;
+
   final double[] packets;
   final double[] bytes;
 
@@ -46,6 +55,9 @@ public final class TrafficSample {
   private final SampleAddressIndex destinations;
   private final int[] allRows;
 
+  /** The rows of filters that no index serves. Many queries share such a filter. */
+  private final Map<Filter, int[]> scanned = new ConcurrentHashMap<>();
+
   public TrafficSample(List<List<SampledRecord>> bySwitch) {
     rowsAt = bySwitch.stream().mapToInt(List::size).toArray();
     int rows = Arrays.stream(rowsAt).sum();
@@ -53,7 +65,7 @@ public final class TrafficSample {
     addresses = new long[ADDRESS_WORDS * rows];
     switchOf = new int[rows];
     header = new long[rows];
-    inIf = new int[rows];
+    columns = new int[Field.COLUMNS.size()][rows];
     packets = new double[rows];
     bytes = new double[rows];
     int row = 0;
@@ -64,7 +76,9 @@ public final class TrafficSample {
         addresses[ADDRESS_WORDS * row + 2] = record.dstHigh();
         addresses[ADDRESS_WORDS * row + 3] = record.dstLow();
         switchOf[row] = at;
-        inIf[row] = record.inIf();
+        for (int column = 0; column < record.columns().size(); column++) {
+          columns[column][row] = record.columns().get(column);
+        }
         packets[row] = (double) record.packets();
         bytes[row] = (double) record.bytes();
         header[row++] = record.header();
@@ -102,6 +116,16 @@ public final class TrafficSample {
    * @param lists by name, all that the filter uses
    */
   int[] select(Filter filter, Map<String, PrefixList> lists) {
+    if (!lists.isEmpty() || !filter.srcIp().isEmpty() || !filter.dstIp().isEmpty()) {
+      return findRows(filter, lists);
+    }
+    if (scanned.size() >= MAX_KEPT_SCANS) {
+      scanned.clear();
+    }
+    return scanned.computeIfAbsent(filter, unused -> findRows(filter, lists));
+  }
+
+  private int[] findRows(Filter filter, Map<String, PrefixList> lists) {
     int[] rows = byAddresses(filter);
     rows = keepValues(rows, filter.dstPort(), Header.DST_PORT_SHIFT, 0xffff);
     rows = keepValues(rows, filter.srcPort(), Header.SRC_PORT_SHIFT, 0xffff);
@@ -109,13 +133,24 @@ public final class TrafficSample {
     if (filter.flagMask() != 0 || filter.flagValue() != 0) {
       rows = keepFlags(rows, filter.flagMask(), filter.flagValue());
     }
-    if (!filter.inIf().isEmpty()) {
-      rows = keepInterfaces(rows, filter.inIf());
+    for (int column = 0; column < columns.length; column++) {
+      rows = keepNumbers(rows, columns[column], filter.numbers(Field.COLUMNS.get(column)));
     }
     for (ListCondition condition : filter.lists()) {
-      rows = keepLabels(rows, condition, requireNonNull(lists.get(condition.list())));
+      rows = IntStream.of(rows).filter(holds(condition, lists)).toArray();
     }
-    return rows;
+    return filter.not().equals(Negations.NONE) ? rows : leaveOut(rows, filter.not(), lists);
+  }
+
+  private int[] leaveOut(int[] rows, Negations not, Map<String, PrefixList> lists) {
+    BitSet byAddress = sources.within(not.srcIp());
+    byAddress.or(destinations.within(not.dstIp()));
+    IntPredicate leftOut =
+        row -> byAddress.get(row) || not.leavesOutFlags(Header.tcpFlags(header[row]));
+    for (ListCondition condition : not.lists()) {
+      leftOut = leftOut.or(holds(condition, lists));
+    }
+    return IntStream.of(rows).filter(leftOut.negate()).toArray();
   }
 
   /** The number of the label of a row's source or destination. */
@@ -124,25 +159,27 @@ public final class TrafficSample {
     return table.labelOf(Header.isV6(header[row]), high(row, address), low(row, address));
   }
 
-  private int[] keepLabels(int[] rows, ListCondition condition, PrefixList list) {
+  private IntPredicate holds(ListCondition condition, Map<String, PrefixList> lists) {
+    PrefixList list = requireNonNull(lists.get(condition.list()));
     BitSet wanted = new BitSet();
     if (condition.labels().isEmpty()) {
       wanted.set(1, 1 + list.labelCount());
     }
     list.numbersOf(Set.copyOf(condition.labels())).values().forEach(wanted::set);
     LabelTable table = list.table();
-    return IntStream.of(rows)
-        .filter(row -> wanted.get(label(row, condition.field(), table)))
-        .toArray();
+    return row -> wanted.get(label(row, condition.field(), table));
   }
 
   /** The ranges are sorted and apart. */
-  private int[] keepInterfaces(int[] rows, List<InterfaceRange> ranges) {
-    long[] highs = ranges.stream().mapToLong(InterfaceRange::high).toArray();
+  private static int[] keepNumbers(int[] rows, int[] column, List<WideRange> ranges) {
+    if (ranges.isEmpty()) {
+      return rows;
+    }
+    long[] highs = ranges.stream().mapToLong(WideRange::high).toArray();
     return IntStream.of(rows)
         .filter(
             row -> {
-              long index = Integer.toUnsignedLong(inIf[row]);
+              long index = Integer.toUnsignedLong(column[row]);
               int found = Arrays.binarySearch(highs, index);
               return found >= 0 || (~found < highs.length && ranges.get(~found).contains(index));
             })

@@ -19,10 +19,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.TransferRates;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.list.PrefixList;
-import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.KeyPart;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -67,19 +64,16 @@ public final class TrafficSnapshot {
   final SwitchFigure switchPackets;
   final SwitchFigure switchBytes;
   final SwitchFigure switchFlows;
+  final SwitchFigure switchAddressPairs;
 
   private final List<SwitchPeaks> peaks;
 
   final TrafficSample recordSample;
 
   final TrafficSample flowSample;
-  private final FilterSelectivity recentRecords;
-  private final FilterSelectivity recentFlows;
-
-  /** With earlier epochs' rows too, if there are any. */
-  private final FilterSelectivity longerRecords;
-
-  private final FilterSelectivity longerFlows;
+  final PooledSample recordSamples;
+  final PooledSample flowSamples;
+  final PooledSample pairSamples;
 
   /**
    * A switch's own count of its address pairs, over what the flow sample makes of them; at least 1.
@@ -129,7 +123,8 @@ public final class TrafficSnapshot {
     switchFlows = bySwitch(SwitchPeaks::flows);
     records = switchRecords.highest;
     flows = switchFlows.highest;
-    addressPairs = bySwitch(SwitchPeaks::addressPairs).highest;
+    switchAddressPairs = bySwitch(SwitchPeaks::addressPairs);
+    addressPairs = switchAddressPairs.highest;
     places = IntStream.range(0, records.length).toArray();
     newest = new TrafficStats[places.length];
     lastingReportBytes = new int[places.length];
@@ -151,19 +146,15 @@ public final class TrafficSnapshot {
             .mapToLong(all -> all.get(0).epoch() - (all.get(0).forecast() ? 1 : 0))
             .max()
             .orElse(-1);
-    recordSample = pool(bySwitch, TrafficStats::sample, false);
-    flowSample = pool(bySwitch, TrafficStats::flowSample, true);
-    recentRecords = new FilterSelectivity(recordSample, groups);
-    recentFlows = new FilterSelectivity(flowSample, groups);
-    if (earlier.isEmpty()) {
-      longerRecords = recentRecords;
-      longerFlows = recentFlows;
-    } else {
-      List<List<TrafficStats>> longer =
-          bySwitch.stream().map(own -> followedBy(own, earlier)).toList();
-      longerRecords = new FilterSelectivity(pool(longer, TrafficStats::sample, false), groups);
-      longerFlows = new FilterSelectivity(pool(longer, TrafficStats::flowSample, true), groups);
-    }
+    List<List<TrafficStats>> longer =
+        earlier.isEmpty()
+            ? List.of()
+            : bySwitch.stream().map(own -> followedBy(own, earlier)).toList();
+    recordSamples = pool(bySwitch, longer, TrafficStats::sample, false);
+    flowSamples = pool(bySwitch, longer, TrafficStats::flowSample, true);
+    pairSamples = pool(bySwitch, longer, TrafficStats::pairSample, false);
+    recordSample = recordSamples.recent().sample;
+    flowSample = flowSamples.recent().sample;
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
@@ -177,24 +168,6 @@ public final class TrafficSnapshot {
     return Stream.concat(
             own.stream(), earlier.stream().filter(one -> one.device() == own.get(0).device()))
         .toList();
-  }
-
-  /**
-   * The sample to estimate a filter from. That is the longer one, unless the recent one has more
-   * matches than it suggests by two standard errors, as when an attack has just begun.
-   */
-  FilterSelectivity sampleFor(Filter filter, Map<String, PrefixList> lists, boolean ofFlows) {
-    FilterSelectivity recent = ofFlows ? recentFlows : recentRecords;
-    FilterSelectivity longer = ofFlows ? longerFlows : longerRecords;
-    if (longer.sample.size == recent.sample.size) {
-      return recent;
-    }
-    double expected =
-        (double) longer.sample.select(filter, lists).length
-            * recent.sample.size
-            / longer.sample.size;
-    boolean risen = recent.sample.select(filter, lists).length > expected + 2 * Math.sqrt(expected);
-    return risen ? recent : longer;
   }
 
   /** How many times today's records a switch must have time for, if traffic grows so many times. */
@@ -228,9 +201,9 @@ public final class TrafficSnapshot {
         .mapToInt(TrafficStats::device);
   }
 
-  /** Whether each record of the place's switches is one packet. */
+  /** Whether nearly each record of the place's switches is one packet. */
   boolean hasSinglePackets(int place) {
-    return switchPackets.sums[place] <= switchRecords.sums[place];
+    return TrafficStats.areSinglePackets(switchRecords.sums[place], switchPackets.sums[place]);
   }
 
   /**
@@ -312,10 +285,8 @@ public final class TrafficSnapshot {
   }
 
   private double[] pairCorrection() {
-    KeyFields pair =
-        new KeyFields(List.of(KeyPart.whole(Field.SRC_IP), KeyPart.whole(Field.DST_IP)));
     DistinctKeyCurve sampled =
-        new DistinctKeyCurve(flowSample, flowSample.select(Filter.ALL), pair, 1);
+        new DistinctKeyCurve(flowSample, flowSample.select(Filter.ALL), KeyFields.ADDRESS_PAIR, 1);
     double[] corrections = new double[places.length];
     Arrays.setAll(
         corrections, at -> Math.max(1, addressPairs[at] / Math.max(1, sampled.keysIn(flows[at]))));
@@ -341,6 +312,22 @@ public final class TrafficSnapshot {
 
   private static double bytesPerEpoch(double bitsPerSecond) {
     return bitsPerSecond / Byte.SIZE * Epochs.LENGTH_MS / 1000;
+  }
+
+  /**
+   * @param longer empty if there are no earlier statistics
+   */
+  private PooledSample pool(
+      List<List<TrafficStats>> recent,
+      List<List<TrafficStats>> longer,
+      Function<TrafficStats, List<SampledRecord>> sampleOf,
+      boolean onceEach) {
+    FilterSelectivity ofRecent = new FilterSelectivity(pool(recent, sampleOf, onceEach), groups);
+    return new PooledSample(
+        ofRecent,
+        longer.isEmpty()
+            ? ofRecent
+            : new FilterSelectivity(pool(longer, sampleOf, onceEach), groups));
   }
 
   /** Each switch's rows, newest first, cut alike everywhere if there are too many. */

@@ -21,6 +21,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.Prefix;
@@ -181,6 +182,45 @@ class AdmissionPolicyTest {
         .get()
         .asString()
         .contains("Cancel or loosen");
+  }
+
+  @Test
+  void aThresholdByLabelIsPricedAtTheLeastValueOfItsColumn() {
+    network.carry(1_000_000);
+    String rest =
+        "'measure':'bytes','threshold':{'absolute':1e9,'by_label':'dst_ip@hosts.limit'},'epsilon':0.2";
+    network.putList("hosts", withLimit(100));
+
+    assertThat(network.assess(query("'key':['dst_ip']," + rest)))
+        .isInstanceOfSatisfying(
+            Verdict.Refused.class,
+            refused -> assertThat(refused.detail()).contains("least value in dst_ip@hosts.limit"));
+    assertThat(network.assess(query("'key':['dst_ip@hosts']," + rest)))
+        .isInstanceOf(Verdict.Admitted.class);
+  }
+
+  @Test
+  void aLimitMayBeLoweredOnlyAsFarAsItsQueryStillFits() {
+    network.carry(1_000_000);
+    network.putList("hosts", withLimit(1e9));
+    assertThat(
+            network.submit(
+                query(
+                    "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':1e9,'by_label':'dst_ip@hosts.limit'},'epsilon':0.2")))
+        .isTrue();
+
+    assertThat(network.policy.assessList("hosts", withLimit(1e8), network.catalog()).objection())
+        .isEmpty();
+    assertThat(network.policy.assessList("hosts", withLimit(100), network.catalog()).objection())
+        .get()
+        .asString()
+        .contains("too low for q-");
+  }
+
+  private static PrefixList withLimit(double bytes) {
+    return PrefixList.of(
+        Map.of(new Prefix(false, 0, 0, 1), "half"),
+        Map.of("limit", Map.of("half", new ColumnValue(bytes, ColumnValue.Unit.AMOUNT))));
   }
 
   /** Each with a label of its own. */
@@ -692,6 +732,29 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void followUpsFitInTheRoomThatOthersHadToLeave() {
+    network.carry(100_000);
+    network.policy.keepRoomForFollowUps(true);
+    fillUp();
+    IntFunction<Query> byPort =
+        port -> heavy("'src_port':[[0," + (60_000 + port) + "]]", 0.04).withEpsilon(0.5);
+    int others = fill(byPort);
+
+    assertThat(network.assess(byPort.apply(others + 1))).isInstanceOf(Verdict.Refused.class);
+    Cost taken = Cost.NONE;
+    for (int length = 14; length <= 32; length += 2) {
+      Query followUp =
+          query(
+              "'key':['src_ip/%d'],'measure':'bytes','filter':{'dst_port':[53]},'threshold':{'share':0.04,'of':'matched'},'epsilon':0.5"
+                  .formatted(length));
+      Verdict verdict = network.policy.assessFollowUp(followUp, taken, network.catalog());
+      assertThat(verdict).as("by /" + length).isInstanceOf(Verdict.Admitted.class);
+      assertThat(network.apply(followUp, (Verdict.Admitted) verdict)).isTrue();
+      taken = taken.plus(verdict.cost());
+    }
+  }
+
+  @Test
   void anEditIsPricedInPlaceOfTheVersionBeforeIt() {
     network.carry(100_000);
     Cost alone = network.assess(spreaders(0.3)).cost();
@@ -722,6 +785,6 @@ class AdmissionPolicyTest {
 
     assertThat(network.assess(narrower)).isInstanceOf(Verdict.Refused.class);
     assertThat(edit).isInstanceOf(Verdict.Admitted.class);
-    assertThat(edit.envelope().reserved().fromReserve()).isFalse();
+    assertThat(edit.envelope().reserved().reserves()).isZero();
   }
 }

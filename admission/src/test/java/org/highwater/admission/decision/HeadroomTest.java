@@ -215,6 +215,7 @@ class HeadroomTest {
         stats.bytes(),
         stats.sample(),
         stats.flowSample(),
+        stats.pairSample(),
         stats.flows(),
         stats.addressPairs(),
         stats.countersPeak(),

@@ -105,7 +105,7 @@ final class TestNetwork {
       long src = (long) device << 24 | random.nextInt(1 << 24);
       sample.add(
           new SampledRecord(
-              0, src, 0, random.nextLong(1L << 32), header, 1, RECORD_BYTES, row % 4));
+              0, src, 0, random.nextLong(1L << 32), header, 1, RECORD_BYTES, List.of(row % 4)));
     }
     return new TrafficStats(
         device,
@@ -116,6 +116,7 @@ final class TestNetwork {
         records * RECORD_BYTES,
         sample,
         sample,
+        List.of(),
         records,
         records,
         0,
@@ -129,8 +130,11 @@ final class TestNetwork {
   }
 
   void putList(String name, Map<Prefix, String> entries) {
-    lists.add(
-        new ListVersion(++version, name, 1, 0, PlannedQuery.STANDING, 0, PrefixList.of(entries)));
+    putList(name, PrefixList.of(entries));
+  }
+
+  void putList(String name, PrefixList content) {
+    lists.add(new ListVersion(++version, name, 1, 0, PlannedQuery.STANDING, 0, content));
   }
 
   Verdict assess(Query query) {

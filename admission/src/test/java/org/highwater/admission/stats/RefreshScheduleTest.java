@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.LongToDoubleFunction;
 import java.util.function.LongToIntFunction;
 import org.highwater.core.flow.InputSampling;
@@ -26,17 +27,31 @@ class RefreshScheduleTest {
     assertThat(refreshes(1_000, now -> now < 6_300 ? 1 : 2)).containsExactly(0L, 6_300L);
   }
 
+  @Test
+  void onlyABriefRefreshRunsInsideAStormsFirstMerge() {
+    LongToDoubleFunction storm = now -> now < 7_700 ? 1 : 3;
+    LongPredicate merging = now -> now >= 7_000 && now < 8_200;
+
+    assertThat(refreshes(1_000, storm, now -> 1, merging)).containsExactly(0L, 8_200L);
+    assertThat(refreshes(0, storm, now -> 1, merging)).contains(7_700L);
+  }
+
   private static List<Long> refreshes(long takesMs, LongToDoubleFunction weight) {
     return refreshes(takesMs, weight, now -> 1);
   }
 
   private static List<Long> refreshes(
       long takesMs, LongToDoubleFunction weight, LongToIntFunction rate) {
+    return refreshes(takesMs, weight, rate, now -> false);
+  }
+
+  private static List<Long> refreshes(
+      long takesMs, LongToDoubleFunction weight, LongToIntFunction rate, LongPredicate merging) {
     RefreshSchedule schedule = new RefreshSchedule();
     List<Long> starts = new ArrayList<>();
     for (long now = 0; now < 20_000; now += 100) {
       schedule.noteSampling(List.of(stats(1, 1), stats(2, rate.applyAsInt(now))));
-      if (schedule.isDue(now / 5_000, weight.applyAsDouble(now), now)) {
+      if (schedule.isDue(now / 5_000, weight.applyAsDouble(now), merging.test(now), now)) {
         starts.add(now);
         schedule.refreshed(weight.applyAsDouble(now), now, now + takesMs);
         now += takesMs;
@@ -72,6 +87,7 @@ class RefreshScheduleTest {
   private static TrafficStats stats(long epoch, int rate) {
     TrafficStats.Input input = new TrafficStats.Input(new InputSampling(rate, 0, 0, 0), 0, 0, 0);
     return new TrafficStats(
-        0, epoch, 1, 0, 0, 0, List.of(), List.of(), 0, 0, 0, 0, 0, 0, 0, input, 0, false);
+        0, epoch, 1, 0, 0, 0, List.of(), List.of(), List.of(), 0, 0, 0, 0, 0, 0, 0, input, 0,
+        false);
   }
 }

@@ -13,7 +13,6 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatsCoverageTest implements Fleet {
   private static final int SWITCHES = 20;
@@ -32,6 +31,18 @@ class StatsCoverageTest implements Fleet {
     assertThat(after(2_000)).isEmpty();
     hear(SWITCHES - 1, SWITCHES, 100);
     assertThat(after(0).orElseThrow()).hasSize(SWITCHES);
+  }
+
+  @Test
+  void aLongRefreshIsNotTakenForALossOfContact() {
+    hear(0, SWITCHES, 100);
+    assertThat(after(3_000)).isPresent();
+
+    for (long until = nowMs + StatsCoverage.GAP_MS + 300; nowMs < until; nowMs += 100) {
+      coverage.noteContact(this, nowMs);
+    }
+
+    assertThat(after(0)).as("before the next statistics have come").isPresent();
   }
 
   @Test
@@ -132,9 +143,6 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-17: statistics that were lost in a cut are not asked for again",
-      withExceptions = AssertionError.class)
   void aPictureFromBeforeACutIsNotUsedIfNoNewerOneComes() {
     hear(0, SWITCHES, 100);
     after(0);
@@ -142,6 +150,32 @@ class StatsCoverageTest implements Fleet {
     after(6_000);
     cutOff = false;
     assertThat(after(StatsCoverage.CATCH_UP_MS)).isEmpty();
+  }
+
+  @Test
+  void statisticsThatACutLostAreWaitedForUntilTheNextClose() {
+    backFromACut();
+    assertThat(after(1_900)).isEmpty();
+    assertThat(after(1_900)).isEmpty();
+    hear(0, SWITCHES, 1_000);
+    assertThat(after(100)).isPresent();
+  }
+
+  @Test
+  void switchesThatWereLostInACutAreNotWaitedForSoLong() {
+    backFromACut();
+    connected = 0;
+    assertThat(after(100)).isEmpty();
+    assertThat(after(StatsCoverage.CATCH_UP_MS)).isPresent();
+  }
+
+  private void backFromACut() {
+    hear(0, SWITCHES, 100);
+    after(0);
+    cutOff = true;
+    after(6_000);
+    cutOff = false;
+    assertThat(after(0)).isEmpty();
   }
 
   /** As after a forced start, or with many non-voters down. */

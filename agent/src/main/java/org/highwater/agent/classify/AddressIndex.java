@@ -9,6 +9,8 @@ import java.util.stream.Stream;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Prefix;
 
 /**
@@ -48,11 +50,22 @@ final class AddressIndex implements FieldIndex {
   private final int v6Shift;
   private final AddressTrie trie;
 
-  AddressIndex(List<List<Prefix>> constraints, boolean source) {
-    this.source = source;
+  AddressIndex(List<Filter> filters, Field address) {
+    source = address == Field.SRC_IP;
+    List<List<Prefix>> constraints =
+        filters.stream()
+            .flatMap(each -> Stream.of(each.prefixes(address), each.not().prefixes(address)))
+            .toList();
     Point[] v4 = starts(constraints, false);
     Point[] v6 = starts(constraints, true);
-    edges = constraints.stream().map(prefixes -> edgesOf(prefixes, v4, v6)).toArray(int[][]::new);
+    edges = new int[filters.size()][];
+    for (int filter = 0; filter < edges.length; filter++) {
+      List<Prefix> wanted = filters.get(filter).prefixes(address);
+      edges[filter] =
+          FieldIndex.without(
+              wanted.isEmpty() ? FieldIndex.everywhere() : edgesOf(wanted, v4, v6),
+              edgesOf(filters.get(filter).not().prefixes(address), v4, v6));
+    }
     v4Intervals = v4.length;
     startHighs = Stream.concat(Stream.of(v4), Stream.of(v6)).mapToLong(Point::high).toArray();
     startLows = Stream.concat(Stream.of(v4), Stream.of(v6)).mapToLong(Point::low).toArray();
@@ -107,11 +120,9 @@ final class AddressIndex implements FieldIndex {
   }
 
   private static int[] edgesOf(List<Prefix> prefixes, Point[] v4, Point[] v6) {
-    return prefixes.isEmpty()
-        ? FieldIndex.everywhere()
-        : FieldIndex.edges(
-            prefixes.stream()
-                .mapToLong(each -> each.v6() ? run(each, v6, v4.length) : run(each, v4, 0)));
+    return FieldIndex.edges(
+        prefixes.stream()
+            .mapToLong(each -> each.v6() ? run(each, v6, v4.length) : run(each, v4, 0)));
   }
 
   private static long run(Prefix prefix, Point[] starts, int firstOfFamily) {

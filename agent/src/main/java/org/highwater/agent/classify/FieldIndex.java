@@ -1,6 +1,7 @@
 package org.highwater.agent.classify;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
 
@@ -45,5 +46,30 @@ interface FieldIndex {
   /** The edges of a filter that leaves the field free. */
   static int[] everywhere() {
     return new int[] {0};
+  }
+
+  /** The edges of a filter that holds within the first edges, but not within the second. */
+  static int[] without(int[] holding, int[] leftOut) {
+    if (leftOut.length == 0) {
+      return holding;
+    }
+    IntStream.Builder edges = IntStream.builder();
+    boolean held = false;
+    for (int edge :
+        IntStream.concat(IntStream.of(holding), IntStream.of(leftOut))
+            .sorted()
+            .distinct()
+            .toArray()) {
+      if (held != (isInside(holding, edge) && !isInside(leftOut, edge))) {
+        edges.add(edge);
+        held = !held;
+      }
+    }
+    return edges.build().toArray();
+  }
+
+  private static boolean isInside(int[] edges, int interval) {
+    int found = Arrays.binarySearch(edges, interval);
+    return (found < 0 ? ~found : found + 1) % 2 == 1;
   }
 }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.highwater.core.flow.RecordBatch;
@@ -34,7 +35,7 @@ final class LabelIndex implements FieldIndex {
     table = list.table();
     Set<String> named =
         filters.stream()
-            .flatMap(filter -> filter.lists().stream())
+            .flatMap(filter -> filter.listsRead().stream())
             .filter(condition -> condition.part().equals(part))
             .flatMap(condition -> condition.labels().stream())
             .collect(Collectors.toSet());
@@ -51,20 +52,29 @@ final class LabelIndex implements FieldIndex {
     intervals = UNLISTED + 1 + intervalOfName.size();
     edges = new int[filters.size()][];
     for (int filter = 0; filter < edges.length; filter++) {
-      edges[filter] = FieldIndex.everywhere();
-      for (ListCondition condition : filters.get(filter).lists()) {
-        if (condition.part().equals(part)) {
-          edges[filter] =
-              condition.labels().isEmpty()
-                  ? new int[] {OTHER_LABEL, UNLISTED, UNLISTED + 1}
-                  : FieldIndex.edges(
-                      condition.labels().stream()
-                          .map(intervalOfName::get)
-                          .filter(Objects::nonNull)
-                          .mapToLong(at -> FieldIndex.run(at, at + 1)));
-        }
-      }
+      Filter own = filters.get(filter);
+      edges[filter] =
+          FieldIndex.without(
+              edgesOf(own.lists(), part, intervalOfName).orElse(FieldIndex.everywhere()),
+              edgesOf(own.not().lists(), part, intervalOfName).orElse(new int[0]));
     }
+  }
+
+  /** Empty if none of the conditions is on this part. */
+  private static Optional<int[]> edgesOf(
+      List<ListCondition> conditions, KeyPart part, Map<String, Integer> intervalOfName) {
+    return conditions.stream()
+        .filter(condition -> condition.part().equals(part))
+        .findAny()
+        .map(
+            condition ->
+                condition.labels().isEmpty()
+                    ? new int[] {OTHER_LABEL, UNLISTED, UNLISTED + 1}
+                    : FieldIndex.edges(
+                        condition.labels().stream()
+                            .map(intervalOfName::get)
+                            .filter(Objects::nonNull)
+                            .mapToLong(at -> FieldIndex.run(at, at + 1))));
   }
 
   @Override

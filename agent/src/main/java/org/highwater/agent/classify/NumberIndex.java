@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.core.query.InterfaceRange;
+import org.highwater.core.query.WideRange;
 
 /**
  * The filters' ranges cut a column of unsigned 32-bit numbers, such as interfaces, into intervals.
@@ -15,7 +15,7 @@ final class NumberIndex implements FieldIndex {
   private final long[] starts;
   private final Function<RecordBatch, int[]> column;
 
-  NumberIndex(List<List<InterfaceRange>> constraints, Function<RecordBatch, int[]> column) {
+  NumberIndex(List<List<WideRange>> constraints, Function<RecordBatch, int[]> column) {
     this.column = column;
     LongStream cuts =
         constraints.stream()
@@ -25,7 +25,7 @@ final class NumberIndex implements FieldIndex {
     edges = constraints.stream().map(this::edgesOf).toArray(int[][]::new);
   }
 
-  private int[] edgesOf(List<InterfaceRange> ranges) {
+  private int[] edgesOf(List<WideRange> ranges) {
     return ranges.isEmpty()
         ? FieldIndex.everywhere()
         : FieldIndex.edges(

@@ -21,6 +21,7 @@ import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.config.Setting;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.Serials;
 
 /**
  * One switch of a configuration file. docs/reference/switch-configuration.md describes every key.
@@ -38,7 +39,8 @@ public record SwitchConfig(
     SourceOptions options,
     List<BigInteger> revokedSerials) {
 
-  private static final List<String> SOURCE_KEYS =
+  /** The keys of {@code source}. */
+  public static final List<String> SOURCE_KEYS =
       List.of(
           "from",
           "shift_ms",
@@ -95,15 +97,7 @@ public record SwitchConfig(
   private static SwitchConfig one(Setting root, Setting credentials, Setting own) {
     Function<String, Setting> source =
         key -> own.get(key).isPresent() ? own.get(key) : root.get("source").get(key);
-    SourceOptions options;
-    try {
-      options = options(source);
-      Sources.check(source.apply("from").text(), options);
-    } catch (ConfigException placed) {
-      throw placed;
-    } catch (IllegalArgumentException e) {
-      throw own.wrong(e.getMessage());
-    }
+    SourceOptions options = checkedOptions(source, own);
     Setting from = source.apply("from");
     boolean isFile = !from.text().equals("-") && !from.text().contains("://");
     Identity identity = identity(credentials.get("certificate"));
@@ -122,9 +116,26 @@ public record SwitchConfig(
         root.get("tls").get("revoked").or(List.of(), SwitchConfig::serials));
   }
 
+  /** Throws {@link ConfigException} if no switch could start with these keys of {@code source}. */
+  public static void checkSource(Setting source) {
+    checkedOptions(source::get, source);
+  }
+
+  private static SourceOptions checkedOptions(Function<String, Setting> source, Setting blamed) {
+    try {
+      SourceOptions options = options(source);
+      Sources.check(source.apply("from").text(), options);
+      return options;
+    } catch (ConfigException placed) {
+      throw placed;
+    } catch (IllegalArgumentException e) {
+      throw blamed.wrong(e.getMessage());
+    }
+  }
+
   private static List<BigInteger> serials(Setting list) {
     return list.items().stream()
-        .map(serial -> serial.parsed("a serial number in hex", hex -> new BigInteger(hex, 16)))
+        .map(serial -> serial.parsed("a serial number in hex", Serials::parse))
         .toList();
   }
 

@@ -15,6 +15,7 @@ import org.highwater.agent.count.pair.PairSampler;
 import org.highwater.agent.count.sum.NetworkVolumeEstimate;
 import org.highwater.agent.count.sum.PreAggregation;
 import org.highwater.agent.count.sum.SumCounter;
+import org.highwater.agent.early.EarlyMeter;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.agent.sample.PairHashSampler;
@@ -23,6 +24,7 @@ import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.agent.stats.FlowSample;
 import org.highwater.agent.stats.RecordSample;
+import org.highwater.core.flow.AbsentRouting;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
@@ -57,9 +59,6 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  */
 public final class Meter {
-  /** Beyond so many bits a record is nonsense, and sums over a fleet could overflow. */
-  private static final int TOTAL_BITS = 50;
-
   /**
    * Sampling thresholds are worked out again at each tuning, and when the records have grown by
    * half and by so many more. Chosen by judgement.
@@ -71,6 +70,7 @@ public final class Meter {
   private final boolean samplesRecords;
   private final CounterBudget budget = new CounterBudget();
   private final TrafficTotals totals = new TrafficTotals();
+  private final AbsentRouting absent = new AbsentRouting();
   private final NetworkVolumeEstimate network = new NetworkVolumeEstimate(totals);
   private final ReportWriter reporter;
   private final SumCounter sums;
@@ -79,10 +79,10 @@ public final class Meter {
   private final FlowSample flows;
   private final PreAggregation preAggregation;
   private final BatchSampler sampler;
+  private final EarlyMeter early;
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
 
-  /** Other threads read this and the rules, and no other field. */
   private volatile int helperCounters;
 
   private boolean helped;
@@ -132,6 +132,7 @@ public final class Meter {
     sample = new RecordSample(random);
     flows = new FlowSample(random);
     sampler = new BatchSampler(random);
+    early = new EarlyMeter(device, random);
     preAggregation = new PreAggregation(budget, totals, sums, sampler, random);
   }
 
@@ -142,8 +143,7 @@ public final class Meter {
   public void open(long newEpoch, Plan newPlan, CompiledPlan wanted) {
     sample.open(totals.records, newPlan.switches());
     long addressPairs = flows.pairs();
-    // Any switch may turn out busy, and admission needs many flows to tell how its keys compress.
-    flows.open(Budgets.sampleSize(Long.MAX_VALUE, newPlan.switches()) / 2);
+    flows.open(newPlan.switches());
     planTooLarge = !budget.canHold(wanted, sampleCounters(wanted));
     CompiledPlan next =
         planTooLarge ? new CompiledPlan(List.of(), query -> 0, newPlan.switches()) : wanted;
@@ -162,16 +162,22 @@ public final class Meter {
     compiled = next;
     retuneAtRecords = 0;
     outOfRange = false;
+    absent.open();
     frames.open(epoch);
     budget.open(next, sampleCounters(next));
     helperCounters = countersForHelpers();
     budget.setAside(helperCounters);
+    budget.setAside(early.open(epoch, next, plan.switches(), budget.spare()));
     network.open(epoch, next, previousSums, plan.switches());
-    SamplingThresholds thresholds = new SamplingThresholds(next);
     preAggregation.open(next, network.isPresuming());
     totals.open(next);
     pairs.open(next, previousPairs, expectedNeedOfSums(next, previousSums), plan.switches());
-    sums.open(next, thresholds);
+    SamplingThresholds thresholds = new SamplingThresholds(next);
+    thresholds =
+        samplesRecords && network.isPresuming()
+            ? thresholds.raised(network::samplingThreshold)
+            : thresholds;
+    sums.open(next, previousSums, thresholds);
     secret = plan.secrets().inForce(epoch);
     long minuteSecret = secret.valueIn(epoch);
     long epochSecret = Hashing.mix(minuteSecret, ~minuteSecret + epoch);
@@ -181,6 +187,7 @@ public final class Meter {
             next,
             thresholds,
             PairHashSampler.secretsOf(epochSecret),
+            PairHashSampler.secretsOf(secret.valueForWindows()),
             preAggregation.cached());
   }
 
@@ -206,9 +213,30 @@ public final class Meter {
     measure(batch, from, to, null);
   }
 
-  /** What another thread may select by, ahead of time. */
+  public EarlyMeter early() {
+    return early;
+  }
+
+  /** What batches are sampled by now. */
   public SamplingRules rules() {
     return rules;
+  }
+
+  /**
+   * Does all the work on a batch that changes no counter. Any thread may call it ahead of time,
+   * once an epoch has been opened.
+   *
+   * @param own a sampler that no other thread uses
+   */
+  public void prepare(RecordBatch batch, BatchSampler own, PreparedBatch into) {
+    into.totals.addUp(batch, 0, batch.size);
+    select(batch, 0, batch.size, own, into);
+  }
+
+  private void select(RecordBatch batch, int from, int to, BatchSampler by, PreparedBatch into) {
+    flows.thin(batch, from, to, into.flows);
+    by.select(batch, from, to, rules, into.selection);
+    sums.lookUp(batch, into.selection, into.updates);
   }
 
   /** Sets counters aside for what other threads select. Once only, in an open epoch. */
@@ -231,42 +259,40 @@ public final class Meter {
   }
 
   /**
-   * @param preselected a selection from the whole batch, which is used if it still holds; or null
+   * @param ahead the whole batch as it was prepared, which is used if it still holds; or null
    */
-  public void measure(RecordBatch batch, int from, int to, @Nullable SampledBatch preselected) {
+  public void measure(RecordBatch batch, int from, int to, @Nullable PreparedBatch ahead) {
     retune();
-    long allBytes = 0;
-    long allPackets = 0;
-    long largest = 0;
-    for (int row = from; row < to; row++) {
-      allBytes += batch.bytes[row];
-      allPackets += batch.packets[row];
-      largest |= batch.bytes[row] | batch.packets[row];
+    boolean usable = ahead != null && to - from == batch.size && ahead.holdsUnder(rules);
+    PreparedBatch prepared = usable ? requireNonNull(ahead) : PreparedBatch.ofThisThread();
+    if (!usable) {
+      prepared.totals.addUp(batch, from, to);
     }
-    outOfRange |=
-        (largest | totals.bytes + allBytes | totals.packets + allPackets) >>> TOTAL_BITS != 0;
-    if (outOfRange) {
+    if (outOfRange || !totals.canAdd(prepared.totals)) {
+      outOfRange = true;
       return;
     }
-    totals.addAll(to - from, allBytes, allPackets);
-    sample.offer(batch, from, to);
-    flows.offer(batch, from, to);
-
+    totals.addAll(prepared.totals.records, prepared.totals.bytes, prepared.totals.packets);
+    absent.note(batch, from, to);
+    if (totals.records >= retuneAtRecords && to > from) {
+      network.notePace(batch.timeMs[to - 1] - Epochs.startMs(epoch));
+    }
     preAggregation.offer(batch, from, to, rules);
     if (rules.cached != preAggregation.cached()) {
       rules = rules.with(rules.thresholds, preAggregation.cached());
+      usable = false;
     }
-    boolean usable =
-        preselected != null
-            && to - from == batch.size
-            && preselected.rules != null
-            && preselected.rules.holdUnder(rules);
-    SampledBatch selection = usable ? requireNonNull(preselected) : SampledBatch.ofThisThread();
     if (!usable) {
-      sampler.select(batch, from, to, rules, selection);
+      select(batch, from, to, sampler, prepared);
+    } else {
+      prepared.fetch(batch);
     }
-    totals.add(batch, selection);
-    sums.count(batch, selection);
+    SampledBatch selection = prepared.selection;
+    sample.offer(batch, from, to);
+    flows.offer(batch, from, to, prepared.flows);
+    totals.add(batch, prepared.totals, selection);
+    early.count(batch, from, to, selection);
+    sums.count(batch, selection, prepared.updates);
     pairs.take(batch, selection);
     pairs.divideCounters(sumsNeed, shrinkSums);
   }
@@ -353,6 +379,13 @@ public final class Meter {
     }
   }
 
+  /** Just after opening an epoch: takes in the last that coordinators told of the one before. */
+  public void recall(Tuning tuning) {
+    if (tuning.getEpoch() == epoch - 1) {
+      network.recall(tuning);
+    }
+  }
+
   /** Just after opening an epoch late: saves work by taking the traffic not to have collapsed. */
   public void assumeTrafficContinues() {
     network.presumeLastEpoch();
@@ -398,6 +431,11 @@ public final class Meter {
     return totals.bytes;
   }
 
+  /** The routing fields that the plan reads, and that a record of the open or last epoch lacked. */
+  public int absentFields() {
+    return absent.inEpoch() & compiled.routingRead;
+  }
+
   /** Reports what is left and ends the epoch. */
   public void seal(InputQuality quality) {
     network.setInputRate(quality.sampling().rate());
@@ -415,7 +453,7 @@ public final class Meter {
                 quality.sampling(),
                 compiled.listIds,
                 secret.version(),
-                quality.unknownFields(),
+                quality.unknownFields() | absentFields(),
                 quality.loss()));
   }
 
@@ -431,6 +469,7 @@ public final class Meter {
         StatsMessage.newBuilder()
             .setEpoch(epoch)
             .setPlanVersion(plan.version())
+            .setLackingFields(absent.lately())
             .setRecords(totals.records)
             .setPackets(totals.packets)
             .setBytes(totals.bytes)

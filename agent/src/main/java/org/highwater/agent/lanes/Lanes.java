@@ -39,6 +39,11 @@ public final class Lanes {
     }
   }
 
+  /** Whether some link of this process has turned out fast, where vectors are on demand. */
+  public static boolean wereVectorsDemanded() {
+    return MODE.equals("on-demand") && !AWAITS_DEMAND.get();
+  }
+
   private static void changeOver() {
     if (VectorLanes.areFast()) {
       VectorLanes.warmUp();

@@ -18,6 +18,7 @@ import org.highwater.agent.classify.Classifier;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
@@ -43,12 +44,18 @@ public final class CompiledPlan {
 
   public final SumSlot[] sums;
   public final PairSlot[] pairs;
+  public final List<EarlySlot> early;
 
   /** Whether any of those {@linkplain PairSlot#withholds withholds}. */
   public final boolean withholds;
 
-  /** For sum {@code s}: its key's mask over a header at {@code 2s}, and for IPv4 at 2s + 1. */
-  public final long[] sumKeyMasks;
+  /** By sum: its key's mask over a header, and over both IPv4 addresses. */
+  public final long[] sumHeaderMasks;
+
+  public final long[] sumV4Masks;
+
+  /** For sum {@code s}, from {@code 4s}: its key's masks over the halves of both IPv6 addresses. */
+  public final long[] sumV6Masks;
 
   /** The classifier's classes, and last that of all records. */
   public final int classes;
@@ -60,6 +67,9 @@ public final class CompiledPlan {
 
   public final SlotLists sumLists;
   public final PairShapes shapes;
+
+  /** By slot: whether the distinct count serves windows, and so hashes by their secret. */
+  public final boolean[] pairsOfWindows;
 
   /**
    * By slot: the parts of a sum's key, and of a distinct count's key and item, beyond the header.
@@ -76,6 +86,11 @@ public final class CompiledPlan {
 
   /** Whether any sum filters or groups by the input interface. */
   public final boolean sumsReadInterface;
+
+  /** The routing fields that any query names, as bits of {@link UnknownFields}. */
+  public final int routingRead;
+
+  public final boolean sumsReadRouting;
 
   /** The ids of the versions of prefix lists that it was compiled with, rising. */
   public final List<Long> listIds;
@@ -103,6 +118,7 @@ public final class CompiledPlan {
     listIds = versions.stream().map(ListVersion::id).toList();
     Map<String, PrefixList> lists =
         versions.stream().collect(Collectors.toMap(ListVersion::name, ListVersion::content));
+    early = EarlySlot.among(queries);
     List<Filter> distinctFilters =
         queries.stream()
             .map(planned -> planned.measurement().filter().onAnyDevice())
@@ -144,6 +160,11 @@ public final class CompiledPlan {
         served.values().stream().map(sharing -> sharing.get(0).measurement()).toList();
     List<Measurement> ofSums = all.stream().filter(each -> !each.measure().isDistinct()).toList();
     List<Measurement> ofPairs = all.stream().filter(each -> each.measure().isDistinct()).toList();
+    pairsOfWindows = new boolean[pairs.length];
+    for (int slot = 0; slot < pairs.length; slot++) {
+      pairsOfWindows[slot] =
+          requireNonNull(served.get(pairs[slot].id())).getFirst().query().hasWindow();
+    }
     sumKeyParts = wideParts(ofSums, Measurement::key, lists);
     pairKeyParts = wideParts(ofPairs, Measurement::key, lists);
     pairItemParts = wideParts(ofPairs, each -> each.measure().items(), lists);
@@ -153,9 +174,18 @@ public final class CompiledPlan {
     }
     hasWideSums = Arrays.stream(sums).anyMatch(sum -> sum.key().isWide());
     sumsReadInterface = ofSums.stream().anyMatch(CompiledPlan::readsInterface);
-    sumKeyMasks =
+    routingRead = routingReadBy(queries.stream());
+    sumsReadRouting =
+        routingReadBy(queries.stream().filter(each -> !each.query().measure().isDistinct()))
+            != UnknownFields.NONE;
+    sumHeaderMasks = Arrays.stream(sums).mapToLong(sum -> sum.key().headerMask).toArray();
+    sumV4Masks = Arrays.stream(sums).mapToLong(sum -> sum.key().v4Mask).toArray();
+    sumV6Masks =
         Arrays.stream(sums)
-            .flatMapToLong(sum -> LongStream.of(sum.key().headerMask, sum.key().v4Mask))
+            .map(SumSlot::key)
+            .flatMapToLong(
+                key ->
+                    LongStream.of(key.srcHighMask, key.srcLowMask, key.dstHighMask, key.dstLowMask))
             .toArray();
     unfilteredSums = Arrays.copyOfRange(sumsOfFilter, 2 * unfiltered, 2 * filters);
     classes = classifier.classes() + 1;
@@ -172,7 +202,7 @@ public final class CompiledPlan {
       pairsOfClass[at] = join(own, filter -> pairsOfFilter[filter]);
     }
     sumLists = SlotLists.of(sumsOfClass);
-    shapes = new PairShapes(pairs, unfiltered, SlotLists.of(pairsOfClass));
+    shapes = new PairShapes(pairs, pairsOfWindows, unfiltered, SlotLists.of(pairsOfClass));
     ids = new long[sums.length + pairs.length];
     Arrays.setAll(ids, i -> i < sums.length ? sums[i].id() : pairs[i - sums.length].id());
   }
@@ -236,8 +266,14 @@ public final class CompiledPlan {
         .toArray(ExtendedKeyFields[]::new);
   }
 
+  private static int routingReadBy(Stream<PlannedQuery> queries) {
+    return queries
+        .mapToInt(each -> UnknownFields.routingReadBy(each.query()))
+        .reduce(UnknownFields.NONE, (a, b) -> a | b);
+  }
+
   private static boolean readsInterface(Measurement measurement) {
-    return !measurement.filter().inIf().isEmpty()
+    return measurement.filter().columns().containsKey(Field.IN_IF)
         || measurement.key().contains(KeyPart.whole(Field.IN_IF));
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
@@ -27,10 +28,15 @@ public final class ExtendedKeyFields {
 
   private final @Nullable LabelTable destinations;
 
+  private final @Nullable PrefixList sourceList;
+  private final @Nullable PrefixList destinationList;
+
   private ExtendedKeyFields(List<KeyPart> parts, Map<String, PrefixList> lists) {
     ingressMask = new KeyLayout(parts).ingressMask;
-    sources = tableOf(Field.SRC_IP, parts, lists);
-    destinations = tableOf(Field.DST_IP, parts, lists);
+    sourceList = listOf(Field.SRC_IP, parts, lists);
+    destinationList = listOf(Field.DST_IP, parts, lists);
+    sources = sourceList == null ? null : sourceList.table();
+    destinations = destinationList == null ? null : destinationList.table();
   }
 
   static ExtendedKeyFields of(List<KeyPart> parts, Map<String, PrefixList> lists) {
@@ -39,17 +45,26 @@ public final class ExtendedKeyFields {
         : new ExtendedKeyFields(parts, lists);
   }
 
-  private static @Nullable LabelTable tableOf(
+  private static @Nullable PrefixList listOf(
       Field address, List<KeyPart> parts, Map<String, PrefixList> lists) {
     return parts.stream()
         .filter(part -> part.isLabel() && part.field() == address)
-        .map(part -> requireNonNull(lists.get(part.list())).table())
+        .map(part -> requireNonNull(lists.get(part.list())))
         .findAny()
         .orElse(null);
   }
 
   public long ingress(int device, RecordBatch batch, int row) {
     return ((long) device << 32 | Integer.toUnsignedLong(batch.inIf[row])) & ingressMask;
+  }
+
+  /** Stands for {@link #labels}, but is the same in every version of the lists. */
+  public long labelDigests(RecordBatch batch, int row) {
+    long numbers = labels(batch, row);
+    return (sourceList == null
+            ? 0
+            : Hashing.scramble(sourceList.labelDigest((int) (numbers >>> 32))))
+        + (destinationList == null ? 0 : destinationList.labelDigest((int) numbers));
   }
 
   public long labels(RecordBatch batch, int row) {

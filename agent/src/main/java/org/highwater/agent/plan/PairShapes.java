@@ -30,6 +30,9 @@ public final class PairShapes {
   /** The shapes that are hashed for every record. */
   public final KeyLayout[] hashed;
 
+  /** For each of those: whether its counts serve windows, which have a secret of their own. */
+  public final boolean[] hashedForWindows = new boolean[MOST];
+
   /** By slot: its place among those, or {@link #NONE}. */
   public final int[] ofSlot;
 
@@ -38,13 +41,14 @@ public final class PairShapes {
 
   public final Sieve sieve;
 
-  PairShapes(PairSlot[] pairs, int unfiltered, SlotLists lists) {
+  PairShapes(PairSlot[] pairs, boolean[] ofWindows, int unfiltered, SlotLists lists) {
     Map<List<Long>, List<Integer>> slotsOfShape = new LinkedHashMap<>();
     int[] uses = new int[pairs.length];
     for (int slot = 0; slot < pairs.length; slot++) {
       if (!pairs[slot].pair().isWide()) {
         List<Integer> alike =
-            slotsOfShape.computeIfAbsent(bitsOf(pairs[slot].pair()), unused -> new ArrayList<>());
+            slotsOfShape.computeIfAbsent(
+                bitsOf(pairs[slot].pair(), ofWindows[slot]), unused -> new ArrayList<>());
         alike.add(slot);
         uses[alike.getFirst()] += pairs[slot].filter() == unfiltered ? UNFILTERED_USES : 1;
       }
@@ -65,14 +69,16 @@ public final class PairShapes {
     for (int shape = 0; shape < hashed.length; shape++) {
       for (int slot : mostUsed.get(shape)) {
         ofSlot[slot] = shape;
+        hashedForWindows[shape] = ofWindows[slot];
         tests[slot] = Sieve.test(slot, Byte.SIZE * shape, level(Math.max(0, cuts[slot] - 1) << 2));
       }
     }
     sieve = new Sieve(lists, Byte.SIZE, tests);
   }
 
-  private static List<Long> bitsOf(KeyLayout pair) {
+  private static List<Long> bitsOf(KeyLayout pair, boolean ofWindows) {
     return List.of(
+        ofWindows ? 1L : 0L,
         pair.headerMask,
         pair.v4Mask,
         pair.srcHighMask,

@@ -18,6 +18,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.codec.PlanCompression;
 import org.highwater.wire.message.PlanUpdate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,7 @@ public final class PlanCompiler {
     NavigableMap<Long, PlannedQuery> queries = new TreeMap<>();
     held.forEach(query -> queries.put(query.entryId(), query));
     PlanCodec.dropRetired(queries, update);
-    for (ByteString entry : update.getEntriesList()) {
+    for (ByteString entry : PlanCompression.entries(update)) {
       PlannedQuery query = PlanCodec.decode(entry);
       queries.put(query.entryId(), query);
     }
@@ -129,17 +130,18 @@ public final class PlanCompiler {
     if (plan == lastPlan && epoch == lastEpoch && lastSuitsEverySwitch) {
       return requireNonNull(lastCompiled);
     }
-    List<PlannedQuery> active = plan.activeIn(epoch);
+
     List<ListVersion> lists =
         plan.listsUsedIn(epoch).stream()
             .map(list -> list.withContent(contentOf.apply(list)))
             .filter(list -> list.content() != null)
             .toList();
+    List<PlannedQuery> active = plan.withLists(lists).activeIn(epoch);
     List<String> held = lists.stream().map(ListVersion::name).toList();
     List<PlannedQuery> own =
         active.stream()
             .filter(each -> each.query().filter().includesDevice(device))
-            .filter(each -> held.containsAll(each.measurement().filter().listNames()))
+            .filter(each -> held.containsAll(each.listNames()))
             .toList();
     Contents contents =
         new Contents(
@@ -161,9 +163,7 @@ public final class PlanCompiler {
     lastSuitsEverySwitch =
         active.stream()
             .allMatch(
-                each ->
-                    each.query().filter().device().isEmpty()
-                        && each.measurement().filter().lists().isEmpty());
+                each -> each.query().filter().device().isEmpty() && each.listNames().isEmpty());
     return lastCompiled;
   }
 

@@ -141,9 +141,10 @@ public final class Sieve {
     }
   }
 
+  /** There is a level for each of a batch's rows. Masking by the length spares a range check. */
   private static void subtractCuts(int[] levels, int[] cuts, int[] hits, int count, int[] margins) {
     for (int i = 0; i < count; i++) {
-      margins[i] = levels[hits[i] & ROW] - cuts[hits[i] >>> 8];
+      margins[i] = levels[hits[i] & (levels.length - 1)] - cuts[hits[i] >>> 8];
     }
   }
 

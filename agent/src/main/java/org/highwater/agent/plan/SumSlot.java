@@ -18,6 +18,16 @@ public record SumSlot(
     KeyLayout key,
     ErrorBudgetAllocator[] allowances,
     boolean followsMatched) {
+  /** Whether all of its queries have absolute thresholds. */
+  public boolean isAbsolute() {
+    for (ErrorBudgetAllocator allocator : allowances) {
+      if (!allocator.isAbsolute()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public Reservation reserved() {
     Reservation most = Reservation.UNKNOWN;
     for (ErrorBudgetAllocator allocator : allowances) {

@@ -6,18 +6,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.highwater.agent.SwitchHost;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.config.SwitchConfig;
 import org.highwater.agent.warmup.WarmUp;
-import org.highwater.core.time.Clock;
-import org.highwater.traffic.Sources;
 import org.highwater.traffic.TraceException;
 import org.highwater.traffic.decode.UnsuitableInputException;
 import org.highwater.wire.config.ConfigException;
+import org.highwater.wire.config.FileStamp;
 
 /**
  * The main class of {@code highwater switch --config FILE}. It stands apart from the rest of the
@@ -26,6 +26,9 @@ import org.highwater.wire.config.ConfigException;
 public final class SwitchProcess {
   private static final int FAILED = 1;
   private static final int BAD_CONFIGURATION = 2;
+
+  /** Checking a thousand routers' certificates takes seconds of processor time. */
+  private static final int RETRY_SECONDS = 5;
 
   private SwitchProcess() {}
 
@@ -36,35 +39,48 @@ public final class SwitchProcess {
 
   /** Returns only when the switch has failed, with the exit code. */
   public static int run(Path configuration) {
-    return host(
-        () -> {
-          List<SwitchConfig> configs = SwitchConfig.load(configuration);
-          // Before the source is opened, as live input would be lost meanwhile.
-          WarmUp.run();
-          Sources sources = new Sources(Clock.SYSTEM);
-          List<SwitchSettings> switches = new ArrayList<>();
-          for (SwitchConfig config : configs) {
-            switches.add(open(config, sources, configuration));
-          }
-          return switches;
-        },
-        Runtime.getRuntime().availableProcessors());
+    return exitCodeOf(() -> follow(configuration));
   }
 
   /** Returns only when every switch has failed, with the exit code, having said why in a line. */
   public static int run(Callable<List<SwitchSettings>> switches, int threads) {
-    return host(
+    return exitCodeOf(
         () -> {
           WarmUp.run();
-          return switches.call();
-        },
-        threads);
+          HeapTrimmer.start();
+          List<SwitchSettings> opened = switches.call();
+          try (SwitchHost host = new SwitchHost(Math.min(threads, opened.size()))) {
+            host.add(opened);
+            return host.failure().join();
+          }
+        });
   }
 
-  private static int host(Callable<List<SwitchSettings>> switches, int threads) {
+  private static Throwable follow(Path file) throws Exception {
+    List<FileStamp> stamp = FileStamp.of(List.of(file));
+    List<SwitchConfig> configs = SwitchConfig.load(file);
+    // Before the source is opened, as live input would be lost meanwhile.
+    WarmUp.run();
+    HeapTrimmer.start();
+    try (SwitchHost host = new SwitchHost(Runtime.getRuntime().availableProcessors())) {
+      ConfiguredSwitches switches = new ConfiguredSwitches(file, stamp, configs, host);
+      while (true) {
+        try {
+          return host.failure().get(switches.follow() ? 1 : RETRY_SECONDS, TimeUnit.SECONDS);
+        } catch (TimeoutException stillRunning) {
+          // It is time for another look at the file.
+        }
+      }
+    }
+  }
+
+  /**
+   * @param switches runs them, and returns or throws what stopped them
+   */
+  private static int exitCodeOf(Callable<Throwable> switches) {
     Throwable failure;
-    try (SwitchHost host = start(switches.call(), threads)) {
-      failure = host.awaitFailure();
+    try {
+      failure = switches.call();
     } catch (Exception e) {
       failure = e;
     }
@@ -84,36 +100,5 @@ public final class SwitchProcess {
     return failure instanceof ConfigException || failure instanceof UnsuitableInputException
         ? BAD_CONFIGURATION
         : FAILED;
-  }
-
-  private static SwitchHost start(List<SwitchSettings> switches, int mostThreads)
-      throws IOException {
-    return SwitchHost.start(switches, Math.min(mostThreads, switches.size()));
-  }
-
-  /** In the folder that systemd gives a service for its state, or else beside the configuration. */
-  private static Path stateFile(SwitchConfig config, Path file, String suffix) {
-    String name = "switch-" + config.id() + suffix;
-    String folder = System.getenv("STATE_DIRECTORY");
-    return folder == null ? file.resolveSibling(name) : Path.of(folder, name);
-  }
-
-  private static SwitchSettings open(SwitchConfig config, Sources sources, Path file)
-      throws IOException {
-    try {
-      return new SwitchSettings(
-          config.id(),
-          config.coordinators(),
-          config.tls(),
-          sources.open(
-              config.source(),
-              config.options(),
-              config.maxSamplingRate(),
-              stateFile(config, file, ".streams")),
-          config.revokedSerials(),
-          stateFile(config, file, ".revoked"));
-    } catch (IllegalArgumentException e) {
-      throw new ConfigException(file + ": source: " + e.getMessage());
-    }
   }
 }

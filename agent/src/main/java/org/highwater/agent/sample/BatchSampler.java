@@ -26,14 +26,8 @@ public final class BatchSampler {
     this.random = random;
   }
 
-  /**
-   * @param rules null to select nothing
-   */
   public void select(RecordBatch batch, int from, int to, SamplingRules rules, SampledBatch into) {
     into.clear(rules);
-    if (rules == null) {
-      return;
-    }
     Stages stages = STAGES.get();
     rules.compiled.classifier.classify(batch, from, to, stages.classes, into.hitSink);
     if (!rules.cached && rules.compiled.sums.length > 0) {

@@ -32,7 +32,8 @@ public final class PairHashSampler {
   private static final int INGRESS = 11;
   private static final int KEY_LABELS = 13;
   private static final int ITEM_LABELS = 15;
-  private static final int SECRETS = 17;
+  private static final int ROUTING = 17;
+  private static final int SECRETS = 21;
 
   private final long[][] hashesOfShape = new long[PairShapes.MOST][ROWS];
   private final int[] levels = new int[ROWS];
@@ -53,12 +54,13 @@ public final class PairHashSampler {
     for (int shape = 0; shape < shapes.hashed.length; shape++) {
       KeyLayout pair = shapes.hashed[shape];
       long[] hashes = hashesOfShape[shape];
-      putV4Terms(pair.v4Mask, batch, from, to, rules.secrets, hashes);
-      putV6Terms(pair, batch, v6Rows, v6, rules.secrets, hashes);
+      long[] secrets = shapes.hashedForWindows[shape] ? rules.windowSecrets : rules.secrets;
+      putV4Terms(pair.v4Mask, batch, from, to, secrets, hashes);
+      putV6Terms(pair, batch, v6Rows, v6, secrets, hashes);
       if (pair.headerMask != Header.V6) {
-        addHeaderTerms(pair.headerMask, batch.header, from, to, rules.secrets, hashes);
+        addHeaderTerms(pair.headerMask, batch.header, from, to, secrets, hashes);
       }
-      scrambleAll(rules.secrets[ADDEND], from, to, hashes);
+      scrambleAll(secrets[ADDEND], from, to, hashes);
       addLevels(hashes, Byte.SIZE * shape, from, to, levels);
     }
     candidates.size = 0;
@@ -138,7 +140,7 @@ public final class PairHashSampler {
   /** The hash of one record's pair. */
   static long hash(int slot, RecordBatch batch, int row, SamplingRules rules) {
     KeyLayout pair = rules.compiled.pairs[slot].pair();
-    long[] secrets = rules.secrets;
+    long[] secrets = rules.compiled.pairsOfWindows[slot] ? rules.windowSecrets : rules.secrets;
     long sum =
         term(batch.header[row] & pair.headerMask, HEADER, secrets)
             + (Header.isV6(batch.header[row])
@@ -149,7 +151,7 @@ public final class PairHashSampler {
                     pair.v4Mask,
                     secrets[ADDRESSES],
                     secrets[ADDRESSES + 1]))
-            + (pair.isWide() ? wideTerms(slot, batch, row, rules) : 0);
+            + (pair.isWide() ? wideTerms(slot, batch, row, rules, secrets) : 0);
     return Hashing.scramble(sum + secrets[ADDEND]);
   }
 
@@ -165,13 +167,18 @@ public final class PairHashSampler {
         + term(batch.dstLow[row] & pair.dstLowMask, ADDRESSES + 6, secrets);
   }
 
-  private static long wideTerms(int slot, RecordBatch batch, int row, SamplingRules rules) {
+  private static long wideTerms(
+      int slot, RecordBatch batch, int row, SamplingRules rules, long[] secrets) {
     ExtendedKeyFields key = rules.compiled.pairKeyParts[slot];
     ExtendedKeyFields item = rules.compiled.pairItemParts[slot];
     long ingress = key.ingress(rules.device, batch, row) | item.ingress(rules.device, batch, row);
-    return term(ingress, INGRESS, rules.secrets)
-        + term(key.labels(batch, row), KEY_LABELS, rules.secrets)
-        + term(item.labels(batch, row), ITEM_LABELS, rules.secrets);
+    // A window can span versions of a list, which number their labels differently.
+    boolean byText = rules.compiled.pairsOfWindows[slot];
+    return term(ingress, INGRESS, secrets)
+        + rules.compiled.pairs[slot].pair().routingHash(batch, row, secrets, ROUTING)
+        + term(byText ? key.labelDigests(batch, row) : key.labels(batch, row), KEY_LABELS, secrets)
+        + term(
+            byText ? item.labelDigests(batch, row) : item.labels(batch, row), ITEM_LABELS, secrets);
   }
 
   private static long term(long word, int place, long[] secrets) {

@@ -12,9 +12,6 @@ public final class SampledBatch {
   /** A sum's item is {@code slot << SLOT_SHIFT | row << 1 | unit}; the unit of packets is 1. */
   public static final int SLOT_SHIFT = 9;
 
-  private static final ThreadLocal<SampledBatch> OF_THREAD =
-      ThreadLocal.withInitial(SampledBatch::new);
-
   final Classifier.Sink hitSink = this::addHits;
 
   /** Null if nothing was selected. */
@@ -38,11 +35,6 @@ public final class SampledBatch {
 
   public long[] hashes = {};
   public int pairCount;
-
-  /** For a selection that is counted at once, by the thread that makes it. */
-  public static SampledBatch ofThisThread() {
-    return OF_THREAD.get();
-  }
 
   /** What the lists hold, at 64 bits each. */
   public int counters() {

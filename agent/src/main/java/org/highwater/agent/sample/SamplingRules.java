@@ -10,11 +10,14 @@ public final class SamplingRules {
   /** The id of the switch. */
   public final int device;
 
-  final CompiledPlan compiled;
+  public final CompiledPlan compiled;
   public final SamplingThresholds thresholds;
 
   /** Of the pairs' hash. Every switch has the same ones in an epoch. */
   final long[] secrets;
+
+  /** The same for the pairs of windows, and in every epoch. */
+  final long[] windowSecrets;
 
   /** Whether records wait in the flow cache, and so are not to be selected for sums. */
   public final boolean cached;
@@ -24,16 +27,18 @@ public final class SamplingRules {
       CompiledPlan compiled,
       SamplingThresholds thresholds,
       long[] secrets,
+      long[] windowSecrets,
       boolean cached) {
     this.device = device;
     this.compiled = compiled;
     this.thresholds = thresholds;
     this.secrets = secrets;
+    this.windowSecrets = windowSecrets;
     this.cached = cached;
   }
 
   public SamplingRules with(SamplingThresholds newThresholds, boolean nowCached) {
-    return new SamplingRules(device, compiled, newThresholds, secrets, nowCached);
+    return new SamplingRules(device, compiled, newThresholds, secrets, windowSecrets, nowCached);
   }
 
   /**

@@ -126,10 +126,13 @@ final class ThresholdSampler {
       int item = items[i];
       long both = withUnits[item >>> 8];
       int unit = (int) both & 1;
-      long weight = weightOf[unit << 8 | (item & 0xff)];
+      long weight = weightOf[(unit << 8 | (item & 0xff)) & (weightOf.length - 1)];
       sums[end] = item << 1 | unit;
       lifted[end] = SamplingThresholds.lift(both >>> 1, weight);
-      end += (int) ((Math.multiplyHigh(uniform[item & 0xff], both - unit) - weight) >>> 63);
+      end +=
+          (int)
+              ((Math.multiplyHigh(uniform[item & (uniform.length - 1)], both - unit) - weight)
+                  >>> 63);
     }
     return end;
   }

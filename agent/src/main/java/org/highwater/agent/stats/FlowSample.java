@@ -6,8 +6,10 @@ import java.util.SplittableRandom;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A uniform sample of an epoch's <em>different</em> flows, and how many flows and address pairs
@@ -31,49 +33,98 @@ public final class FlowSample {
 
   private static final int WORDS = TrafficStatsCodec.FLOW_WORDS;
 
+  /** Keeps the pairs whose hash has none of the mask's bits set. */
+  private record Thinning(long seedA, long seedB, int mask) {}
+
+  /** The rows of a batch that are left by thinning. */
+  public static final class Rows {
+    private final int[] rows = new int[RecordBatch.CAPACITY + Lanes.PADDING];
+    private int count;
+    private @Nullable Thinning thinning;
+
+    /** Reads those rows, and returns anything. */
+    public long fetch(RecordBatch batch) {
+      long any = 0;
+      for (int i = 0; i < count; i++) {
+        int row = rows[i];
+        any += batch.srcHigh[row] + batch.srcLow[row] + batch.dstHigh[row] + batch.dstLow[row];
+        any += batch.header[row];
+      }
+      return any;
+    }
+
+    public int counters() {
+      return (count + 1) / 2;
+    }
+  }
+
   private final SplittableRandom random;
   private final UltraLogLog flows = UltraLogLog.create(PRECISION);
   private final UltraLogLog pairs = UltraLogLog.create(PRECISION);
-  private final int[] rows = new int[RecordBatch.CAPACITY + Lanes.PADDING];
+  private final Rows ownRows = new Rows();
+  private final AddressPairSample pairSample = new AddressPairSample();
   private long seedA;
   private long seedB;
-  private long thinMask;
+  private volatile Thinning thinning = new Thinning(0, 0, 0);
 
   /** Flows are hashed to places, and each place keeps the one with the least hash. */
   private long[] least = {};
 
   private long[] words = {};
-  private int[] interfaces = {};
+  private SampledColumns columns = new SampledColumns(0);
 
   public FlowSample(SplittableRandom random) {
     this.random = random;
   }
 
-  public void open(int capacity) {
-    thinMask = Long.highestOneBit(Math.min(MAX_THINNING, estimate(pairs) / ENOUGH_PAIRS) | 1) - 1;
+  /** Starts an epoch, in a fleet of so many switches. */
+  public void open(int switches) {
+    // Any switch may turn out busy, and admission needs many flows to tell how its keys compress.
+    int capacity = Budgets.sampleSize(Long.MAX_VALUE, switches) / 2;
+    pairSample.open(Budgets.pairSampleSize(estimate(pairs), switches));
+    long thinMask =
+        Long.highestOneBit(Math.min(MAX_THINNING, estimate(pairs) / ENOUGH_PAIRS) | 1) - 1;
     flows.reset();
     pairs.reset();
     seedA = random.nextLong();
     seedB = random.nextLong();
+    thinning = new Thinning(seedA, seedB, (int) thinMask);
     least = new long[capacity];
     words = new long[capacity * WORDS];
-    interfaces = new int[capacity];
+    columns = new SampledColumns(capacity);
     Arrays.fill(least, Long.MAX_VALUE);
   }
 
   /** A flow key with its hash is one counter. */
   public int counters() {
-    return least.length + 2 * SKETCH_COUNTERS;
+    return least.length + pairSample.counters() + 2 * SKETCH_COUNTERS;
   }
 
   public void offer(RecordBatch batch, int from, int to) {
-    Arrays.fill(rows, (int) (seedA >>> 16));
-    addHashes(batch.srcHigh, batch.srcLow, seedA | 1, from, to, rows);
-    addHashes(batch.dstHigh, batch.dstLow, seedB | 1, from, to, rows);
-    markThinned((int) thinMask, from, to, rows);
-    for (int i = 0, count = Lanes.keepNonNegative(rows, from, to, rows); i < count; i++) {
-      take(batch, rows[i]);
+    thin(batch, from, to, ownRows);
+    offer(batch, from, to, ownRows);
+  }
+
+  /** The same for rows that have been through {@link #thin}, perhaps in an earlier epoch. */
+  public void offer(RecordBatch batch, int from, int to, Rows left) {
+    if (!thinning.equals(left.thinning)) {
+      thin(batch, from, to, left);
     }
+    for (int i = 0; i < left.count; i++) {
+      take(batch, left.rows[i]);
+    }
+  }
+
+  /** Changes nothing, and is for any thread. */
+  public void thin(RecordBatch batch, int from, int to, Rows into) {
+    Thinning by = thinning;
+    int[] rows = into.rows;
+    Arrays.fill(rows, (int) (by.seedA >>> 16));
+    addHashes(batch.srcHigh, batch.srcLow, by.seedA | 1, from, to, rows);
+    addHashes(batch.dstHigh, batch.dstLow, by.seedB | 1, from, to, rows);
+    markThinned(by.mask, from, to, rows);
+    into.count = Lanes.keepNonNegative(rows, from, to, rows);
+    into.thinning = by;
   }
 
   private static void addHashes(
@@ -98,6 +149,7 @@ public final class FlowSample {
     long flow = Hashing.mix(pair ^ seedB, batch.header[row] ^ seedA);
     pairs.add(pair);
     flows.add(flow);
+    pairSample.offer(pair, batch.header[row]);
     int place = Hashing.index(flow, least.length);
     long rank = flow & 0xffff_ffffL;
     if (rank < least[place]) {
@@ -108,7 +160,7 @@ public final class FlowSample {
       words[at + 2] = batch.dstHigh[row];
       words[at + 3] = batch.dstLow[row];
       words[at + 4] = batch.header[row];
-      interfaces[place] = batch.inIf[row];
+      columns.put(place, batch, row);
     }
   }
 
@@ -120,15 +172,13 @@ public final class FlowSample {
   /** Adds the totals, and up to so many of the sampled flows. Any of them are a uniform sample. */
   public void addTo(StatsMessage.Builder stats, int mostFlows) {
     stats.setFlows(estimate(flows)).setAddressPairs(estimate(pairs));
-    boolean anyInterface = Arrays.stream(interfaces).anyMatch(index -> index != 0);
+    pairSample.addTo(stats);
     for (int place = 0, added = 0; place < least.length && added < mostFlows; place++) {
       if (least[place] == Long.MAX_VALUE) {
         continue;
       }
       added++;
-      if (anyInterface) {
-        stats.addFlowSampleInIf(interfaces[place]);
-      }
+      columns.write(place, stats::addFlowSampleColumns);
       for (int word = 0; word < WORDS; word++) {
         stats.addFlowSample(words[place * WORDS + word]);
       }
@@ -136,6 +186,6 @@ public final class FlowSample {
   }
 
   private long estimate(UltraLogLog sketch) {
-    return Math.round(sketch.getDistinctCountEstimate()) * (thinMask + 1);
+    return Math.round(sketch.getDistinctCountEstimate()) * (thinning.mask + 1);
   }
 }

@@ -1,6 +1,5 @@
 package org.highwater.agent.stats;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;
@@ -13,7 +12,7 @@ public final class RecordSample {
 
   private final SplittableRandom random;
   private long[] words = {};
-  private int[] interfaces = {};
+  private SampledColumns columns = new SampledColumns(0);
   private int capacity;
   private long seen;
   private long next;
@@ -26,7 +25,7 @@ public final class RecordSample {
   public void open(long recordsLastEpoch, int switches) {
     capacity = Budgets.sampleSize(recordsLastEpoch, switches);
     words = new long[capacity * WORDS];
-    interfaces = new int[capacity];
+    columns = new SampledColumns(capacity);
     seen = 0;
     next = 0;
     weight = 1;
@@ -54,7 +53,7 @@ public final class RecordSample {
       words[at + 4] = batch.header[row];
       words[at + 5] = batch.packets[row];
       words[at + 6] = batch.bytes[row];
-      interfaces[at / WORDS] = batch.inIf[row];
+      columns.put(at / WORDS, batch, row);
       if (++next >= capacity) {
         weight *= Math.exp(Math.log(1 - random.nextDouble()) / capacity);
         next += (long) Math.min(0x1p60, Math.log(1 - random.nextDouble()) / Math.log1p(-weight));
@@ -66,8 +65,8 @@ public final class RecordSample {
     for (int at = 0; at < WORDS * Math.min(seen, capacity); at++) {
       stats.addSample(words[at]);
     }
-    if (Arrays.stream(interfaces).anyMatch(index -> index != 0)) {
-      Arrays.stream(interfaces).limit(seen).forEach(stats::addSampleInIf);
+    for (int place = 0; place < Math.min(seen, capacity); place++) {
+      columns.write(place, stats::addSampleColumns);
     }
   }
 }

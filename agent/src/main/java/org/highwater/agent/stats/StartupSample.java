@@ -1,6 +1,7 @@
 package org.highwater.agent.stats;
 
 import java.util.SplittableRandom;
+import org.highwater.core.flow.AbsentRouting;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.RecordSource;
@@ -17,6 +18,7 @@ public final class StartupSample {
 
   private final RecordSource source;
   private final TrafficForecast forecast;
+  private final AbsentRouting absent = new AbsentRouting();
   private final RecordSample sample;
   private final FlowSample flows;
   private final StatsMessage.Builder totals;
@@ -37,7 +39,7 @@ public final class StartupSample {
     sample = new RecordSample(random);
     flows = new FlowSample(random);
     sample.open(0, switches);
-    flows.open(sample.capacity() / 2);
+    flows.open(switches);
   }
 
   /**
@@ -70,7 +72,9 @@ public final class StartupSample {
     forecast.sawRecord(untilMs);
     sample.offer(batch, row, row + 1);
     flows.offer(batch, row, row + 1);
+    absent.note(batch, row, row + 1);
     totals
+        .setLackingFields(absent.lately())
         .setRecords(totals.getRecords() + 1)
         .setPackets(totals.getPackets() + plausible(batch.packets[row]))
         .setBytes(totals.getBytes() + plausible(batch.bytes[row]));

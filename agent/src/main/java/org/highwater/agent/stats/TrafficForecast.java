@@ -117,15 +117,17 @@ public final class TrafficForecast {
         .setForecast(true)
         .setEpoch(seen.getEpoch())
         .setSamplingRate(1)
+        .setLackingFields(seen.getLackingFields())
         .setRecords(Math.round(times * seen.getRecords()))
         .setPackets(Math.round(times * seen.getPackets()))
         .setBytes(Math.round(times * seen.getBytes()))
         .setFlows(Math.round(Math.pow(times, flowExponent) * seen.getFlows()))
         .setAddressPairs(Math.round(Math.pow(times, pairExponent) * seen.getAddressPairs()))
         .addAllSample(seen.getSampleList())
-        .addAllSampleInIf(seen.getSampleInIfList())
+        .addAllSampleColumns(seen.getSampleColumnsList())
+        .addAllPairSample(seen.getPairSampleList())
         .addAllFlowSample(seen.getFlowSampleList())
-        .addAllFlowSampleInIf(seen.getFlowSampleInIfList());
+        .addAllFlowSampleColumns(seen.getFlowSampleColumnsList());
   }
 
   private static double timesToWhole(long coveredMs) {

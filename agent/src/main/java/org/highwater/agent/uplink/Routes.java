@@ -13,16 +13,28 @@ import org.jspecify.annotations.Nullable;
 /** A switch's routes to the coordinators, in the order in which it prefers them. */
 final class Routes implements Iterable<Route> {
   private final int id;
-  private final List<String> configured;
+  private List<String> configured;
+  private List<String> told = List.of();
   private List<Route> routes = List.of();
 
   Routes(int id, List<String> configured) {
     this.id = id;
     this.configured = configured;
-    setCoordinators(configured);
+    arrange();
+  }
+
+  void configure(List<String> addresses) {
+    configured = addresses;
+    arrange();
   }
 
   void setCoordinators(List<String> addresses) {
+    told = addresses;
+    arrange();
+  }
+
+  private void arrange() {
+    List<String> addresses = told.isEmpty() ? configured : told;
     List<String> order = new ArrayList<>(new Placement(addresses).order(id));
     // Configured addresses stay as a last resort, in case those that it was told are unreachable.
     configured.stream().filter(address -> !addresses.contains(address)).forEach(order::add);

@@ -184,8 +184,8 @@ final class SendBuffer {
 
   long unsentBytes(long firstEpoch) {
     long sum = 0;
-    for (Held held : epochs.tailMap(firstEpoch, true).values()) {
-      sum += held.unsentBytes();
+    for (Held held : epochs.values()) {
+      sum += held.epoch >= firstEpoch ? held.unsentBytes() : 0;
     }
     return sum;
   }
@@ -220,13 +220,18 @@ final class SendBuffer {
 
   /**
    * Whether that coordinator has every frame that has been sent, of the epochs that it needs. It
-   * may lack one of the open epoch, since a busy switch nearly always has a frame on its way.
+   * may lack one of the open epoch, since a busy switch nearly always has a frame on its way, or
+   * all of a small one, which is not copied.
    */
   boolean isAllHeldBy(Downstream probeAnswer) {
     for (Held held : epochs.values()) {
       BitSet lacking = (BitSet) held.sent.clone();
       lacking.andNot(held.unneededBy(probeAnswer));
-      if (lacking.cardinality() > (held.sealed ? 0 : 1)
+      boolean isFew =
+          !held.sealed
+              && (lacking.cardinality() == 1 || held.bytes <= Budgets.UNACKNOWLEDGED_BYTES);
+      if (!lacking.isEmpty()
+          && !isFew
           && !isFinalized(held, probeAnswer)
           && !(held.answered && held.heldWhole)) {
         return false;

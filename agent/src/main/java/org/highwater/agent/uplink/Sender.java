@@ -233,6 +233,7 @@ final class Sender {
 
   private void askForCredit(Route home, long now) {
     CreditRequest.Builder purpose = CreditRequest.newBuilder().setTimelyBytes(timelyBytes());
+    purpose.setUnixMs(clock.unixMs());
     long bytes;
     if (stats != null && areStatsNext(home)) {
       bytes = stats.length;
@@ -358,5 +359,8 @@ final class Sender {
     // If it ever counts a frame twice, that must not acknowledge each later one before its time.
     home.framesSent = Math.max(home.framesSent, downstream.getAcknowledged());
     buffer.dropFinalized(downstream);
+    if (downstream.getSendAgain()) {
+      restart(downstream);
+    }
   }
 }

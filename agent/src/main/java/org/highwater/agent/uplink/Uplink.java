@@ -103,6 +103,12 @@ public final class Uplink implements Connection.Listener {
     turn = random.nextDouble();
   }
 
+  /** Replaces the coordinators that it was started with. Those that it has been told of stay. */
+  public void configure(List<String> coordinators) {
+    routes.configure(coordinators);
+    home = home != null && home.open ? home : null;
+  }
+
   /** Keeps so much of the send buffer for encoded reports that are in no frame yet. */
   public void setAside(int bytes) {
     sender.setAside(bytes);
@@ -121,6 +127,14 @@ public final class Uplink implements Connection.Listener {
 
   public long lateBytes() {
     return sender.lateBytes();
+  }
+
+  /** Whether a message that no answer needs would hold up no frame, here or at the home. */
+  public boolean hasRoomForExtras() {
+    return home != null
+        && home.serving
+        && !home.credit.isPaced()
+        && sender.timelyBytes() < Budgets.CLOSING_BYTES;
   }
 
   /** Sends a message that may be lost, ahead of the frames. False if there is no home or room. */

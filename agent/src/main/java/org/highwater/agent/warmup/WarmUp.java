@@ -3,6 +3,8 @@ package org.highwater.agent.warmup;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.LongSupplier;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
@@ -32,13 +34,17 @@ public final class WarmUp {
   private WarmUp() {}
 
   /** Ends after a fixed amount of work, or sooner if its time is up. */
-  public static Result run() throws GeneralSecurityException {
+  public static void run() throws ExecutionException, InterruptedException {
     long budgetMs = Long.getLong(BUDGET_PROPERTY, DEFAULT_BUDGET_MS);
-    Result result =
-        budgetMs > 0 ? run(MAX_EPOCHS, budgetMs, Clock.SYSTEM::monotonicMs) : new Result(0, 0);
+    if (budgetMs > 0) {
+      // A thread's working space holds on to the last tables that it used, until the thread ends.
+      FutureTask<Result> work =
+          new FutureTask<>(() -> run(MAX_EPOCHS, budgetMs, Clock.SYSTEM::monotonicMs));
+      Thread.ofPlatform().name("warm-up").start(work).join();
+      var unused = work.get();
+    }
     // The heap shrinks again, so that the real switch's tables do not come on top of these.
     System.gc();
-    return result;
   }
 
   static Result run(int epochs, long budgetMs, LongSupplier realMs)

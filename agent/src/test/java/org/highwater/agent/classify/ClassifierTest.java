@@ -19,10 +19,12 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.InterfaceRange;
 import org.highwater.core.query.ListCondition;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Range;
+import org.highwater.core.query.WideRange;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ClassifierTest {
@@ -198,7 +200,8 @@ class ClassifierTest {
         Optional<String> src = label(entries, v6, batch.srcHigh[row], batch.srcLow[row]);
         Optional<String> dst = label(entries, v6, batch.dstHigh[row], batch.dstLow[row]);
         for (int i = 0; i < count; i++) {
-          boolean holds = any(filters.get(i).inIf(), at -> at.low() <= inIf && inIf <= at.high());
+          boolean holds =
+              any(filters.get(i).numbers(Field.IN_IF), at -> at.low() <= inIf && inIf <= at.high());
           for (ListCondition each : filters.get(i).lists()) {
             Optional<String> label = each.field() == Field.SRC_IP ? src : dst;
             holds &= label.isPresent() && any(each.labels(), label.get()::equals);
@@ -224,12 +227,12 @@ class ClassifierTest {
 
   private Filter wideFilter() {
     Filter plain = filter();
-    List<InterfaceRange> interfaces =
+    List<WideRange> interfaces =
         some(
             () -> {
               long a = anInterface();
               long b = anInterface();
-              return new InterfaceRange(Math.min(a, b), Math.max(a, b));
+              return new WideRange(Math.min(a, b), Math.max(a, b));
             });
     List<ListCondition> lists =
         Stream.of(Field.SRC_IP, Field.DST_IP)
@@ -245,11 +248,13 @@ class ClassifierTest {
         plain.flagMask(),
         plain.flagValue(),
         List.of(),
-        interfaces,
-        lists);
+        Map.of(Field.IN_IF, interfaces),
+        lists,
+        Negations.NONE);
   }
 
   @Test
+  @Tag("slow")
   void agreesWithTryingEachFilter() {
     for (int count : new int[] {0, 1, 64, 65, 400, 4_200}) {
       List<Filter> filters = Stream.generate(this::filter).limit(count).toList();

@@ -16,6 +16,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Query;
 import org.highwater.traffic.InputQuality;
 import org.highwater.wire.codec.Messages;
@@ -42,8 +43,11 @@ class ControlMessageSizeTest {
     measure(1, 20_000);
     meter.seal(InputQuality.EXACT);
     StatsMessage stats = meter.stats().build();
-    assertThat(stats.getSampleInIfCount()).isEqualTo(Budgets.sampleSize(Long.MAX_VALUE, 1));
-    assertThat(stats.getSerializedSize()).isLessThan(Messages.MAX_UPSTREAM_BYTES - ADDED_BYTES);
+    assertThat(stats.getSampleColumnsCount())
+        .isEqualTo(Field.COLUMNS.size() * Budgets.sampleSize(Long.MAX_VALUE, 1));
+    int ofAFastLink = Long.BYTES * Budgets.pairSampleSize(Long.MAX_VALUE, 1);
+    assertThat(stats.getSerializedSize() + ofAFastLink)
+        .isLessThan(Messages.MAX_UPSTREAM_BYTES - ADDED_BYTES);
   }
 
   /** A plan that was saved before measurements had a limit has as many as the counters hold. */
@@ -85,6 +89,7 @@ class ControlMessageSizeTest {
         long header = Header.of(true, 65_535, 65_535, 6, 65_535);
         batch.add(0, -1, ~record, -1, ~record, header, 1L << 35, 1L << 35);
         batch.setLastInIf(0xffff_ffffL);
+        Field.ROUTING.forEach(field -> batch.setLast(field, field.max()));
       }
       meter.measure(batch, 0, batch.size);
     }

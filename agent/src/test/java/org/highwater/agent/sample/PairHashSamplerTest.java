@@ -35,7 +35,12 @@ class PairHashSamplerTest {
         new CompiledPlan(queries(lastPorts, random), unused -> random.nextInt(40), 1);
     SamplingRules rules =
         new SamplingRules(
-            7, compiled, new SamplingThresholds(compiled), PairHashSampler.secretsOf(seed), false);
+            7,
+            compiled,
+            new SamplingThresholds(compiled),
+            PairHashSampler.secretsOf(seed),
+            PairHashSampler.secretsOf(~seed),
+            false);
     RecordBatch batch = records(random);
     int to = random.nextInt(batch.size + 1);
     int from = random.nextInt(to / 2 + 1);

@@ -39,7 +39,13 @@ class ThresholdSamplerTest {
         new SamplingThresholds(compiled)
             .raised(slot -> (slot % 2 == 0 ? bytes : packets) * random.nextDouble(0.5, 12));
     SamplingRules rules =
-        new SamplingRules(0, compiled, thresholds, PairHashSampler.secretsOf(1), false);
+        new SamplingRules(
+            0,
+            compiled,
+            thresholds,
+            PairHashSampler.secretsOf(1),
+            PairHashSampler.secretsOf(2),
+            false);
     RecordBatch batch = new RecordBatch();
     while (!batch.isFull()) {
       batch.add(0, 0, 1, 0, 2, Header.of(false, 9, batch.size % PORTS, 17, 0), packets, bytes);

@@ -125,12 +125,15 @@ class SendBufferTest {
       int lackedOneIn = 1 << random.nextInt(10);
       for (long epoch : model.stream().mapToLong(each -> each.epoch).distinct().toArray()) {
         BitSet sequences = new BitSet();
+        boolean isSmall =
+            bytes(model.stream().filter(each -> each.epoch == epoch && !each.discarded))
+                <= Budgets.UNACKNOWLEDGED_BYTES;
         int lacked = 0;
         for (Frame frame : model.stream().filter(each -> each.epoch == epoch).toList()) {
           boolean holds = frame.sent && random.nextInt(lackedOneIn) > 0;
           sequences.set(frame.sequence, holds);
           lacked += holds || !frame.sent || frame.discarded ? 0 : 1;
-          holdsAllSent &= lacked <= (epoch == openEpoch ? 1 : 0);
+          holdsAllSent &= lacked == 0 || (epoch == openEpoch && (lacked == 1 || isSmall));
           frame.sent = holds || frame.discarded;
           frame.acknowledged = frame.sent;
         }

@@ -109,6 +109,25 @@ class UplinkTest implements Uplink.Owner {
     assertThat(second.wasHome).isTrue();
   }
 
+  @Test
+  void aHomeThatHadNoRoomIsSentExactlyWhatItLacksAgain() {
+    runUntil(Epochs.startMs(EPOCH));
+    for (int frame = 0; frame < 5; frame++) {
+      enqueue(false);
+    }
+    runUntil(nowMs + 500);
+    first.held.set(0, 3);
+    HeldFrames.Builder held =
+        HeldFrames.newBuilder()
+            .setEpoch(EPOCH)
+            .setSequences(ByteString.copyFrom(first.held.toByteArray()));
+    first.say(first.state.clone().setSendAgain(true).addHeld(held));
+    runUntil(nowMs + 2_000);
+
+    assertThat(first.state.getAcknowledged()).isEqualTo(5 + 2);
+    assertThat(second.wasHome).isFalse();
+  }
+
   private void withholdCreditAtTheClose() {
     runUntil(Epochs.startMs(EPOCH));
     for (int frame = 0; frame < FRAMES; frame++) {

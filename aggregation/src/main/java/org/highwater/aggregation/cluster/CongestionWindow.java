@@ -35,6 +35,9 @@ final class CongestionWindow {
       bytes = Math.max(MIN_BYTES, bytes * 3 / 4);
     } else if (limiting) {
       bytes += bytes / 2;
+    } else {
+      // A window that is not used says nothing of the link any more (RFC 7661).
+      bytes = Math.max(MIN_BYTES, bytes - bytes / 16);
     }
     limiting = false;
   }

@@ -172,8 +172,10 @@ final class FailureDetector {
     if (lagMs <= suspicionMs || lagMs <= 2 * medianLagMsWithout(peer, now)) {
       peer.promptMs = now;
     }
+    // A queue that had drained before its last heartbeat came dropped no later one.
+    long quietMs = peer.quietForMs(now);
     return !peer.reachable
-        || peer.quietForMs(now) > suspicionMs
+        || quietMs > (link.hasQueuedSince(now - quietMs) ? suspicionMs : budget.suspicionMs())
         || now - peer.promptMs > TimeBudget.SILENCE_MS - budget.suspicionMs();
   }
 

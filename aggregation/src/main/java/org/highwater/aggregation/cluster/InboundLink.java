@@ -1,14 +1,17 @@
 package org.highwater.aggregation.cluster;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 
 /**
  * How many bytes a coordinator's link can take in without a standing queue, so that heartbeats and
  * the log are neither delayed nor dropped. It limits nothing until the link has been seen full,
- * which is when every peer's heartbeats stand in a queue while bytes keep arriving. From then on
- * the link is <em>paced</em>: switches send only what they are given credit for.
+ * which is when every peer's heartbeats stand in a queue, switches' messages are no prompter, and
+ * bytes keep arriving. From then on the link is <em>paced</em>: switches send only what they are
+ * given credit for.
  *
  * <p>Whenever the link is full, no credit is given until the queue has drained. What arrived
  * meanwhile is the link's rate. Credit resumes a little below that, and probes beyond it along the
@@ -44,6 +47,10 @@ public final class InboundLink {
   /** A queue that stands so long is more than a burst, or than pacing would let stand. */
   private static final int HOPELESS_STANDING_MS = 400;
 
+  /** So many different switches in a row must be prompt to show that no queue stands. */
+  private static final int WITNESSES = 4;
+
+  private final Set<QueueDelay> witnesses = new HashSet<>();
   private final long narrowBytesPerSecond;
   private final RecentBytes received = new RecentBytes();
   private final RecentBytes copies = new RecentBytes();
@@ -65,6 +72,9 @@ public final class InboundLink {
   private long wantedMs = Long.MIN_VALUE / 2;
   private long copingMs;
   private long queuedMs = Long.MIN_VALUE / 2;
+  private long firstWitnessMs;
+  private long switchesPromptMs = Long.MIN_VALUE / 2;
+  private boolean needsWitnesses;
   private boolean tooNarrow;
   private boolean isShort;
   private double credit;
@@ -81,6 +91,23 @@ public final class InboundLink {
     withoutCredit.add(onCredit ? 0 : bytes, now);
   }
 
+  /** Takes a switch's message that says when it was sent. */
+  public void onDated(QueueDelay ofSwitch, long sentMs, long now) {
+    if (!ofSwitch.isPrompt(sentMs, now)) {
+      witnesses.clear();
+    } else if (witnesses.add(ofSwitch) && witnesses.size() == 1) {
+      firstWitnessMs = now;
+    } else if (witnesses.size() == WITNESSES) {
+      switchesPromptMs = firstWitnessMs;
+      witnesses.clear();
+    }
+  }
+
+  /** Whether it may soon be taken for full for the first time, unless switches show otherwise. */
+  public boolean needsWitnesses() {
+    return needsWitnesses;
+  }
+
   void onCopy(int bytes, long now) {
     copies.add(bytes, now);
     onReceived(bytes, false, now);
@@ -93,6 +120,7 @@ public final class InboundLink {
     long elapsedMs = Math.min(TimeBudget.HEARTBEAT_MS, now - tickedMs);
     tickedMs = now;
     long arriving = received.perSecond(now);
+    needsWitnesses = !isPaced() && areAllDelayed(peers, now - TimeBudget.HEARTBEAT_MS);
     queuedMs = stands(peers, now - (isPaced() ? 1L : 2L) * STANDING_MS) ? now : queuedMs;
     boolean overwhelmed = isPaced() && now - copingMs > TimeBudget.PAUSE_TOLERANCE_MS;
     tooNarrow =
@@ -123,7 +151,12 @@ public final class InboundLink {
     credit = draining || !isPaced() ? 0 : Math.min(credit, perMs * TimeBudget.HEARTBEAT_MS * 0.75);
   }
 
-  private static boolean stands(List<QueueDelay> peers, long sinceMs) {
+  /** Queues at all the peers' own links delay every heartbeat too, but no switch's message. */
+  private boolean stands(List<QueueDelay> peers, long sinceMs) {
+    return switchesPromptMs < sinceMs && areAllDelayed(peers, sinceMs);
+  }
+
+  private static boolean areAllDelayed(List<QueueDelay> peers, long sinceMs) {
     return peers.stream().allMatch(peer -> peer.promptMs() < sinceMs)
         && peers.stream().anyMatch(peer -> peer.standsSince(sinceMs));
   }
@@ -208,6 +241,10 @@ public final class InboundLink {
   /** Whether a queue has stood on it so lately that a silence may have begun with a drop. */
   boolean mayHaveDropped(long now) {
     return now - queuedMs < TimeBudget.SILENCE_MS;
+  }
+
+  boolean hasQueuedSince(long sinceMs) {
+    return queuedMs >= sinceMs;
   }
 
   /** Whether it is paced, or a queue has lately stood on it. */

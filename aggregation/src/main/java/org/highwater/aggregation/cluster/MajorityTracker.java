@@ -10,6 +10,8 @@ final class MajorityTracker {
   private final Clock clock;
   private volatile boolean reached;
   private long steadySinceMs;
+  private long countedMs;
+  private long totalSteadyMs;
 
   MajorityTracker(Clock clock) {
     this.clock = clock;
@@ -28,6 +30,8 @@ final class MajorityTracker {
     boolean had = reached;
     reached = self != null && reachable > voters / 2;
     steadySinceMs = reached && had ? steadySinceMs : now;
+    totalSteadyMs += reached && had ? now - Math.max(countedMs, steadySinceMs) : 0;
+    countedMs = now;
   }
 
   /** A node that stood still for long knows no more than one that has just come back. */
@@ -38,6 +42,10 @@ final class MajorityTracker {
   /** Safe for any thread. */
   boolean isReached() {
     return reached;
+  }
+
+  long totalSteadyMs() {
+    return totalSteadyMs;
   }
 
   long steadyForMs() {

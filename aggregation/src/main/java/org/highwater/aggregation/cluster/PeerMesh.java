@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.time.ClusterTime;
@@ -28,9 +29,11 @@ import org.highwater.wire.message.LinkState;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.PeerMessage;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsBatch;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,6 +95,7 @@ public final class PeerMesh implements Connection.Listener {
   private final Map<String, Peer> peers = new TreeMap<>();
   private final Map<Connection, Identity> inbound = new LinkedHashMap<>();
   private final Map<Connection, Identity> ungreeted = new HashMap<>();
+  private final Map<String, Software> software = new ConcurrentHashMap<>();
 
   private Greeting greeting = Greeting.getDefaultInstance();
   private Catalog catalog = Catalog.EMPTY;
@@ -148,11 +152,30 @@ public final class PeerMesh implements Connection.Listener {
   }
 
   /** Call it before the first catalog is set. The arguments are those of a {@link Greeting}. */
-  public void belongTo(String cluster, List<String> predecessors) {
+  public void belongTo(String cluster, List<String> predecessors, int wireVersion) {
+    int told = wireVersion > WireVersion.FIRST ? wireVersion : 0;
     if (!cluster.equals(greeting.getCluster())
-        || !predecessors.equals(greeting.getPredecessorsList())) {
-      greeting = Greeting.newBuilder().setCluster(cluster).addAllPredecessors(predecessors).build();
+        || !predecessors.equals(greeting.getPredecessorsList())
+        || told != greeting.getWireVersion()) {
+      greeting =
+          greeting.toBuilder()
+              .setCluster(cluster)
+              .clearPredecessors()
+              .addAllPredecessors(predecessors)
+              .setWireVersion(told)
+              .build();
     }
+  }
+
+  /** Tells what this coordinator runs. Call it before the first catalog is set. */
+  public void describeAs(Software own) {
+    greeting = greeting.toBuilder().setSoftware(own).build();
+    software.put(name, own);
+  }
+
+  /** The default instance for a coordinator that has not been heard. Safe for any thread. */
+  public Software softwareOf(String member) {
+    return software.getOrDefault(member, Software.getDefaultInstance());
   }
 
   public Greeting greeting() {
@@ -414,6 +437,11 @@ public final class PeerMesh implements Connection.Listener {
     return majority.steadyForMs();
   }
 
+  /** The sum of all such times since its start. */
+  public long totalSteadyMs() {
+    return majority.totalSteadyMs();
+  }
+
   /**
    * How long the cluster has had a majority. A coordinator that joins a working cluster ends no
    * outage, so it takes its peers' word, once their heartbeats have had time to tell it about the
@@ -467,6 +495,7 @@ public final class PeerMesh implements Connection.Listener {
       connection.close();
     } else if (!closeIfUnwelcome(connection, identity)) {
       inbound.put(connection, identity);
+      software.put(identity.name(), first.getGreeting().getSoftware());
       requireNonNull(peers.get(identity.name())).addInbound(connection);
     }
   }

@@ -3,12 +3,12 @@ package org.highwater.aggregation.cluster;
 import org.highwater.core.time.TimeBudget;
 
 /**
- * Whether one peer's heartbeats stand in a queue on their way here. As in LEDBAT (RFC 6817), the
- * queue's part of a one-way delay is what exceeds the least of the last seconds, so the two clocks
- * need not agree. As in CoDel (RFC 8289), a queue stands only if no heartbeat has been prompt for a
- * while: a burst, or a lost packet, is no standing queue.
+ * Whether one peer's heartbeats, or one switch's statuses, stand in a queue on their way here. As
+ * in LEDBAT (RFC 6817), the queue's part of a one-way delay is what exceeds the least of the last
+ * seconds, so the two clocks need not agree. As in CoDel (RFC 8289), a queue stands only if no
+ * heartbeat has been prompt for a while: a burst, or a lost packet, is no standing queue.
  */
-final class QueueDelay {
+public final class QueueDelay {
   /** Half of the shortest queues that have been tested, and more than a sound path's jitter. */
   private static final int PROMPT_MS = 25;
 
@@ -50,6 +50,13 @@ final class QueueDelay {
       firstDelayedMs = Math.min(firstDelayedMs, now);
       lastDelayedMs = now;
     }
+  }
+
+  /** As {@link #onHeartbeat}. Returns whether it was prompt, which the first cannot show. */
+  boolean isPrompt(long sentMs, long now) {
+    boolean hasBase = now - heardMs < BASE_PERIOD_MS;
+    onHeartbeat(sentMs, now);
+    return hasBase && firstDelayedMs == Long.MAX_VALUE;
   }
 
   /** The delays until now say nothing of a queue. */

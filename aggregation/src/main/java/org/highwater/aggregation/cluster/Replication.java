@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import org.highwater.aggregation.store.Contribution;
+import org.highwater.aggregation.store.CopyQueue;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.StoredFrame;
@@ -21,8 +22,8 @@ import org.highwater.wire.frame.ReplicatedFrame;
 import org.highwater.wire.message.Gap;
 
 /**
- * Sends one peer spare copies of the frames that switches sent to this coordinator. There is no
- * queue, only cursors into each stored epoch. A switch has a spare copy for each tolerated failure,
+ * Sends one peer spare copies of the frames in each epoch's {@link CopyQueue}. There is no queue,
+ * only cursors into each stored epoch. A switch has a spare copy for each tolerated failure,
  * numbered from 0. Its first goes before any second one, since one failure is far likelier than
  * two, and then the newest epoch goes first. No answer waits for a spare copy.
  *
@@ -105,7 +106,7 @@ final class Replication {
             switch (copy) {
               case WANTED -> cursor.wanted;
               case REPAIR -> cursor.repairs;
-              default -> reports.ownFrames();
+              default -> reports.toCopy().frames();
             };
         int[] next = cursor.next;
         for (;
@@ -183,8 +184,8 @@ final class Replication {
       Cursor cursor = new Cursor();
       cursor.repairs.addAll(reports.spareFrames());
       if (reports.epoch() < firstOpenEpoch) {
-        cursor.repairs.addAll(reports.ownFrames());
-        Arrays.fill(cursor.next, 0, REPAIR, reports.ownFrames().size());
+        cursor.repairs.addAll(reports.toCopy().frames());
+        Arrays.fill(cursor.next, 0, REPAIR, reports.toCopy().frames().size());
       }
       cursors.put(reports, cursor);
     }

@@ -13,7 +13,10 @@ import org.highwater.core.time.TimeBudget;
  * watermark. Each message says when the next is due, so the switch can still tell a silence.
  */
 final class DownstreamSchedule {
-  /** While a coordinator is out of the view or short of anything, every switch hears this often. */
+  /**
+   * While a coordinator is out of the view or short of anything, every switch hears this often. In
+   * a large fleet it is one switch in each millisecond, or the messages would add to the trouble.
+   */
   private static final int TROUBLED_INTERVAL_MS = 1_000;
 
   /** Messages that are due to all switches are spread over this time. */
@@ -118,7 +121,7 @@ final class DownstreamSchedule {
         && (!mesh.isServing() || isAsking(session) || plan.owes(session, clusterMs))) {
       intervalMs = TimeBudget.SWITCH_HEARTBEAT_MS;
     } else if (!mesh.hasRoomForSwitches() || !mesh.excludedAddresses().isEmpty()) {
-      intervalMs = TROUBLED_INTERVAL_MS;
+      intervalMs = Math.clamp(plan.switches(), TROUBLED_INTERVAL_MS, Epochs.LENGTH_MS);
     }
     // Each switch has its own moment, or news for all would put the whole fleet in step.
     session.dueMs =

@@ -21,6 +21,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.HeldFrames;
 import org.highwater.wire.message.SamplingLevel;
 import org.highwater.wire.message.SwitchStatus;
@@ -46,6 +47,7 @@ final class DownstreamSender {
   private final Map<Long, ByteString> lateTunings = new HashMap<>();
   private List<String> coordinators = List.of();
   private ByteString tuning = ByteString.EMPTY;
+  private EarlyTuning earlyTuning = EarlyTuning.getDefaultInstance();
   private List<SamplingLevel> levels = List.of();
   private Set<BigInteger> revokedSerials = Set.of();
 
@@ -89,6 +91,10 @@ final class DownstreamSender {
     lateTunings.clear();
   }
 
+  void setEarlyTuning(EarlyTuning next) {
+    earlyTuning = next;
+  }
+
   long confirmedPlanVersion(SwitchStatus status) {
     return plan.confirmedVersion(status);
   }
@@ -117,9 +123,17 @@ final class DownstreamSender {
       watermark.describe(session.device, news);
       news.setTuning(tuningFor(session));
       tellTime(session, news);
+      if (!session.toldEarlyTuning.equals(earlyTuning)) {
+        session.toldEarlyTuning = earlyTuning;
+        news.setEarlyTuning(earlyTuning);
+      }
     }
     schedule.onSpoken(session, now);
     send(session, news, now);
+    if (session.lostFrames && serving && home && !store.isLow()) {
+      session.lostFrames = false;
+      tellHeld(session, Downstream.newBuilder().setSendAgain(true), now);
+    }
   }
 
   private void tellTime(SwitchSession session, Downstream.Builder news) {
@@ -135,9 +149,16 @@ final class DownstreamSender {
     send(session, Downstream.newBuilder(), now);
   }
 
+  void askForStatus(SwitchSession session, long now) {
+    send(session, Downstream.newBuilder().setWantsStatus(true), now);
+  }
+
   /** Tells a switch which of its frames are held here, so that it can move and send the rest. */
   void answerProbe(SwitchSession session, long now) {
-    Downstream.Builder news = Downstream.newBuilder().setProbed(true);
+    tellHeld(session, Downstream.newBuilder().setProbed(true), now);
+  }
+
+  private void tellHeld(SwitchSession session, Downstream.Builder news, long now) {
     if (mesh.isServing()) {
       watermark.describe(session.device, news);
     }

@@ -1,12 +1,14 @@
 package org.highwater.aggregation.ingest;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +35,8 @@ import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.message.EarlyReport;
+import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
@@ -40,16 +44,18 @@ import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Talks to switches: takes their connections and frames, and has them answered. */
 public final class Ingest implements Connection.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(Ingest.class);
+  private static final int LOGGED_STRAGGLERS = 10;
+  private static final int WITNESSES_PER_TICK = 3;
   private static final int DROP_SILENT_MS = 20_000;
 
-  /** A switch is waited for if it is not silent, and is at most this far behind. */
-  private static final int KEEPING_UP_BEHIND_MS = 2_000;
-
-  /** With this much unacknowledged, a switch is told at once, so that it can keep sending. */
-  private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES / 3;
+  /** A switch sends on until half of its window is unacknowledged. This is that, less headers. */
+  private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES * 15 / 32;
 
   /** Statuses and the like are shorter, and need no credit. */
   private static final int SMALL_MESSAGE_BYTES = 500;
@@ -60,7 +66,7 @@ public final class Ingest implements Connection.Listener {
   private final Tuner tuner;
 
   /** By switch, the certificate that last told its progress. */
-  private final Map<Integer, BigInteger> progressSerials = new HashMap<>();
+  private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
 
   private final Consumer<StatsMessage> recentStats;
   private final Clock clock;
@@ -72,15 +78,19 @@ public final class Ingest implements Connection.Listener {
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
   private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
 
-  /** The same sessions, each at its {@link SwitchSession#place}, and when to look at each next. */
-  private final List<SwitchSession> inOrder = new ArrayList<>();
+  private final SessionTable table = new SessionTable();
 
-  private final LongArrayList lookAtMs = new LongArrayList();
+  /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told. */
+  private final List<SwitchSession> toAcknowledge = new ArrayList<>();
 
   private final PlanDelivery delivery = new PlanDelivery();
   private Delivery described = Delivery.NONE;
   private boolean mayHaveDeliveredMore;
+  private long loggedEpoch;
+  private int lastWitness;
+  private int wireVersion;
   private Catalog catalog = Catalog.EMPTY;
+  private Consumer<EarlyReport> earlyReports = unused -> {};
 
   public Ingest(
       PeerMesh mesh,
@@ -119,13 +129,17 @@ public final class Ingest implements Connection.Listener {
     delivery.setCatalog(next);
     mayHaveDeliveredMore = true;
     if (admissionChanged) {
-      sessions.values().forEach(session -> refuse(session.connection, session.identity));
+      refuseUnwelcome();
       forgetRevokedProgress();
     }
   }
 
+  private void refuseUnwelcome() {
+    sessions.values().forEach(session -> refuse(session.connection, session.identity));
+  }
+
   private void forgetRevokedProgress() {
-    for (int device : List.copyOf(progressSerials.keySet())) {
+    for (int device : progressSerials.keySet().toIntArray()) {
       if (catalog.revokedSerials().contains(progressSerials.get(device))
           || !catalog.enrolled().contains(device)) {
         progressSerials.remove(device);
@@ -146,6 +160,20 @@ public final class Ingest implements Connection.Listener {
     downstream.advancePlanWatermark();
   }
 
+  public void onEarlyReport(Consumer<EarlyReport> listener) {
+    earlyReports = listener;
+  }
+
+  /**
+   * @param urgent whether every switch is to be sent it now, and not with its next message
+   */
+  public void setEarlyTuning(EarlyTuning next, boolean urgent) {
+    downstream.setEarlyTuning(next);
+    if (urgent) {
+      schedule.onNewsForOwn(clock.monotonicMs());
+    }
+  }
+
   public void setTuning(Tuning next) {
     downstream.setTuning(next, clock.monotonicMs());
   }
@@ -158,14 +186,40 @@ public final class Ingest implements Connection.Listener {
    * @param cutoffMs from the close, when that begins if links are paced
    */
   public void tick(boolean merging, int cutoffMs) {
+    if (wireVersion != mesh.greeting().getWireVersion()) {
+      wireVersion = mesh.greeting().getWireVersion();
+      refuseUnwelcome();
+    }
     long now = clock.monotonicMs();
-    credits.grant(inOrder, merging, cutoffMs, mesh.time().nowMs(), now);
-    boolean news = schedule.takeChanges(now);
-    for (int place = 0; place < inOrder.size(); place++) {
-      if (news || now >= lookAtMs.getLong(place)) {
-        lookAtMs.set(place, lookAt(inOrder.get(place), now));
+    credits.grant(table.sessions(), merging, cutoffMs, mesh.time().nowMs(), now);
+    table.lookAtDue(
+        schedule.takeChanges(now) ? Long.MAX_VALUE : now, session -> lookAt(session, now));
+    logStragglers(Epochs.at(mesh.time().nowMs() - cutoffMs) - 1);
+    if (mesh.link().needsWitnesses()) {
+      askWitnesses(now);
+    }
+  }
+
+  private void askWitnesses(long now) {
+    List<SwitchSession> all = table.sessions();
+    for (int asked = 0; asked < Math.min(WITNESSES_PER_TICK, all.size()); asked++) {
+      lastWitness = (lastWitness + 1) % all.size();
+      if (all.get(lastWitness).status != null) {
+        downstream.askForStatus(all.get(lastWitness), now);
       }
     }
+  }
+
+  /**
+   * Call it after each batch of messages, so that one acknowledgement answers a burst of frames.
+   */
+  public void acknowledge() {
+    for (SwitchSession session : toAcknowledge) {
+      if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
+        downstream.acknowledge(session, clock.monotonicMs());
+      }
+    }
+    toAcknowledge.clear();
   }
 
   /** Returns when the session needs another look. */
@@ -185,10 +239,35 @@ public final class Ingest implements Connection.Listener {
     if (mesh.isBehindSwitches()) {
       return LongStream.empty();
     }
-    return inOrder.stream()
-        .filter(session -> onlyAtHome ? session.isHome() : session.status != null)
-        .filter(session -> session.isHeard(now))
-        .mapToLong(session -> session.unixLessMonotonicMs);
+    return table.clockOffsetsMs(onlyAtHome, now);
+  }
+
+  /** Logs whether the switches here that have not sent an epoch whole are behind in counting it. */
+  private void logStragglers(long epoch) {
+    EpochReports held = store.epochs().get(epoch);
+    if (held == null || epoch == loggedEpoch || !LOG.isDebugEnabled()) {
+      return;
+    }
+    loggedEpoch = epoch;
+    List<String> late =
+        table.sessions().stream()
+            .filter(session -> session.isHome() && !held.whole().get(session.device))
+            .map(
+                session ->
+                    "%d (%d ms behind, silent for %d, %d kB here)"
+                        .formatted(
+                            session.device,
+                            requireNonNull(session.status).getBehindMs(),
+                            clock.monotonicMs() - session.heardMs,
+                            held.bytesOf(session.device) / 1_000))
+            .toList();
+    if (!late.isEmpty()) {
+      LOG.debug(
+          "Near the cutoff, epoch {} lacks {} switches: {}",
+          held.epoch(),
+          late.size(),
+          late.subList(0, Math.min(LOGGED_STRAGGLERS, late.size())));
+    }
   }
 
   public PlanDelivery delivery() {
@@ -213,7 +292,7 @@ public final class Ingest implements Connection.Listener {
 
   private Delivery confirmed(long now) {
     Delivery least = new Delivery(catalog.plan().version(), catalog.plan().version());
-    for (SwitchSession session : inOrder) {
+    for (SwitchSession session : table.sessions()) {
       SwitchStatus status = session.status;
       if (status != null && status.getHome() && session.isHeard(now)) {
         long planVersion = downstream.confirmedPlanVersion(status);
@@ -230,27 +309,14 @@ public final class Ingest implements Connection.Listener {
   /** Switches whose home this is, and those of them that are worth waiting for. */
   public void describe(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
-    BitSet connected = new BitSet();
-    BitSet keepingUp = new BitSet();
-    for (SwitchSession session : inOrder) {
-      if (session.status != null && session.isHeard(now)) {
-        long behind = session.status.getBehindMs() - session.clockOffsetMs;
-        // Only ever set, since clearing a bit searches the set for its last one.
-        if (session.isHome() && session.status.getPlanVersion() > 0) {
-          connected.set(session.device);
-        }
-        if (now - session.heardMs < TimeBudget.SILENCE_MS && behind < KEEPING_UP_BEHIND_MS) {
-          keepingUp.set(session.device);
-        }
-      }
-    }
-    described = confirmed(now);
+    // Once the whole fleet has the plan, no switch can take that back.
+    described = isDeliveringPlan() ? confirmed(now) : delivery.delivered();
     heartbeat
         .setPlanDelivered(described.planVersion())
         .setListsDelivered(described.listsVersion())
         .setHasSwitches(true)
-        .setSwitches(SwitchSets.write(connected))
-        .setKeepingUp(SwitchSets.write(keepingUp));
+        .setSwitches(SwitchSets.write(table.connected(now)))
+        .setKeepingUp(SwitchSets.write(table.keepingUp(now)));
   }
 
   @Override
@@ -258,9 +324,7 @@ public final class Ingest implements Connection.Listener {
     if (!refuse(connection, identity)) {
       SwitchSession session = new SwitchSession(connection, identity, clock.monotonicMs());
       sessions.put(connection, session);
-      session.place = inOrder.size();
-      inOrder.add(session);
-      lookAtMs.add(Long.MIN_VALUE);
+      table.add(session);
       SwitchSession former = byDevice.put(session.device, session);
       if (former != null) {
         former.connection.close();
@@ -269,10 +333,11 @@ public final class Ingest implements Connection.Listener {
   }
 
   private boolean refuse(Connection connection, Identity identity) {
-    String reason = reasonToRefuse(identity);
+    boolean isOutdated = connection.wireVersion() < mesh.greeting().getWireVersion();
+    String reason = isOutdated ? "outdated" : reasonToRefuse(identity);
     if (reason != null) {
       refusals(metrics, reason).increment();
-      connection.close();
+      connection.refuse(reason);
     }
     return reason != null;
   }
@@ -309,7 +374,7 @@ public final class Ingest implements Connection.Listener {
       throw e;
     }
     if (sessions.containsKey(connection)) {
-      lookAtMs.set(session.place, Math.min(lookAtMs.getLong(session.place), session.dueMs));
+      table.update(session);
     }
   }
 
@@ -323,7 +388,10 @@ public final class Ingest implements Connection.Listener {
     }
     long incarnation = session.status.getIncarnation();
     if (unjudged.areJudged()) {
-      store.add(session.device, incarnation, session.identity.serial().longValue(), frame, true);
+      EpochReports.Outcome outcome =
+          store.add(
+              session.device, incarnation, session.identity.serial().longValue(), frame, true);
+      session.lostFrames |= outcome == EpochReports.Outcome.NO_ROOM && store.isLow();
     } else if (!unjudged.add(session.identity, incarnation, head, frame)) {
       // Acknowledgements count frames, so none may follow one that was not kept.
       refusals(metrics, "no_room").increment();
@@ -335,7 +403,7 @@ public final class Ingest implements Connection.Listener {
     session.framesReceived++;
     session.unacknowledgedBytes += frame.length;
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
-      downstream.acknowledge(session, session.heardMs);
+      toAcknowledge.add(session);
     }
   }
 
@@ -345,12 +413,14 @@ public final class Ingest implements Connection.Listener {
 
   /**
    * A claim of sampling has queries refused, so only an administrator's certificate can make it. So
-   * it is with any lacking field but the TCP flags, which every ordinary export of flows lacks.
+   * it is with any lacking field but the TCP flags, which every ordinary export of flows lacks, and
+   * the routing fields, which every capture lacks.
    */
   private static StatsMessage.Builder withAllowedSampling(
       SwitchSession session, StatsMessage stats) {
     int allowed = session.identity.maxSamplingRate();
-    int mayLack = allowed > 1 ? UnknownFields.ALL : UnknownFields.TCP_FLAGS;
+    int mayLack =
+        UnknownFields.ROUTING | (allowed > 1 ? UnknownFields.ALL : UnknownFields.TCP_FLAGS);
     StatsMessage.Builder believed =
         stats.toBuilder().setLackingFields(stats.getLackingFields() & mayLack);
     if (stats.getSamplingRate() <= allowed) {
@@ -371,6 +441,10 @@ public final class Ingest implements Connection.Listener {
     }
     if (message.hasCreditRequest()) {
       session.request = message.getCreditRequest();
+      mesh.link().onDated(session.delay, session.request.getUnixMs(), session.heardMs);
+    }
+    if (message.hasEarly()) {
+      earlyReports.accept(message.getEarly().toBuilder().setDevice(session.device).build());
     }
     if (message.hasProgress()) {
       schedule.onProgress(session, session.heardMs);
@@ -418,7 +492,8 @@ public final class Ingest implements Connection.Listener {
     if (news && status.getHome() && !status.getReturning() && due != null) {
       due.adopt(session.device);
     }
-    lookAtMs.set(session.place, Long.MIN_VALUE);
+    table.lookAtOnce(session);
+    mesh.link().onDated(session.delay, status.getUnixMs(), session.heardMs);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
@@ -457,13 +532,7 @@ public final class Ingest implements Connection.Listener {
     SwitchSession session = sessions.remove(connection);
     if (session != null) {
       byDevice.remove(session.device, session);
-      SwitchSession last = inOrder.remove(inOrder.size() - 1);
-      lookAtMs.popLong();
-      if (last != session) {
-        last.place = session.place;
-        inOrder.set(last.place, last);
-        lookAtMs.set(last.place, Long.MIN_VALUE);
-      }
+      table.remove(session);
     }
   }
 

@@ -3,6 +3,8 @@ package org.highwater.aggregation.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.lang.ref.WeakReference;
 import java.math.BigInteger;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.PlanCodec;
+import org.highwater.wire.codec.PlanCompression;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.SwitchStatus;
@@ -66,7 +69,7 @@ final class PlanSender {
   /** For the current plan, by the version that a switch holds. */
   private final Map<Long, PlanUpdate> updates = new HashMap<>();
 
-  private final Map<Integer, Sent> sentByDevice = new HashMap<>();
+  private final Int2ObjectMap<Sent> sentByDevice = new Int2ObjectOpenHashMap<>();
   private final PrefixListSender lists = new PrefixListSender();
   private final PlanWindow window = new PlanWindow();
   private long cachedBytes;
@@ -119,6 +122,10 @@ final class PlanSender {
   boolean owes(SwitchSession session, long clusterTimeMs) {
     return session.planVersion < plan.version()
         || session.planWholeThroughEpoch < Epochs.at(clusterTimeMs + CLOSED_AHEAD_MS);
+  }
+
+  int switches() {
+    return plan.switches();
   }
 
   boolean lacksWholePlan(SwitchSession session) {
@@ -226,7 +233,7 @@ final class PlanSender {
         updates.clear();
         cachedBytes = 0;
       }
-      update = PlanCodec.update(plan, plan.baseVersion(), heldVersion);
+      update = PlanCompression.compress(PlanCodec.update(plan, plan.baseVersion(), heldVersion));
       updates.put(heldVersion, update);
       cachedBytes += CACHE_ENTRY_BYTES + update.getSerializedSize();
     }

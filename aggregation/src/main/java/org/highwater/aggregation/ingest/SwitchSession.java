@@ -1,11 +1,13 @@
 package org.highwater.aggregation.ingest;
 
 import java.util.List;
+import org.highwater.aggregation.cluster.QueueDelay;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.frame.FrameFragments;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.CreditRequest;
+import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
@@ -66,15 +68,20 @@ final class SwitchSession {
 
   boolean toldPaced;
   boolean toldServing;
+  EarlyTuning toldEarlyTuning = EarlyTuning.getDefaultInstance();
   Greeting toldGreeting = Greeting.getDefaultInstance();
   List<String> toldExcluded = List.of();
 
   /** Of its late backlog, what it has not been given credit for. */
   long lateBytes;
 
+  final QueueDelay delay = new QueueDelay();
   final FrameFragments fragments = new FrameFragments();
   long framesReceived;
   int unacknowledgedBytes;
+
+  /** Whether the store has been too full for one of its frames, which it has yet to be told. */
+  boolean lostFrames;
 
   SwitchSession(Connection connection, Identity identity, long nowMs) {
     this.connection = connection;
@@ -90,8 +97,13 @@ final class SwitchSession {
 
   /** Whether it has spoken as lately as a working switch would have. */
   boolean isHeard(long nowMs) {
-    int intervalMs = isHome() ? TimeBudget.HOME_STATUS_MS : Epochs.LENGTH_MS;
-    return nowMs - heardMs < intervalMs + TimeBudget.SILENCE_MS;
+    return nowMs < heardUntilMs();
+  }
+
+  long heardUntilMs() {
+    return heardMs
+        + (isHome() ? TimeBudget.HOME_STATUS_MS : Epochs.LENGTH_MS)
+        + TimeBudget.SILENCE_MS;
   }
 
   boolean isHome() {

@@ -5,22 +5,28 @@ import static java.util.stream.Collectors.groupingBy;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.highwater.aggregation.answer.AnswerBuilder;
+import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.Partitioner;
+import org.highwater.aggregation.window.Panes;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.frame.Frame;
@@ -46,6 +52,12 @@ final class Assembler {
   /** A task of so many words takes some 50 microseconds, about as long as its messages do. */
   private static final int MIN_TASK_WORDS = 1 << 14;
 
+  /**
+   * With up to twice so many pairs in a partition, a scanner's keys and coupons stay in its core's
+   * cache.
+   */
+  private static final int PARTITION_PAIRS = 40_000;
+
   /** What all participants have declared for one query. */
   private static final class Total {
     /** For each participant, which of its sets of contributors the query has. */
@@ -56,8 +68,9 @@ final class Assembler {
     double unsampledPairs;
   }
 
-  /** Queries with the same measurement and contributors share a scan. */
-  private record ScanKey(long measurement, List<Integer> sets, DeviceSet excluded) {}
+  /** Queries with the same measurement and contributors share a scan, unless one has a window. */
+  private record ScanKey(
+      long measurement, List<Integer> sets, DeviceSet excluded, long queryWithWindow) {}
 
   /**
    * @param scan the index of the scan that finds its keys; -1 if it needs none
@@ -75,6 +88,9 @@ final class Assembler {
 
   private final List<Asked> questions = new ArrayList<>();
 
+  /** These take longer to answer, and their panes longer to save, so they go after the others. */
+  private final List<Asked> ofWindows = new ArrayList<>();
+
   /** For the debug log: when each step ended, in milliseconds from the epoch's close. */
   private final StringBuilder steps = new StringBuilder();
 
@@ -82,6 +98,14 @@ final class Assembler {
   private Scans scans;
 
   private int awaited;
+
+  /**
+   * For a scan that found more keys than any answer may list, the sum of the first that none can.
+   */
+  private final Map<Integer, Long> leastRanked = new HashMap<>();
+
+  /** By the answers that have no window. */
+  private int listedKeys;
 
   Assembler(Merge merge, int group) {
     this.merge = merge;
@@ -167,33 +191,44 @@ final class Assembler {
       if (!AnswerBuilder.improves(each, question.basis().devices())) {
         continue;
       }
+      boolean hasWindow = each.query().query().hasWindow();
       int index = -1;
       if (question.needsKeys() && total.words > 0) {
         DeviceSet excluded = basis.devices().minus(question.basis().devices());
-        ScanKey key = new ScanKey(each.query().measurement().id(), total.sets, excluded);
+        ScanKey key =
+            new ScanKey(
+                each.query().measurement().id(),
+                total.sets,
+                excluded,
+                hasWindow ? entry.getKey() : 0);
         index = indexes.computeIfAbsent(key, unused -> planned.size());
         if (index == planned.size()) {
           planned.add(Scan.newBuilder().setQuery(entry.getKey()).setCutoff(Long.MAX_VALUE));
           scanned.add(total);
         }
         Scan.Builder scan = planned.get(index).setLevel(question.declared().level());
+        scan.setPaneBytes(merge.paneBytes(each.query()));
         scan.setExcluded(SwitchSets.write(excluded.toBitSet()));
         scan.setCutoff(Math.min(scan.getCutoff(), question.cutoff()));
       }
-      questions.add(new Asked(question, index));
+      (hasWindow ? ofWindows : questions).add(new Asked(question, index));
     }
     return divide(planned, scanned);
   }
 
   /** Deals the scans' partitions over the group's shards, in turn. */
   private Scans divide(List<Scan.Builder> planned, List<Total> totals) {
-    int shards = partitionsFor(totals.stream().mapToLong(total -> total.words).sum());
+    int shards =
+        totals.stream()
+            .mapToInt(this::partitionsOf)
+            .reduce(
+                partitionsFor(totals.stream().mapToLong(total -> total.words).sum()), Math::max);
     Scans.Builder request = Scans.newBuilder().setShards(shards);
     int nextShard = 0;
     for (int i = 0; i < planned.size(); i++) {
       Scan.Builder scan = planned.get(i);
       Total total = totals.get(i);
-      int partitions = partitionsFor(total.words);
+      int partitions = partitionsOf(total);
       double mass = total.declared.countedMass(total.unsampledPairs) / partitions;
       request.addScans(
           scan.setPartitions(partitions)
@@ -202,6 +237,16 @@ final class Assembler {
       nextShard = (nextShard + partitions) % shards;
     }
     return request.build();
+  }
+
+  private int partitionsOf(Total total) {
+    double pairs =
+        total.unsampledPairs == 0
+            ? 0
+            : Math.min((double) total.words, total.declared.countedMass(total.unsampledPairs));
+    return Math.max(
+        partitionsFor(total.words),
+        Partitioner.atMost((long) (pairs / declarations.size() / PARTITION_PAIRS)));
   }
 
   private int partitionsFor(long words) {
@@ -214,6 +259,9 @@ final class Assembler {
 
   private AnswerBuilder.Question ask(
       AnswerBuilder.Wanted wanted, AnswerBuilder.Basis basis, Total total, List<Declarations> all) {
+    if (wanted.query().query().hasWindow()) {
+      return Panes.ask(wanted, basis, total.declared);
+    }
     Function<DeviceSet, AnswerBuilder.Basis> without =
         excluded ->
             AnswerBuilder.Basis.of(
@@ -259,22 +307,24 @@ final class Assembler {
         this::propose,
         decided -> {
           note("proposed");
-          decided.whenCompleteAsync(
-              (count, failure) -> {
-                if (failure == null) {
-                  note("committed");
-                  LOG.debug(
-                      "Epoch {}, group {} in {} shards:{}",
-                      merge.request.getEpoch(),
-                      group,
-                      scans.getShards(),
-                      steps);
-                  report(count);
-                } else {
-                  merge.fail();
-                }
-              },
-              merge.host.owner());
+          decided
+              .thenCombine(proposeWindows(), Integer::sum)
+              .whenCompleteAsync(
+                  (count, failure) -> {
+                    if (failure == null) {
+                      note("committed");
+                      LOG.debug(
+                          "Epoch {}, group {} in {} shards:{}",
+                          merge.request.getEpoch(),
+                          group,
+                          scans.getShards(),
+                          steps);
+                      report(count);
+                    } else {
+                      merge.fail();
+                    }
+                  },
+                  merge.host.owner());
         });
   }
 
@@ -293,7 +343,36 @@ final class Assembler {
       }
     }
     List<Answer> answers = List.of(made);
+    listedKeys = IntStream.of(allowed).sum();
     return merge.released.thenCompose(_ -> offer(answers));
+  }
+
+  /** The same for the windows, each of which is a task of its own. */
+  private CompletableFuture<Integer> proposeWindows() {
+    if (ofWindows.isEmpty()) {
+      return CompletableFuture.completedFuture(0);
+    }
+    long spareKeys = Math.max(0, merge.spareKeys(group) - listedKeys) / ofWindows.size();
+    CompletableFuture<List<Answer>> all = new CompletableFuture<>();
+    List<Optional<Answer>> made = new ArrayList<>();
+    for (Asked asked : ofWindows) {
+      merge.run(
+          () ->
+              merge.answerOfWindow(
+                  asked.question(),
+                  parts.stream().filter(part -> part.getScan() == asked.scan()).toList(),
+                  wanted ->
+                      (int) Math.min(wanted, merge.assuredKeys(asked.query(), wanted) + spareKeys)),
+          answer -> {
+            made.add(answer);
+            if (made.size() == ofWindows.size()) {
+              // Proposing encodes them, which is work for a worker.
+              merge.run(
+                  () -> all.complete(made.stream().flatMap(Optional::stream).toList()), _ -> {});
+            }
+          });
+    }
+    return all.thenCompose(answers -> merge.released.thenCompose(_ -> offer(answers)));
   }
 
   private CompletableFuture<Integer> offer(List<Answer> made) {
@@ -324,11 +403,16 @@ final class Assembler {
                 KeyLayout layout = merge.layoutOf(questions.get(places.get(0)).query());
                 KeyTable.readSums(layout, part.getData().toByteArray(), sums::add);
               }
-              long[] rising = sums.longStream().sorted().toArray();
+              long[] rising = sums.toLongArray();
+              Arrays.sort(rising);
+              if (rising.length > ListingCutoff.MAX_KEYS) {
+                leastRanked.put(scan, rising[rising.length - ListingCutoff.MAX_KEYS - 1]);
+              }
               for (int place : places) {
                 Asked asked = questions.get(place);
                 int count = countFrom(asked.question().cutoff(), rising);
-                wanted[place] = Math.min(ListingCutoff.MAX_KEYS, count);
+                wanted[place] =
+                    (int) Math.min(ListingCutoff.MAX_KEYS, asked.query().query().listedOf(count));
                 reserved[place] = merge.assuredKeys(asked.query(), wanted[place]);
               }
             });
@@ -369,14 +453,15 @@ final class Assembler {
 
   private KeyTable table(long query, List<Part> totals) {
     KeyTable keys = merge.newTable(query);
-    totals.forEach(part -> keys.addSums(part.getData().toByteArray()));
+    totals.forEach(
+        part ->
+            keys.addSumsFrom(
+                leastRanked.getOrDefault(part.getScan(), 0L), part.getData().toByteArray()));
     return keys;
   }
 
   private void note(String step) {
-    long sinceCloseMs =
-        merge.host.clusterTimeMs().getAsLong() - Epochs.closeMs(merge.request.getEpoch());
-    steps.append(' ').append(step).append(' ').append(sinceCloseMs);
+    steps.append(' ').append(step).append(' ').append(merge.sinceCloseMs());
   }
 
   private void report(int answers) {

@@ -9,8 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -18,6 +16,7 @@ import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -44,13 +43,13 @@ public final class LocalMerge implements AutoCloseable {
   private final List<ReportStore> stores = new ArrayList<>();
   private final List<Decoder> decoders = new ArrayList<>();
   private final List<MergeDispatcher> participants = new ArrayList<>();
-  private final Map<Long, Answer> latest = new ConcurrentHashMap<>();
+  private final LocalLog log;
+  private final List<Windows> windows = new ArrayList<>();
   private final Map<MergeMessage.StepCase, Long> sentBytes =
       new EnumMap<>(MergeMessage.StepCase.class);
   private final List<Workers> allWorkers = new ArrayList<>();
   private volatile int sinceCloseMs;
   private int groupsLeft;
-  private long keysOnDisk = Long.MAX_VALUE;
 
   /** Runs everything on the calling thread. */
   public LocalMerge(long epoch, Catalog catalog, int participantCount, long seed) {
@@ -75,6 +74,33 @@ public final class LocalMerge implements AutoCloseable {
       ChunkPool pool,
       Executor workers,
       int threads) {
+    this(epoch, catalog, participantCount, seed, pool, workers, threads, null);
+  }
+
+  /** The merge of the next epoch, on the calling thread. Its windows carry on from this one's. */
+  public LocalMerge next(Catalog then) {
+    return new LocalMerge(
+        epoch + 1,
+        then,
+        participants.size(),
+        random.nextLong(),
+        new ChunkPool(Long.MAX_VALUE),
+        Runnable::run,
+        1,
+        this);
+  }
+
+  private LocalMerge(
+      long epoch,
+      Catalog catalog,
+      int participantCount,
+      long seed,
+      ChunkPool pool,
+      Executor workers,
+      int threads,
+      @Nullable LocalMerge before) {
+    log = before == null ? new LocalLog() : before.log;
+    log.open(epoch, catalog);
     this.epoch = epoch;
     this.catalog = catalog;
     random = new SplittableRandom(seed);
@@ -87,18 +113,20 @@ public final class LocalMerge implements AutoCloseable {
       stores.add(store);
       allWorkers.add(own);
       decoders.add(decoder);
+      windows.add(before == null ? new Windows(log) : before.windows.get(i));
       participants.add(
           new MergeDispatcher(
               new MergeDispatcher.Host(
                   Integer.toString(i),
-                  new Log(),
+                  log,
                   decoder,
                   own,
                   (to, message) -> events.add(() -> deliver(to, message)),
                   events::add,
                   clock,
                   clock::unixMs,
-                  new MergeDispatcher.Meters(metrics))));
+                  new MergeDispatcher.Meters(metrics),
+                  windows.get(i))));
     }
   }
 
@@ -109,7 +137,7 @@ public final class LocalMerge implements AutoCloseable {
 
   /** Sets {@link AnswerLog#keysOnDisk} for later merges. */
   void setKeysOnDisk(long keys) {
-    keysOnDisk = keys;
+    log.keysOnDisk = keys;
   }
 
   /**
@@ -121,9 +149,14 @@ public final class LocalMerge implements AutoCloseable {
     workAt(2 * TimeBudget.HEARTBEAT_MS);
   }
 
-  /** Also sorts their rows, as a coordinator does ahead of a merge. That changes no answer. */
+  /**
+   * Also sorts their rows, as a coordinator does ahead of a merge, and combines the coupons that
+   * the last merge counted. That changes no answer.
+   */
   public void sortAhead() {
     decode();
+    workAt(Epochs.DEADLINE_MS);
+    participants.forEach(each -> each.precombiner.start(epoch));
     workAt(Epochs.DEADLINE_MS);
   }
 
@@ -160,7 +193,7 @@ public final class LocalMerge implements AutoCloseable {
       request.addSwitches(SwitchSets.write(whole.intersect(switches).toBitSet()));
     }
     sentBytes.clear();
-    Map<Long, Answer> before = Map.copyOf(latest);
+    Map<Long, Answer> before = log.newestAnswers();
     MergeMessage.Builder message = MergeMessage.newBuilder().setMerge(random.nextLong());
     groupsLeft = request.getGroups();
     participants.forEach(each -> each.onMessage(message.setRequest(request).build()));
@@ -168,7 +201,7 @@ public final class LocalMerge implements AutoCloseable {
       nextEvent().run();
     }
     participants.forEach(each -> each.onMessage(message.setEnd(true).build()));
-    return latest.values().stream()
+    return log.newestAnswers().values().stream()
         .filter(answer -> !answer.equals(before.get(answer.query())))
         .sorted(Comparator.comparingLong(Answer::query))
         .toList();
@@ -196,7 +229,7 @@ public final class LocalMerge implements AutoCloseable {
 
   /** Makes the next merge give revision 0 again, from the rows that are decoded already. */
   public void forgetAnswers() {
-    latest.clear();
+    log.open(epoch, catalog);
   }
 
   /** Of all different frames that were added. */
@@ -222,48 +255,5 @@ public final class LocalMerge implements AutoCloseable {
   public void close() {
     stores.forEach(store -> store.close(epoch));
     decoders.forEach(decoder -> decoder.tick(catalog.plan(), _ -> false));
-  }
-
-  /** Keeps each query's latest answer. */
-  private final class Log implements AnswerLog {
-    @Override
-    public Catalog catalog() {
-      return catalog;
-    }
-
-    @Override
-    public boolean caughtUp() {
-      return true;
-    }
-
-    @Override
-    public boolean inTouch() {
-      return true;
-    }
-
-    @Override
-    public long keysOnDisk() {
-      return keysOnDisk;
-    }
-
-    @Override
-    public long firstUnpublishedEpoch(long query) {
-      return latest.containsKey(query) ? epoch + 1 : epoch;
-    }
-
-    @Override
-    public @Nullable Published latest(long query, long ofEpoch) {
-      Answer answer = latest.get(query);
-      return answer == null ? null : new Published(answer.revision(), answer.contributors());
-    }
-
-    @Override
-    public CompletableFuture<Void> propose(List<Answer> answers, Catalog madeBy) {
-      answers.forEach(answer -> latest.put(answer.query(), answer));
-      return CompletableFuture.completedFuture(null);
-    }
-
-    @Override
-    public void yieldLead() {}
   }
 }

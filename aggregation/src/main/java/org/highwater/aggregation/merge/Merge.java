@@ -11,19 +11,26 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.highwater.aggregation.answer.AnswerBuilder;
+import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.aggregation.work.Workers;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.bound.ListingCutoff;
@@ -65,7 +72,10 @@ final class Merge {
   final long premises;
 
   private final Map<Long, Integer> envelopeKeys = new HashMap<>();
+  private final Map<Long, Long> paneBytes = new HashMap<>();
   private final long id;
+  private final boolean isUrgent;
+  private final WeightedTurns turns;
 
   /** Completes when its answers may be proposed, which is at once unless it is provisional. */
   final CompletableFuture<Void> released = new CompletableFuture<>();
@@ -83,9 +93,14 @@ final class Merge {
     this.id = id;
     this.request = request;
     this.host = host;
+    turns = new WeightedTurns(request.getParticipantsList(), request.getWeightsList());
     catalog = host.log().catalog();
     answers = new AnswerBuilder(request.getEpoch(), catalog, host.clusterTimeMs());
     rows = host.decoder().acquire(request.getEpoch(), catalog.plan());
+    isUrgent = !request.getRevision() && sinceCloseMs() < Epochs.LENGTH_MS;
+    if (isUrgent) {
+      rows.keepUrgent();
+    }
     catalog.plan().activeIn(request.getEpoch()).forEach(each -> queries.put(each.number(), each));
     queries.keySet().retainAll(new HashSet<>(request.getQueriesList()));
     premises =
@@ -95,6 +110,10 @@ final class Merge {
     if (!request.getProvisional()) {
       released.complete(null);
     }
+  }
+
+  long sinceCloseMs() {
+    return host.clusterTimeMs().getAsLong() - Epochs.closeMs(request.getEpoch());
   }
 
   List<String> participants() {
@@ -157,8 +176,7 @@ final class Merge {
    * If no report counts for such a query, the plan may have forgotten the epoch's secret or lists.
    */
   private static boolean hasPremisesThatExpire(PlannedQuery query) {
-    return query.query().measure().isDistinct()
-        || !query.measurement().filter().listNames().isEmpty();
+    return query.query().measure().isDistinct() || !query.listNames().isEmpty();
   }
 
   private boolean isInAnAnswer(int device) {
@@ -206,7 +224,7 @@ final class Merge {
   }
 
   private int reservedKeys(PlannedQuery query) {
-    long reserved = catalog.reservedKeys().getOrDefault(query.number(), 0L);
+    long reserved = catalog.reservedFor(query.number()).answerKeys();
     return (int) Math.max(0, Math.min(ListingCutoff.MAX_KEYS, reserved));
   }
 
@@ -241,8 +259,22 @@ final class Merge {
   }
 
   String reducerOf(int group, int shard) {
-    return participants()
-        .get(Math.floorMod(request.getEpoch() + group + shard, participants().size()));
+    return turns.at(request.getEpoch() + group + shard);
+  }
+
+  /** The memory that a query's pane may take; 0 if it has no window. Workers call it. */
+  synchronized long paneBytes(PlannedQuery query) {
+    if (query.query().hasWindow() && paneBytes.isEmpty()) {
+      paneBytes.putAll(host.windows().paneBytes(catalog, request.getEpoch()));
+    }
+    return paneBytes.getOrDefault(query.number(), 0L);
+  }
+
+  /** See {@link Windows#answer}. */
+  Optional<Answer> answerOfWindow(
+      AnswerBuilder.Question ofEpoch, List<Part> totals, IntUnaryOperator allowedKeys) {
+    return host.windows()
+        .answer(ofEpoch, totals, paneBytes(ofEpoch.wanted().query()), answers, allowedKeys);
   }
 
   KeyLayout layoutOf(PlannedQuery query) {
@@ -276,9 +308,7 @@ final class Merge {
     long current = Epochs.at(host.clusterTimeMs().getAsLong());
     host.workers()
         .submit(
-            request.getRevision()
-                ? Workers.Priority.OLDER_EPOCHS
-                : Workers.Priority.of(request.getEpoch(), current),
+            request.getRevision() ? Workers.Priority.OLDER_EPOCHS : rows.priority(current),
             weight,
             () -> isStopped() ? null : task.get(),
             result -> {
@@ -421,7 +451,7 @@ final class Merge {
 
   private void releaseIfIdle() {
     if (tasksRunning == 0) {
-      rows.endMerge();
+      rows.endMerge(isUrgent);
     }
   }
 

@@ -10,10 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
+import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.rows.Decoder;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
 import org.highwater.wire.message.Scans;
@@ -54,7 +57,32 @@ public final class MergeDispatcher {
       Executor owner,
       Clock clock,
       LongSupplier clusterTimeMs,
-      Meters meters) {}
+      Meters meters,
+      Windows windows) {
+    /** With windows of its own. */
+    public Host(
+        String name,
+        AnswerLog log,
+        Decoder decoder,
+        Workers workers,
+        Transport transport,
+        Executor owner,
+        Clock clock,
+        LongSupplier clusterTimeMs,
+        Meters meters) {
+      this(
+          name,
+          log,
+          decoder,
+          workers,
+          transport,
+          owner,
+          clock,
+          clusterTimeMs,
+          meters,
+          new Windows(log));
+    }
+  }
 
   /** What merges count. */
   public static final class Meters {
@@ -86,9 +114,9 @@ public final class MergeDispatcher {
     final Map<Integer, Assembler> assemblers = new HashMap<>();
     final Map<Shard, Reducer> reducers = new HashMap<>();
 
-    Roles(Merge merge) {
+    Roles(Merge merge, Precombiner precombiner) {
       this.merge = merge;
-      scanner = new Scanner(merge);
+      scanner = new Scanner(merge, precombiner);
     }
 
     Assembler assembler(int group) {
@@ -103,6 +131,8 @@ public final class MergeDispatcher {
 
   private record Shard(int group, int index) {}
 
+  final Precombiner precombiner;
+
   private final Host host;
   private final Map<Long, Roles> running = new LinkedHashMap<>();
 
@@ -111,6 +141,7 @@ public final class MergeDispatcher {
 
   public MergeDispatcher(Host host) {
     this.host = host;
+    precombiner = new Precombiner(host);
     host.decoder().setListener(this::pollScanners);
   }
 
@@ -150,7 +181,7 @@ public final class MergeDispatcher {
       merge.fail();
       return;
     }
-    Roles roles = new Roles(merge);
+    Roles roles = new Roles(merge, precombiner);
     running.put(id, roles);
     host.decoder().startTasks();
     roles.scanner.poll();
@@ -185,6 +216,7 @@ public final class MergeDispatcher {
         });
     running.values().removeIf(roles -> roles.merge.isStopped());
     startedMs.values().removeIf(sinceMs -> now - sinceMs > TIMEOUT_MS);
+    precombiner.tick();
     pollScanners();
   }
 
@@ -233,5 +265,18 @@ public final class MergeDispatcher {
                     && merge.released.isDone()
                     && !merge.isStopped()
                     && among.containsAll(merge.participants()));
+  }
+
+  /** Whether a merge of the epoch runs here that was asked for fewer switches than this. */
+  public boolean isMergingFewerThan(int switches, long epoch) {
+    return running.values().stream()
+        .map(roles -> roles.merge.request)
+        .filter(request -> request.getEpoch() == epoch)
+        .anyMatch(
+            request ->
+                request.getSwitchesList().stream()
+                        .mapToInt(share -> SwitchSets.read(share).cardinality())
+                        .sum()
+                    < switches);
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.wire.codec.ByteSink;
@@ -16,5 +18,12 @@ final class MessageSplitter {
       sinks.add(new ByteSink());
     }
     return sinks.get(sinks.size() - 1);
+  }
+
+  /** Not copies, so nothing more may be written. */
+  List<ByteString> toByteStrings() {
+    return sinks.stream()
+        .map(sink -> UnsafeByteOperations.unsafeWrap(sink.array(), 0, sink.size()))
+        .toList();
   }
 }

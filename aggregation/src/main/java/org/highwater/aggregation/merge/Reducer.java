@@ -8,10 +8,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.window.PaneWriter;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
@@ -108,6 +111,9 @@ final class Reducer {
   DividedTask<ByteString> totals(Scan scan, List<byte[]> counts) {
     Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
     KeyTable keys = merge.newTable(scan.getQuery());
+    if (scan.getPaneBytes() > 0) {
+      return DividedTask.done(pane(scan, counts, keys));
+    }
     if (measurement.measure().isDistinct()) {
       return CouponSets.count(
               counts, keys, PairSampling.of(measurement), scan, merge.rows.schema().couponSeed())
@@ -115,6 +121,24 @@ final class Reducer {
     }
     counts.forEach(keys::addSums);
     return DividedTask.done(heaviest(scan, keys));
+  }
+
+  /** A window keeps all those keys, and a distinct count's coupons with them. */
+  private ByteString pane(Scan scan, List<byte[]> counts, KeyTable keys) {
+    PlannedQuery query = requireNonNull(merge.queries.get(scan.getQuery()));
+    PaneWriter pane = new PaneWriter(query, scan, merge.answers);
+    if (query.query().measure().isDistinct()) {
+      CouponSets.forEachKey(
+          counts,
+          keys,
+          PairSampling.of(query.measurement()),
+          scan,
+          (key, coupons, size) -> pane.add(keys, key, coupons, size));
+    } else {
+      counts.forEach(keys::addSums);
+      pane.addSums(keys);
+    }
+    return pane.toPartition();
   }
 
   private static ByteString heaviest(Scan scan, KeyTable keys) {

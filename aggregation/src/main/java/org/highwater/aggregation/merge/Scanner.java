@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
+import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.ByteSink;
 import org.highwater.wire.codec.SwitchSets;
@@ -23,6 +25,8 @@ import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
 import org.highwater.wire.message.Scans;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A participant's reading of the switches that a merge has given it. It fixes once which of them it
@@ -31,10 +35,19 @@ import org.highwater.wire.message.Scans;
  */
 final class Scanner {
 
+  private static final Logger LOG = LoggerFactory.getLogger(Scanner.class);
+
   private final Merge merge;
+  private final Precombiner precombiner;
+
+  /** The part of the merge's switches that it was given. */
+  private final double share;
+
+  /** For the debug log, from the close. */
+  private final long joinedMs;
+
   private final long decodeByMs;
 
-  /** The busiest first, since time may run out for decoding them. */
   private final List<Contribution> given = new ArrayList<>();
 
   /** By query. Workers add to it, each before the assembler can ask about that query. */
@@ -47,8 +60,10 @@ final class Scanner {
 
   private boolean declared;
 
-  Scanner(Merge merge) {
+  Scanner(Merge merge, Precombiner precombiner) {
+    this.precombiner = precombiner;
     this.merge = merge;
+    joinedMs = merge.sinceCloseMs();
     int withinMs = merge.request.getWithinMs();
     decodeByMs = withinMs == 0 ? Long.MAX_VALUE : merge.host.clock().monotonicMs() + withinMs;
     Predicate<Contribution> mayContribute = merge.mayContribute();
@@ -56,9 +71,17 @@ final class Scanner {
     SwitchSets.read(merge.request.getSwitches(place)).stream()
         .mapToObj(merge.rows.frames()::wholeContribution)
         .filter(contribution -> contribution != null && mayContribute.test(contribution))
-        .sorted(Contribution.BUSIEST_FIRST)
         .forEach(given::add);
-    merge.rows.queueFirst(given);
+    share =
+        given.size()
+            / Math.max(
+                1.0,
+                merge.request.getSwitchesList().stream()
+                    .mapToInt(ids -> SwitchSets.read(ids).cardinality())
+                    .sum());
+    // The busiest first, since time may run out for decoding them.
+    merge.rows.queueFirst(
+        given.stream().filter(merge.rows::isPending).sorted(Contribution.BUSIEST_FIRST).toList());
     List<Contribution> second = merge.secondReports(given);
     if (!second.isEmpty()) {
       // The next merge gives these switches to another holder.
@@ -103,6 +126,12 @@ final class Scanner {
 
   private void declare(List<Contribution> chosen) {
     declared = true;
+    LOG.debug(
+        "Epoch {}, {} switches: joined {} decoded {}",
+        merge.request.getEpoch(),
+        chosen.size(),
+        joinedMs,
+        merge.sinceCloseMs());
     Senders senders = new Senders(merge.rows, chosen);
     List<Contributor> contributors = chosen.stream().map(Contributor::of).toList();
     ByteSink seals = new ByteSink();
@@ -171,6 +200,7 @@ final class Scanner {
   /** Sketches each shard of a group for its reducer. */
   void onScans(int group, Scans request) {
     requests.put(group, request);
+    precombiner.onScans(merge, request, share);
     for (int each = 0; each < request.getShards(); each++) {
       int shard = each;
       merge.runScans(
@@ -222,7 +252,13 @@ final class Scanner {
   }
 
   private DividedTask<List<ByteString>> count(Scan scan, int partition, ByteString candidates) {
-    return rowsOf(scan).count(scan, partition, Sketch.bitsOf(candidates));
+    Measurement measurement = requireNonNull(merge.queries.get(scan.getQuery())).measurement();
+    return rowsOf(scan)
+        .count(
+            scan,
+            partition,
+            Sketch.bitsOf(candidates),
+            precombiner.setsOf(merge.rows, measurement, partition));
   }
 
   /** Which of the scan's partitions the shard has; beyond the last if it has none. */

@@ -9,14 +9,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.highwater.aggregation.answer.AnswerBuilder;
+import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
+import org.highwater.aggregation.window.Panes;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -26,6 +32,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.MergeRequest;
+import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Scan;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -188,7 +195,15 @@ public final class SoloMerge {
     ErrorSummary declared =
         merge.scanOf(queries.getFirst(), all.only(basis.devices()::contains)).declared();
     Map<DeviceSet, List<AnswerBuilder.Question>> byContributors = new LinkedHashMap<>();
+    List<Outcome> outcomes = new ArrayList<>();
     for (PlannedQuery query : queries) {
+      if (query.query().hasWindow()) {
+        AnswerBuilder.Question ofPane =
+            Panes.ask(new AnswerBuilder.Wanted(query, 0, null), basis, declared);
+        outcomes.add(
+            scan(List.of(ofPane), merge.scanOf(query, all.only(basis.devices()::contains))));
+        continue;
+      }
       AnswerBuilder.Question question =
           merge
               .host
@@ -205,7 +220,6 @@ public final class SoloMerge {
           .computeIfAbsent(question.basis().devices(), unused -> new ArrayList<>())
           .add(question);
     }
-    List<Outcome> outcomes = new ArrayList<>();
     byContributors.forEach(
         (devices, questions) ->
             outcomes.add(
@@ -229,14 +243,28 @@ public final class SoloMerge {
     for (int i = 0; i < wanted.length; i++) {
       long cutoff = questions.get(i).cutoff();
       long count = IntStream.range(0, keys.size()).filter(key -> keys.sum(key) >= cutoff).count();
-      wanted[i] = (int) Math.min(ListingCutoff.MAX_KEYS, count);
+      wanted[i] =
+          (int)
+              Math.min(
+                  ListingCutoff.MAX_KEYS,
+                  questions.get(i).wanted().query().query().listedOf(count));
       reserved[i] = merge.assuredKeys(questions.get(i).wanted().query(), wanted[i]);
     }
-    synchronized (this) {
-      int[] allowed = KeyAllowance.share(wanted, reserved, spareKeys);
-      spareKeys += IntStream.of(reserved).sum() - IntStream.of(allowed).sum();
-      return allowed;
-    }
+    return takeKeys(wanted, reserved);
+  }
+
+  private synchronized int[] takeKeys(int[] wanted, int[] reserved) {
+    int[] allowed = KeyAllowance.share(wanted, reserved, spareKeys);
+    spareKeys += IntStream.of(reserved).sum() - IntStream.of(allowed).sum();
+    return allowed;
+  }
+
+  private Optional<Answer> answerOfWindow(AnswerBuilder.Question ofEpoch, ByteString totals) {
+    PlannedQuery query = ofEpoch.wanted().query();
+    return merge.answerOfWindow(
+        ofEpoch,
+        List.of(Part.newBuilder().setData(totals).build()),
+        wanted -> takeKeys(new int[] {wanted}, new int[] {merge.assuredKeys(query, wanted)})[0]);
   }
 
   private Outcome scan(List<AnswerBuilder.Question> questions, RowScan rows) {
@@ -244,8 +272,18 @@ public final class SoloMerge {
     ErrorSummary declared = questions.get(0).declared();
     KeyTable keys = merge.newTable(query);
     long words = rows.words();
+    long paneBytes = merge.paneBytes(questions.get(0).wanted().query());
+    Function<ByteString, Outcome> answer =
+        found -> {
+          if (paneBytes > 0) {
+            return new Outcome(
+                answerOfWindow(questions.get(0), found).stream().toList(), List.of());
+          }
+          keys.addSums(found.toByteArray());
+          return answersFrom(questions, keys);
+        };
     if (words == 0 || questions.stream().noneMatch(AnswerBuilder.Question::needsKeys)) {
-      return answersFrom(questions, keys);
+      return answer.apply(ByteString.EMPTY);
     }
     long cutoff =
         questions.stream()
@@ -259,13 +297,10 @@ public final class SoloMerge {
             .setLevel(declared.level())
             .setCutoff(cutoff)
             .setPartitions(1)
+            .setPaneBytes(paneBytes)
             .setBuckets(Sketch.sizeFor(declared.countedMass(rows.unsampledPairs()), cutoff, words))
             .build();
-    Function<ByteString, Outcome> answer =
-        totals -> {
-          keys.addSums(totals.toByteArray());
-          return answersFrom(questions, keys);
-        };
+
     Function<List<ByteString>, Outcome> reduce =
         counts ->
             Outcome.after(
@@ -280,17 +315,19 @@ public final class SoloMerge {
   /** Null unless it has been made, and has some contributor. */
   public @Nullable Answer answerTo(PlannedQuery query) {
     Answer answer = answers.get(query.number());
-    return answer == null || answer.contributors().isEmpty() ? null : answer;
+    return answer == null || answer.contributorsOfLastEpoch().isEmpty() ? null : answer;
   }
 
-  /** The answer over no switch at all, which needs no worker. */
-  public Answer emptyAnswerTo(PlannedQuery query) {
-    AnswerBuilder.Question question =
-        AnswerBuilder.ask(
-            new AnswerBuilder.Wanted(query, 0, null),
-            AnswerBuilder.Basis.of(List.of()),
-            new ErrorSummary());
-    return merge.answers.answer(question, merge.newTable(query.number()));
+  /** The answer with no report of this epoch, which needs no worker. */
+  public Optional<Answer> emptyAnswerTo(PlannedQuery query) {
+    AnswerBuilder.Wanted wanted = new AnswerBuilder.Wanted(query, 0, null);
+    AnswerBuilder.Basis nobody = AnswerBuilder.Basis.of(List.of());
+    return query.query().hasWindow()
+        ? answerOfWindow(Panes.ask(wanted, nobody, new ErrorSummary()), ByteString.EMPTY)
+        : Optional.of(
+            merge.answers.answer(
+                AnswerBuilder.ask(wanted, nobody, new ErrorSummary()),
+                merge.newTable(query.number())));
   }
 
   /** One of its answers for a proposal now, with the reason why it lacks switches. */
@@ -302,11 +339,15 @@ public final class SoloMerge {
             "the coordinators' merge had not ended %d ms after the close, so this has only the %d"
                 + " switches that %s could merge alone; revisions add the others that have reported",
             nowMs - Epochs.closeMs(answer.epoch()),
-            answer.contributors().size(),
+            answer.contributorsOfLastEpoch().size(),
             merge.host.name());
     String reason = answer.reason() == null ? why : answer.reason() + "; " + why;
     return AnswerBuilder.proposedAt(
-        nowMs, answer, answer.missing().isEmpty() ? answer.reason() : reason);
+        nowMs,
+        answer,
+        answer.missing().isEmpty() && !answer.gaps().containsKey(answer.epoch())
+            ? answer.reason()
+            : reason);
   }
 
   /** What its answers are made by. */

@@ -34,6 +34,7 @@ public final class AwaitedReports {
 
   private final AnswerLog log;
   private final Set<Long> settled = new HashSet<>();
+  private int outOfService;
 
   public AwaitedReports(AnswerLog log) {
     this.log = log;
@@ -46,6 +47,7 @@ public final class AwaitedReports {
       Catalog catalog, NavigableMap<Long, EpochReports> held, long currentEpoch, BitSet heard) {
     NavigableSet<Long> epochs = new TreeSet<>(held.headMap(currentEpoch, false).keySet());
     settled.clear();
+    outOfService = 0;
     if (epochs.isEmpty()) {
       return;
     }
@@ -71,6 +73,7 @@ public final class AwaitedReports {
     BitSet expected = catalog.enrolled().toBitSet();
     if (answered.size() >= ABSENT_EPOCHS) {
       expected.and(inService);
+      outOfService = catalog.enrolled().size() - expected.cardinality();
     }
     answered.forEach(
         (epoch, switches) -> {
@@ -98,6 +101,11 @@ public final class AwaitedReports {
       }
     }
     return switches;
+  }
+
+  /** How many enrolled switches were out of service when last seen. */
+  public int outOfService() {
+    return outOfService;
   }
 
   /** Whether the epoch lacked an answer when last seen, or lacked a switch that is in service. */

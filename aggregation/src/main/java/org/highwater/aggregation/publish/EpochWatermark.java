@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
@@ -84,10 +85,14 @@ public final class EpochWatermark {
     return Math.clamp(windowStart, epoch - revisableEpochs, epoch - REVISABLE_EPOCHS);
   }
 
-  /** Whether a query that is active in the epoch has no answer for it yet. */
+  /**
+   * Whether a query that is active in the epoch has no answer for it yet, and could have one. A
+   * window must wait for its earlier epochs.
+   */
   static boolean lacks(AnswerLog log, PlannedQuery query, long epoch) {
     return epoch >= log.firstUnpublishedEpoch(query.number())
-        && log.latest(query.number(), epoch) == null;
+        && log.latest(query.number(), epoch) == null
+        && !Windows.awaitsEarlierEpoch(log, query, epoch);
   }
 
   /**
@@ -218,6 +223,12 @@ public final class EpochWatermark {
       }
     }
     return switches;
+  }
+
+  /** False for a closed epoch that its switches may forget, as when no query wanted it. */
+  public boolean awaitsAnswerOrSwitch(long epoch) {
+    long offset = epoch - windowStart;
+    return offset < 0 || offset >= closed.length || closed[(int) offset].mayForget().isEmpty();
   }
 
   /** Reports of earlier epochs are of no more use. */

@@ -19,7 +19,7 @@ final class ExpectedSwitches {
    * After an outage, switches need this long to come back before their absence means anything. It
    * is about their longest pause between two dials.
    */
-  private static final int RECONNECT_MS = 2_000;
+  static final int RECONNECT_MS = 2_000;
 
   /** One fault can span two cutoffs, so it takes three in a row to call a switch always late. */
   private static final int MISSED_CUTOFFS = 3;

@@ -1,6 +1,8 @@
 package org.highwater.aggregation.publish;
 
 import java.util.BitSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.time.Epochs;
@@ -28,6 +30,11 @@ final class FirstMergeTiming {
 
   private long provisionalMs;
 
+  /**
+   * By the newest epoch that was then overdue, {@link PeerMesh#totalSteadyMs} when a wait began.
+   */
+  private final NavigableMap<Long, Long> backlogSinceMs = new TreeMap<>();
+
   FirstMergeTiming(
       TimeBudget budget, PeerMesh mesh, ReportLocations locations, ExpectedSwitches expected) {
     this.budget = budget;
@@ -45,11 +52,25 @@ final class FirstMergeTiming {
       return Trigger.COMPLETE;
     }
     if (sinceCloseMs(epoch) >= Epochs.DEADLINE_MS) {
-      return steadyMs >= BACKLOG_MS ? Trigger.OVERDUE : null;
+      return hasWaitedForBacklog(epoch, steadyMs) ? Trigger.OVERDUE : null;
     }
     int cutoffMs = cutoffMs(epoch, catalog, awaited);
 
     return Math.min(steadyMs, sinceCloseMs(epoch)) >= cutoffMs ? Trigger.CUTOFF : null;
+  }
+
+  /**
+   * A further stall interrupts the wait, and does not begin it anew: stalls may never end. The
+   * switches then need only the time to come back.
+   */
+  private boolean hasWaitedForBacklog(long epoch, long steadyMs) {
+    long newestOverdue = Math.max(epoch, Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS) - 1);
+    if (backlogSinceMs.size() > EpochWatermark.MAX_EPOCHS) {
+      backlogSinceMs.pollFirstEntry();
+    }
+    backlogSinceMs.putIfAbsent(newestOverdue, mesh.totalSteadyMs());
+    long waitedMs = mesh.totalSteadyMs() - backlogSinceMs.ceilingEntry(epoch).getValue();
+    return steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
   }
 
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
@@ -83,7 +104,8 @@ final class FirstMergeTiming {
 
   /**
    * True once when the seals have stopped coming, and, unless the epoch is large, once when only a
-   * failover can delay them.
+   * failover can delay them. On paced links that is just before the cutoff, and two merges at once
+   * would make each other late.
    */
   boolean takeProvisionalTurn(long epoch, BitSet available) {
     long nowMs = mesh.time().nowMs();
@@ -99,7 +121,7 @@ final class FirstMergeTiming {
     long turnMs = closeMs + budget.busyDeliveryMs();
     if (nowMs < turnMs && nowMs - wholeSinceMs >= TimeBudget.PAUSE_TOLERANCE_MS) {
       turnMs = closeMs + budget.earliestCutoffMs();
-    } else if (isLarge(epoch)) {
+    } else if (isLarge(epoch) || mesh.areLinksPaced()) {
       return false;
     }
     boolean due = nowMs >= turnMs && (provisionalMs < turnMs || provisionalMs > nowMs);

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
@@ -194,7 +195,10 @@ public final class LastResort {
       boolean ready = answer != null || overdueMs >= emptyAfterMs;
       if (ready && proposed.add(query.number())) {
         (answer == null ? empty : partial).increment();
-        answers.add(from.explained(answer == null ? from.emptyAnswerTo(query) : answer));
+        Optional.ofNullable(answer)
+            .or(() -> from.emptyAnswerTo(query))
+            .map(from::explained)
+            .ifPresent(answers::add);
       }
     }
     if (answers.isEmpty()) {

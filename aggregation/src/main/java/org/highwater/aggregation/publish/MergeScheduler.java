@@ -5,8 +5,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -103,6 +107,9 @@ public final class MergeScheduler {
   private final Timer durations;
   private final NavigableMap<Long, EpochState> epochs = new TreeMap<>();
 
+  /** The oldest epoch that a window lacked, when last seen. */
+  private long epochOfWindows;
+
   /**
    * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
    *     ms
@@ -160,6 +167,7 @@ public final class MergeScheduler {
       return;
     }
     consider(lastClosed, catalog, now);
+    catchUpWindows(lastClosed, catalog, now);
     if (isQuiet()) {
       // The revisions of recent epochs can still be on time, so they go ahead of a backlog.
       long recent = lastClosed + 1 - EpochWatermark.REVISABLE_EPOCHS;
@@ -184,6 +192,45 @@ public final class MergeScheduler {
         consider(epoch, catalog, now);
       }
     }
+  }
+
+  /**
+   * The newest answer of a window waits for all its earlier ones. So their backlog has that
+   * answer's deadline: it goes first, through a close too, and then waits for no resent report.
+   */
+  private void catchUpWindows(long lastClosed, Catalog catalog, long now) {
+    long epoch = host.windows().firstUnansweredEpoch(catalog.plan());
+    if (epoch > lastClosed) {
+      return;
+    }
+    EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
+    if (epoch != epochOfWindows) {
+      epochOfWindows = epoch;
+      state.restUntilMs = Long.MIN_VALUE;
+    }
+    if (epoch == lastClosed) {
+      return;
+    }
+    if (isQuiet()) {
+      consider(epoch, catalog, now);
+    }
+    boolean isPressing = !isQuiet() || sinceCloseMs(lastClosed) < mesh.sinceOutageMs();
+    if (isPressing && mayMerge(epoch, state, now)) {
+      BitSet available = available(epoch, mesh.view().members(), catalog);
+      List<PlannedQuery> windows =
+          unanswered(epoch, catalog).stream().filter(each -> each.query().hasWindow()).toList();
+      if (!windows.isEmpty()
+          && (timing.trigger(epoch, catalog, available) != null
+              || mesh.sinceOutageMs() >= ExpectedSwitches.RECONNECT_MS)) {
+        start(epoch, state, Trigger.OVERDUE, windows, available, now);
+      }
+    }
+  }
+
+  private boolean mayMerge(long epoch, EpochState state, long now) {
+    return !isMerging(state)
+        && now >= state.restUntilMs
+        && !merges.isMerging(epoch, mesh.view().members());
   }
 
   /**
@@ -212,9 +259,16 @@ public final class MergeScheduler {
     return merging < (isShort() ? 1 : MAX_MERGES);
   }
 
-  /** Slow merges alone are no reason to ration revisions, which have a deadline too. */
+  /**
+   * Slow merges alone are no reason to ration revisions, which have a deadline too. But one merge
+   * of a large epoch occupies all processors, so another beside it would only delay both.
+   */
   private boolean isShort() {
-    return mesh.view().congested() || mesh.isOverloaded() || mesh.isBehindSwitches();
+    return mesh.view().congested()
+        || mesh.isOverloaded()
+        || mesh.isBehindSwitches()
+        || epochs.entrySet().stream()
+            .anyMatch(each -> isMerging(each.getValue()) && timing.isLarge(each.getKey()));
   }
 
   private boolean isMerging(EpochState state) {
@@ -232,21 +286,23 @@ public final class MergeScheduler {
   private void consider(long epoch, Catalog catalog, long now) {
     EpochState state = epochs.computeIfAbsent(epoch, unused -> new EpochState());
     List<String> view = mesh.view().members();
-    if (isMerging(state) || now < state.restUntilMs || merges.isMerging(epoch, view)) {
+    if (!mayMerge(epoch, state, now)) {
       return;
     }
     BitSet available = available(epoch, view, catalog);
-    List<PlannedQuery> active = catalog.plan().activeIn(epoch);
-    List<PlannedQuery> unanswered =
-        active.stream().filter(query -> EpochWatermark.lacks(host.log(), query, epoch)).toList();
-    if (!unanswered.isEmpty()) {
-      considerFirstAnswers(epoch, state, catalog, unanswered, available, now);
+    if (available.isEmpty() && !watermark.awaitsAnswerOrSwitch(epoch)) {
+      // Most epochs of the window are complete and dropped, and need no look at each query.
+      state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
+      return;
+    }
+    if (lacksAnswers(epoch, catalog)) {
+      considerFirstAnswers(epoch, state, catalog, available, now);
       return;
     }
     List<PlannedQuery> revisable =
         available.equals(state.switchesThatImprovedNothing)
             ? List.of()
-            : revisable(epoch, active, available);
+            : revisable(epoch, catalog, available);
     state.revisableSinceMs =
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
     if (!revisable.isEmpty()
@@ -261,13 +317,14 @@ public final class MergeScheduler {
     }
   }
 
+  private boolean lacksAnswers(long epoch, Catalog catalog) {
+    return catalog.plan().queries().stream()
+        .anyMatch(
+            query -> query.isActiveIn(epoch) && EpochWatermark.lacks(host.log(), query, epoch));
+  }
+
   private void considerFirstAnswers(
-      long epoch,
-      EpochState state,
-      Catalog catalog,
-      List<PlannedQuery> unanswered,
-      BitSet available,
-      long now) {
+      long epoch, EpochState state, Catalog catalog, BitSet available, long now) {
 
     Attempt ahead =
         state.attempts.stream()
@@ -283,10 +340,16 @@ public final class MergeScheduler {
       if (timing.isLarge(epoch)) {
         endProvisional(state);
       }
-      start(epoch, state, trigger, unanswered, available, now);
+      start(epoch, state, trigger, unanswered(epoch, catalog), available, now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
-      start(epoch, state, Trigger.PROVISIONAL, unanswered, available, now);
+      start(epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, now);
     }
+  }
+
+  private List<PlannedQuery> unanswered(long epoch, Catalog catalog) {
+    return catalog.plan().activeIn(epoch).stream()
+        .filter(query -> EpochWatermark.lacks(host.log(), query, epoch))
+        .toList();
   }
 
   /** An epoch whose answers have every switch is no longer held, so both sources are needed. */
@@ -318,16 +381,19 @@ public final class MergeScheduler {
     BitSet available = available(epoch, view, catalog);
     EpochState state = epochs.get(epoch);
     return (state == null || !available.equals(state.switchesThatImprovedNothing))
-        && !revisable(epoch, catalog.plan().activeIn(epoch), available).isEmpty();
+        && !revisable(epoch, catalog, available).isEmpty();
   }
 
-  private List<PlannedQuery> revisable(long epoch, List<PlannedQuery> active, BitSet available) {
+  private List<PlannedQuery> revisable(long epoch, Catalog catalog, BitSet available) {
     DeviceSet switches = DeviceSet.copyOf(available);
-    return active.stream()
+    // Thousands of answers share a few sets.
+    IdentityHashMap<DeviceSet, Boolean> improved = new IdentityHashMap<>();
+    return catalog.plan().activeIn(epoch).stream()
         .filter(
             query -> {
               AnswerLog.Published latest = host.log().latest(query.number(), epoch);
-              return latest != null && switches.isStrictSupersetOf(latest.contributors());
+              return latest != null
+                  && improved.computeIfAbsent(latest.contributors(), switches::isStrictSupersetOf);
             })
         .toList();
   }
@@ -344,7 +410,8 @@ public final class MergeScheduler {
     attempt.startedMs = now;
     attempt.isRevision = trigger == Trigger.REVISION;
     attempt.isProvisional = trigger == Trigger.PROVISIONAL;
-    attempt.participants = mesh.view().members();
+    Map<String, BitSet> shares = shares(epoch, switches);
+    attempt.participants = List.copyOf(shares.keySet());
     attempt.switches = switches;
     attempt.groupsLeft = MergeDispatcher.GROUPS;
     List<Attempt> earlier = state.attempts.stream().filter(each -> !each.isProvisional).toList();
@@ -365,9 +432,10 @@ public final class MergeScheduler {
             .setRevision(attempt.isRevision)
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     queries.forEach(query -> request.addQueries(query.number()));
-    locations
-        .assign(epoch, attempt.participants, switches)
-        .forEach(share -> request.addSwitches(SwitchSets.write(share)));
+    shares.values().forEach(share -> request.addSwitches(SwitchSets.write(share)));
+    if (timing.isLarge(epoch)) {
+      shares.values().forEach(share -> request.addWeights(share.cardinality()));
+    }
     count(trigger);
     LOG.debug(
         "Merging epoch {} ({}) {} ms after its close: {} switches on {}",
@@ -377,6 +445,22 @@ public final class MergeScheduler {
         switches.cardinality(),
         attempt.participants);
     tellAllOrAbandon(attempt, MergeMessage.newBuilder().setRequest(request));
+  }
+
+  /**
+   * Each participant's switches. An aggregator that has just returned is several times as slow as
+   * the others, and gets its switches back gradually. So in a large epoch one that has none takes
+   * no part, and the others reduce in proportion to theirs.
+   */
+  private Map<String, BitSet> shares(long epoch, BitSet switches) {
+    List<String> view = mesh.view().members();
+    Iterator<BitSet> assigned = locations.assign(epoch, view, switches).iterator();
+    Map<String, BitSet> shares = new LinkedHashMap<>();
+    view.forEach(member -> shares.put(member, assigned.next()));
+    if (timing.isLarge(epoch) && !switches.isEmpty()) {
+      shares.values().removeIf(BitSet::isEmpty);
+    }
+    return shares;
   }
 
   private void count(Trigger trigger) {

@@ -1,27 +1,36 @@
 package org.highwater.aggregation.report;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Fleet.Device;
+import org.highwater.core.catalog.Fleet.Peer;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +48,7 @@ final class FleetRegistry implements Fleet {
   private final PeerMesh mesh;
   private final Tuner tuner;
   private final PlanDelivery delivery;
+  private final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
@@ -56,6 +66,15 @@ final class FleetRegistry implements Fleet {
     this.tuner = tuner;
     this.clock = clock;
     this.mesh = mesh;
+  }
+
+  @Override
+  public void onEarlyNotice(Consumer<EarlyNotice> listener) {
+    noticeListeners.add(listener);
+  }
+
+  void announce(EarlyNotice notice) {
+    noticeListeners.forEach(listener -> listener.accept(notice));
   }
 
   void hear(String coordinator, PeerHeartbeat heartbeat) {
@@ -148,14 +167,14 @@ final class FleetRegistry implements Fleet {
     boolean justStarted = clock.monotonicMs() - startedMs < FIRST_STATS_MS;
     BitSet connected = new BitSet();
     homes.keySet().forEach(name -> connected.or(switchesAt(name)));
+    BitSet expected = catalog.enrolled().toBitSet();
+    if (!justStarted) {
+      expected.and(connected);
+    }
     int waitMs =
-        catalog.enrolled().stream()
-            .map(
-                id ->
-                    recentStats.longestWaitMs(
-                        id, justStarted || connected.get(id) ? Epochs.LATE_EXPORT_MS : 0))
-            .max()
-            .orElse(0);
+        Math.max(
+            recentStats.longestWaitMs(),
+            recentStats.hasHeardAll(expected) ? 0 : Epochs.LATE_EXPORT_MS);
     revisableEpochs = Epochs.revisableEpochs(waitMs);
     return revisableEpochs;
   }
@@ -192,7 +211,7 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public List<Device> devices() {
-    Map<Integer, String> homeOf = new HashMap<>();
+    Int2ObjectMap<String> homeOf = new Int2ObjectOpenHashMap<>(enrolled.size());
     homes.keySet().forEach(name -> switchesAt(name).stream().forEach(id -> homeOf.put(id, name)));
     return enrolled.stream().mapToObj(id -> device(id, homeOf.get(id))).toList();
   }
@@ -216,6 +235,20 @@ final class FleetRegistry implements Fleet {
         heard.last().getEventsMap(),
         heard.last().getProblem(),
         heard.last().getSourceDelayMs());
+  }
+
+  @Override
+  public Optional<NodeVersion> versionOfSwitch(int id) {
+    return versionOf(recentStats.of(id).newest().getSoftware());
+  }
+
+  @Override
+  public Optional<NodeVersion> versionOfCoordinator(String name) {
+    return versionOf(mesh.softwareOf(name));
+  }
+
+  private static Optional<NodeVersion> versionOf(Software software) {
+    return NodeVersion.told(software.getVersion(), software.getWireVersion());
   }
 
   @Override

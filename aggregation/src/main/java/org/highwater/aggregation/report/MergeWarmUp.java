@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.answer.Answer;
@@ -41,8 +42,21 @@ public final class MergeWarmUp {
   public static final String BUDGET_PROPERTY = "highwater.mergeWarmUp.ms";
 
   private static final long DEFAULT_BUDGET_MS = 1_500;
+  private static final int FURTHER_BUDGETS = 5;
+
+  /** A smaller fleet's first merge is quick enough without more. */
+  private static final int LARGE_FLEET = 1_000;
+
+  /** Idle switches' reports take less than this. */
+  private static final int IDLE_BYTES = 16 << 20;
+
   private static final long EPOCH = 1_000;
-  private static final int SWITCHES = 48;
+  private static final int BUSY_SWITCHES = 48;
+
+  /**
+   * Any further switches have little but summaries, of which a large fleet's epoch has millions.
+   */
+  private static final int LIGHT_KINDS = 61;
 
   /**
    * Of switches. The last is in a storm, and takes part in every second epoch. A branch that the
@@ -58,6 +72,7 @@ public final class MergeWarmUp {
           "'key': ['dst_ip/24'], 'measure': 'bytes', 'threshold': {'share': 0.01}",
           "'key': ['src_ip', 'dst_ip'], 'measure': 'packets', 'threshold': {'absolute': 9000}",
           "'key': ['dst_port'], 'measure': 'bytes', 'threshold': {'share': 0.1, 'of': 'matched'}",
+          "'key': ['src_ip', 'dst_ip', 'proto'], 'measure': 'bytes', 'threshold': {'share': 0.02}",
           "'key': ['src_ip'], 'measure': {'distinct': ['dst_ip']}, 'threshold': {'absolute': 900}",
           "'key': ['dst_ip', 'dst_port'], 'measure': {'distinct': ['src_ip']},"
               + " 'threshold': {'absolute': 300}");
@@ -72,39 +87,93 @@ public final class MergeWarmUp {
       String json = "{'name': 'q', 'epsilon': 0.3, " + QUERIES.get(id % QUERIES.size()) + "}";
       Query query = QueryJson.parse(json.replace('\'', '"').getBytes(UTF_8));
       Measurement measurement =
-          new Measurement(id, query.filter(), query.key(), query.measure(), false, id % 2 == 0);
+          new Measurement(
+              id,
+              query.filter(),
+              query.key(),
+              query.measure(),
+              false,
+              id / QUERIES.size() % 2 == 0);
       queries.add(new PlannedQuery(id, query, measurement, new Envelope(1e9, 1e8), 0, EPOCH, 1, 1));
     }
-    plan = new Plan(1, 1, 0, 1, SWITCHES, queries);
+    plan = new Plan(1, 1, 0, 1, BUSY_SWITCHES, queries);
     distinct = queries.stream().filter(each -> each.query().measure().isDistinct()).toList();
   }
 
   /** Returns the last epoch's answers; none if it has no time to spend. */
   static List<Answer> run(ChunkPool pool, Executor workers, int threads, Clock clock) {
-    long endMs = clock.monotonicMs() + Long.getLong(BUDGET_PROPERTY, DEFAULT_BUDGET_MS);
+    long endMs = clock.monotonicMs() + budgetMs();
+    return runWhile(() -> clock.monotonicMs() < endMs, BUSY_SWITCHES, pool, workers, threads);
+  }
+
+  /**
+   * Goes on with it on a thread of its own, until reports come, if the fleet is large. The compiler
+   * needs several times as long as a start may be delayed, and a large fleet takes that long to
+   * connect.
+   *
+   * @param reports the pool of the real ones
+   */
+  static void continueFor(Catalog catalog, ChunkPool reports, Clock clock) {
+    if (catalog.enrolled().size() < LARGE_FLEET) {
+      return;
+    }
+    long endMs = clock.monotonicMs() + FURTHER_BUDGETS * budgetMs();
+    BooleanSupplier isIdle = () -> clock.monotonicMs() < endMs && reports.usedBytes() < IDLE_BYTES;
+    Thread.ofPlatform()
+        .name("warm-up")
+        .daemon()
+        .priority(Thread.MIN_PRIORITY)
+        .start(
+            () ->
+                runWhile(
+                    isIdle,
+                    LARGE_FLEET,
+                    ChunkPool.offHeap(reports.limitBytes() / 2),
+                    Runnable::run,
+                    1));
+  }
+
+  private static long budgetMs() {
+    return Long.getLong(BUDGET_PROPERTY, DEFAULT_BUDGET_MS);
+  }
+
+  private static List<Answer> runWhile(
+      BooleanSupplier hasTime, int switches, ChunkPool pool, Executor workers, int threads) {
     MergeWarmUp synthetic = new MergeWarmUp();
     Catalog catalog =
-        new Catalog(synthetic.plan, DeviceSet.parse("0-" + (SWITCHES - 1)), List.of(), Set.of());
+        new Catalog(synthetic.plan, DeviceSet.parse("0-" + (switches - 1)), List.of(), Set.of());
     // A few switches' frames stand for all, since making them is not what needs to be warm.
     List<List<byte[]>> frames = new ArrayList<>();
+    List<List<byte[]>> light = new ArrayList<>();
     List<Answer> answers = List.of();
-    for (int round = 0; clock.monotonicMs() < endMs; round++) {
+    for (int round = 0; hasTime.getAsBoolean(); round++) {
       if (frames.size() < KINDS) {
-        frames.add(synthetic.frames(frames.size() == KINDS - 1 ? STORM_LEVEL : 0));
+        frames.add(synthetic.frames(frames.size() == KINDS - 1 ? STORM_LEVEL : 0, 400));
+      }
+      while (switches > BUSY_SWITCHES && light.size() < LIGHT_KINDS) {
+        light.add(synthetic.frames(0, 1 + light.size() % 4));
       }
       try (LocalMerge merge =
           new LocalMerge(EPOCH, catalog, 2, frames.size(), pool, workers, threads)) {
-        for (int id = 0; id < SWITCHES; id++) {
+        for (int id = BUSY_SWITCHES; id < switches; id++) {
+          int device = id;
+          light.get(id % LIGHT_KINDS).forEach(frame -> merge.add(device, frame));
+        }
+        for (int id = 0; id < BUSY_SWITCHES; id++) {
           int device = id;
           frames
               .get(id % (round % 2 == 0 ? Math.min(frames.size(), KINDS - 1) : frames.size()))
               .forEach(frame -> merge.add(device, frame));
-          if (id == SWITCHES * 7 / 8) {
+          if (id == BUSY_SWITCHES * 7 / 8) {
+            merge.sortAhead();
+            // From this merge it learns which coupons to combine ahead of the next.
+            merge.merge();
+            merge.forgetAnswers();
             merge.sortAhead();
           }
         }
         if (round % 3 == 0) {
-          merge.merge(DeviceSet.parse("0-" + (round % 2 == 0 ? SWITCHES - 2 : KINDS - 2)));
+          merge.merge(DeviceSet.parse("0-" + (round % 2 == 0 ? switches - 2 : KINDS - 2)));
         }
         answers = merge.merge();
         answers.forEach(AnswerJson::write);
@@ -113,12 +182,16 @@ public final class MergeWarmUp {
     return answers;
   }
 
-  /** One switch's frames. Keys follow Zipf's law, and a tenth of them are IPv6. */
-  private List<byte[]> frames(int lastLevel) {
+  /**
+   * One switch's frames. Keys follow Zipf's law, and a tenth of them are IPv6.
+   *
+   * @param reports about the most that a measurement gets
+   */
+  private List<byte[]> frames(int lastLevel, int reports) {
     List<byte[]> frames = new ArrayList<>();
     FrameBuilder builder = new FrameBuilder((epoch, frame, last) -> frames.add(frame));
     builder.open(EPOCH);
-    int[] pairs = addPairs(builder);
+    int[] pairs = addPairs(builder, reports);
     long total = 0;
     for (PlannedQuery query : plan.queries()) {
       int slot = distinct.indexOf(query);
@@ -127,7 +200,8 @@ public final class MergeWarmUp {
         // An early block has no summary.
         builder.add(query.number(), block, 1, null);
       }
-      long mass = slot < 0 ? addSums(block, new KeyLayout(query.query().key())) : pairs[slot];
+      long mass =
+          slot < 0 ? addSums(block, new KeyLayout(query.query().key()), reports) : pairs[slot];
       Summary summary =
           slot < 0
               ? summaryOfSum(mass)
@@ -152,9 +226,10 @@ public final class MergeWarmUp {
         0);
   }
 
-  private long addSums(BlockBuilder block, KeyLayout layout) {
+  private long addSums(BlockBuilder block, KeyLayout layout, int reports) {
     long mass = 0;
-    for (int i = 0; i < 100; i++) {
+    // Closing blocks are mostly short, and some are empty.
+    for (int i = (int) Math.pow(reports, random.nextDouble()) - 1; i > 0; i--) {
       long rank = rank();
       long count = 1 + (long) random.nextInt(3) * random.nextInt(i % 16 == 0 ? 1 << 30 : 200);
       long header = Header.of(false, 0, (int) rank & 0xffff, 17, 0);
@@ -169,7 +244,7 @@ public final class MergeWarmUp {
   }
 
   /** Returns how many pairs each distinct count got. */
-  private int[] addPairs(FrameBuilder builder) {
+  private int[] addPairs(FrameBuilder builder, int reports) {
     PairPacker.Slots slots =
         new PairPacker.Slots() {
           @Override
@@ -198,7 +273,7 @@ public final class MergeWarmUp {
     for (int slot = 0; slot < distinct.size(); slot++) {
       KeyLayout layout = new KeyLayout(distinct.get(slot).query().key());
       // The first count is large enough to be partitioned.
-      for (int i = 0; i < (slot == 0 ? 4_000 : 400); i++) {
+      for (int i = 0; i < (slot == 0 ? 10 : 1) * reports; i++) {
         long rank = rank();
         long high = rank % 10 == 0 ? rank << 32 : 0;
         record.size = 0;

@@ -1,8 +1,8 @@
 package org.highwater.aggregation.report;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.file.StandardOpenOption.CREATE_NEW;
-import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -10,8 +10,6 @@ import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -27,14 +25,13 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.wire.disk.DurableFiles;
-import org.highwater.wire.tls.WireVersion;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder with one file for each save, named {@code EPOCH.NUMBER}. A record is its length, its
- * CRC-32C and its bytes, and a file is read up to its first damaged one. Nothing depends on these
- * files but revisions, so an error is counted and stops nothing.
+ * A folder with one file for each epoch and sync, named {@code EPOCH.NUMBER}. A record is its
+ * length, its CRC-32C and its bytes, and a file is read up to its first damaged one. Nothing
+ * depends on these files but revisions, so an error is counted and stops nothing.
  */
 final class ReportFiles implements ReportDisk {
   private static final Logger LOG = LoggerFactory.getLogger(ReportFiles.class);
@@ -51,9 +48,10 @@ final class ReportFiles implements ReportDisk {
   private final Counter failures;
   private Map<Long, List<byte[]>> saved = new TreeMap<>();
 
-  /** These three belong to the writer. */
+  /** These four belong to the writer. */
   private final Map<Long, Map<Path, Long>> fileBytes = new HashMap<>();
 
+  private final Map<Long, Path> unsynced = new HashMap<>();
   private long totalBytes;
   private long lastNumber;
 
@@ -116,10 +114,10 @@ final class ReportFiles implements ReportDisk {
     }
   }
 
-  /** It covers the wire's version, so that no frame of another format is read after an upgrade. */
+  /** It covers a name, so that no frame of a wire before {@code highwater/7} is read. */
   private static int checksumOf(byte[] record) {
     CRC32C crc = new CRC32C();
-    crc.update(WireVersion.NAME.getBytes(US_ASCII));
+    crc.update("highwater/7".getBytes(US_ASCII));
     crc.update(record);
     return (int) crc.getValue();
   }
@@ -143,6 +141,8 @@ final class ReportFiles implements ReportDisk {
           try {
             write(epoch, records);
           } catch (IOException e) {
+            // No record could be read behind a torn one.
+            unsynced.remove(epoch);
             failures.increment();
             LOG.debug("Could not save reports of epoch {}: {}", epoch, e.toString());
           } finally {
@@ -154,11 +154,11 @@ final class ReportFiles implements ReportDisk {
   private void write(long epoch, Iterable<byte[]> records) throws IOException {
     DurableFiles.createDirectories(folder);
     long mostBytes = Math.min(limitBytes, folder.toFile().getUsableSpace() / FREE_SPACE_DIVISOR);
-    Path file = folder.resolve(epoch + "." + ++lastNumber);
+    Path file = unsynced.computeIfAbsent(epoch, _ -> folder.resolve(epoch + "." + ++lastNumber));
     note(epoch, file, 0);
-    try (FileChannel channel = FileChannel.open(file, CREATE_NEW, WRITE);
-        DataOutputStream out =
-            new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(channel)))) {
+    try (DataOutputStream out =
+        new DataOutputStream(
+            new BufferedOutputStream(Files.newOutputStream(file, CREATE, APPEND)))) {
       for (byte[] record : records) {
         if (totalBytes + HEAD_BYTES + record.length > mostBytes) {
           throw new IOException("they would take over " + mostBytes + " bytes");
@@ -168,10 +168,26 @@ final class ReportFiles implements ReportDisk {
         out.writeInt(checksumOf(record));
         out.write(record);
       }
-      out.flush();
-      channel.force(true);
     }
-    DurableFiles.sync(folder);
+  }
+
+  @Override
+  public void sync(Runnable onDone) {
+    writer.execute(
+        () -> {
+          try {
+            for (Path file : unsynced.values()) {
+              DurableFiles.sync(file);
+            }
+            DurableFiles.sync(folder);
+          } catch (IOException e) {
+            failures.increment();
+            LOG.debug("Could not sync the saved reports: {}", e.toString());
+          } finally {
+            unsynced.clear();
+            owner.execute(onDone);
+          }
+        });
   }
 
   @Override
@@ -180,6 +196,7 @@ final class ReportFiles implements ReportDisk {
         () -> {
           fileBytes.getOrDefault(epoch, Map.of()).forEach(this::delete);
           fileBytes.remove(epoch);
+          unsynced.remove(epoch);
         });
   }
 

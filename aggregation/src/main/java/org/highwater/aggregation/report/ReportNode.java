@@ -1,11 +1,13 @@
 package org.highwater.aggregation.report;
 
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import org.highwater.aggregation.cluster.PeerMesh;
+import org.highwater.aggregation.early.EarlyDetector;
 import org.highwater.aggregation.ingest.Ingest;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.aggregation.publish.AwaitedReports;
@@ -15,11 +17,13 @@ import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportDisk;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.store.SavedReports;
 import org.highwater.aggregation.time.ClusterTime;
 import org.highwater.aggregation.tune.Tuner;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
@@ -32,6 +36,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
+import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
 
 /**
@@ -73,6 +78,7 @@ public final class ReportNode {
   private final Clock clock;
   private final Executor owner;
   private final int pacedCutoffMs;
+  private final int copyAllMs;
   private final Tuner tuner = new Tuner();
   private final TrafficStatsQueue newStats = new TrafficStatsQueue();
   private final Workers workers;
@@ -85,10 +91,12 @@ public final class ReportNode {
   private final AwaitedReports awaited;
   private final ReportLocations locations;
   private final Ingest ingest;
+  private final EarlyDetector early;
   private final Decoder decoder;
   private final MergeDispatcher merges;
   private final MergeScheduler scheduler;
   private final LastResort lastResort;
+  private final Windows windows;
   private Catalog catalog = Catalog.EMPTY;
   private String lastLeader = "";
   private long heartbeatMs;
@@ -103,6 +111,7 @@ public final class ReportNode {
     clock = on.clock();
     owner = on.owner();
     pacedCutoffMs = on.budget().pacedCutoffMs();
+    copyAllMs = on.budget().copyAllMs();
     workers = new Workers(on.workers(), on.workerThreads(), owner);
     store = new ReportStore(on.pool(), this::currentEpoch, metrics);
     saved = new SavedReports(store, on.disk(), this::isDiskFree, this::isDueForDisk);
@@ -117,6 +126,8 @@ public final class ReportNode {
     ingest =
         new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
+    early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
+    ingest.onEarlyReport(early::hearSwitch);
     decoder = new Decoder(store, on.pool(), workers, time::nowMs, metrics);
     MergeDispatcher.Host host =
         new MergeDispatcher.Host(
@@ -130,6 +141,11 @@ public final class ReportNode {
             time::nowMs,
             new MergeDispatcher.Meters(metrics));
     merges = new MergeDispatcher(host);
+    windows = host.windows();
+    Gauge.builder("highwater.windows.memory", windows::memoryBytes)
+        .description("What the panes of sliding windows are charged here")
+        .baseUnit("bytes")
+        .register(metrics);
     scheduler =
         new MergeScheduler(
             host,
@@ -158,6 +174,11 @@ public final class ReportNode {
     return mesh;
   }
 
+  /** Tells what this coordinator runs. Call it before the first tick. */
+  void describeAs(Software own) {
+    mesh.describeAs(own);
+  }
+
   public Fleet fleet() {
     return fleet;
   }
@@ -169,6 +190,7 @@ public final class ReportNode {
 
   /** Call every {@link #TICK_MS}. A node that has not caught up only stores frames. */
   public void tick() {
+    ingest.acknowledge();
     // Unless somebody is waiting for it, all of this is done only as often as the mesh needs.
     if (!mesh.isDue() && !watermark.isClosing(time.nowMs()) && !ingest.isDeliveringPlan()) {
       return;
@@ -176,7 +198,7 @@ public final class ReportNode {
     long now = clock.monotonicMs();
     // In this order, so that a node that has caught up greets others with its cluster.
     boolean caughtUp = log.caughtUp();
-    mesh.belongTo(log.cluster(), log.predecessors());
+    mesh.belongTo(log.cluster(), log.predecessors(), log.wireVersion());
     if (caughtUp && !log.catalog().members().isEmpty()) {
       // In this order, so that the catalog is no older than the proof that it is current.
       boolean inTouch = log.inTouch();
@@ -189,6 +211,7 @@ public final class ReportNode {
         time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true));
       }
       mesh.disks().setOwn(log.diskRoom());
+      safeguardRevisions();
       List<String> viewBefore = mesh.view().members();
       mesh.tick(
           watermark.firstOpenEpoch(),
@@ -208,10 +231,14 @@ public final class ReportNode {
       if (viewChanged && !mesh.view().members().containsAll(viewBefore)) {
         takeOverLostSwitches();
       }
+      early.tick(!mesh.isBehindSwitches() && !mesh.link().isPaced());
       sendHeartbeatIfDue(now, viewChanged);
       ingest.delivery().tick(now, inTouch && mesh.hasMajority(), mesh.sinceOutageMs());
       decoder.tick(catalog.plan(), awaited::awaitsReports);
       merges.tick();
+      if (!watermark.isClosing(time.nowMs())) {
+        windows.tick(catalog.plan(), workers, now);
+      }
       if (now >= closesFromMs && log.takesAnswers()) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
@@ -225,6 +252,37 @@ public final class ReportNode {
               && merges.isMerging(currentEpoch() - 1, mesh.view().members()),
           pacedCutoffMs);
     }
+  }
+
+  /**
+   * An epoch that outlives its first answers lacks a switch, and its revision must not depend on
+   * the others staying alive. Once that lasts, the next epochs will most likely lack the switch
+   * too.
+   */
+  private void safeguardRevisions() {
+    int inService = catalog.enrolled().size() - awaited.outOfService();
+    boolean lasts = false;
+    for (EpochReports held : store.epochs().values()) {
+      long sinceCloseMs = time.nowMs() - Epochs.closeMs(held.epoch());
+      if (!watermark.awaitsAnswerOrSwitch(held.epoch())) {
+        continue;
+      }
+      lasts |= sinceCloseMs >= Epochs.DEADLINE_MS;
+      if (!held.toCopy().copiesAll()
+          && (lasts
+              || (sinceCloseMs >= copyAllMs && held.toCopy().isQuickToCopy())
+              || (sinceCloseMs >= 0 && willLackASwitch(held.epoch())))) {
+        held.toCopy().copyAll();
+      }
+      if (sinceCloseMs >= 0 && merges.isMergingFewerThan(inService, held.epoch())) {
+        saved.saveAhead(held);
+      }
+    }
+  }
+
+  private boolean willLackASwitch(long epoch) {
+    return epoch < watermark.firstOpenEpoch()
+        || merges.isMergingFewerThan(catalog.enrolled().size(), epoch);
   }
 
   /** Their spare copies are decoded while the switches are still finding their new homes. */
@@ -267,6 +325,7 @@ public final class ReportNode {
       mesh.setCatalog(catalog);
       ingest.setCatalog(catalog);
       tuner.setPlan(catalog.plan());
+      early.setPlan(catalog.plan());
       // A client may be waiting for the switches to hear of it.
       ingestMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
       if (first) {
@@ -300,6 +359,7 @@ public final class ReportNode {
     if (due) {
       heartbeatMs = now;
       heartbeats++;
+      heartbeat.addAllEarly(early.takeForPeers(!mesh.areLinksPaced()));
     }
     if (due && heartbeats % GOSSIP_EVERY == 0) {
       addGossip(heartbeat);
@@ -384,6 +444,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       watermark.hear(peer, heartbeat.getFirstNeededEpoch(), currentEpoch());
       fleet.hear(peer, heartbeat);
+      heartbeat.getEarlyList().forEach(early::hearPeer);
 
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);
       heartbeat.getLateProgressList().forEach(sums -> tuner.hearPeer(peer, sums));

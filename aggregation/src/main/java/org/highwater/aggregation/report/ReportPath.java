@@ -16,15 +16,18 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.build.Build;
 import org.highwater.wire.link.CertificateExpiry;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.DroppedConnections;
 import org.highwater.wire.link.KernelSockets;
+import org.highwater.wire.link.PeerCertificates;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
 import org.highwater.wire.tls.Credentials;
@@ -60,6 +63,10 @@ public final class ReportPath implements AutoCloseable {
   private final SwitchInbox inbox;
   private final Clock clock;
   private final ReportNode node;
+  private final AnswerLog log;
+  private final ChunkPool pool;
+  private boolean knowsFleet;
+  private final TlsPort switchPort;
 
   private ReportPath(Settings settings, AnswerLog log, MeterRegistry metrics, Clock clock)
       throws IOException {
@@ -72,12 +79,14 @@ public final class ReportPath implements AutoCloseable {
     peerThreads = sockets("peers", Math.min(4, cores / 2), Thread.MAX_PRIORITY);
     workers =
         Executors.newFixedThreadPool(workerThreads(), new DefaultThreadFactory("merge", true));
-    ChunkPool pool = ChunkPool.offHeap(Runtime.getRuntime().maxMemory() / 2);
+    this.log = log;
+    pool = ChunkPool.offHeap(Runtime.getRuntime().maxMemory() / 2);
     MergeWarmUp.run(pool, workers, workerThreads(), clock);
-    SslContext tls = settings.credentials().clientContext();
+    Supplier<SslContext> tls = settings.credentials().clientContexts();
     Connection.Dialer dialer =
         (address, listener) ->
-            new TlsConnection(listener, this::run).dial(address, tls, peerThreads, pipeline -> {});
+            new TlsConnection(listener, this::run)
+                .dial(address, tls.get(), peerThreads, pipeline -> {});
     ReportNode.Environment environment =
         new ReportNode.Environment(
             clock,
@@ -90,13 +99,20 @@ public final class ReportPath implements AutoCloseable {
             new ReportFiles(settings.folder(), pool.limitBytes() / 4, writer, this::run, metrics),
             settings.budget());
     node = new ReportNode(settings.name(), log, environment, metrics);
+    node.describeAs(Build.software());
+    switchPort =
+        new TlsPort(
+            TlsPort.Limits.SWITCHES,
+            node.switches(),
+            inbox,
+            DroppedConnections.of("switches", metrics));
   }
 
   public static ReportPath start(
       Settings settings, AnswerLog log, MeterRegistry metrics, Clock clock) throws IOException {
     ReportPath path = new ReportPath(settings, log, metrics, clock);
     try {
-      SslContext tls = settings.credentials().serverContext();
+      Supplier<SslContext> tls = settings.credentials().serverContexts();
       ReportNode node = path.node;
       new TlsPort(
               TlsPort.Limits.COORDINATORS,
@@ -104,14 +120,8 @@ public final class ReportPath implements AutoCloseable {
               path::run,
               DroppedConnections.of("peer", metrics))
           .listen(settings.peerListen(), path.peerThreads, tls);
-      TlsPort switches =
-          new TlsPort(
-              TlsPort.Limits.SWITCHES,
-              node.switches(),
-              path.inbox,
-              DroppedConnections.of("switches", metrics));
-      switches.listen(settings.switchListen(), path.switchThreads, tls);
-      CertificateExpiry.register("switch", switches::earliestExpiry, metrics);
+      path.switchPort.listen(settings.switchListen(), path.switchThreads, tls);
+      CertificateExpiry.register("switch", path.switchCertificates()::earliestExpiry, metrics);
     } catch (IOException | RuntimeException e) {
       path.close();
       throw e;
@@ -143,10 +153,19 @@ public final class ReportPath implements AutoCloseable {
       node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
       inbox.drain();
       node.tick();
+      // A new cluster enrols its switches a moment after it has formed.
+      if (!knowsFleet && log.caughtUp() && !log.catalog().enrolled().isEmpty()) {
+        knowsFleet = true;
+        MergeWarmUp.continueFor(log.catalog(), pool, clock);
+      }
     } catch (RuntimeException e) {
       // A periodic task that throws is never run again.
       LOG.error("The report path failed a tick", e);
     }
+  }
+
+  public PeerCertificates switchCertificates() {
+    return switchPort.certificates();
   }
 
   public Fleet fleet() {

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -73,6 +76,11 @@ final class TrafficStatsHistory {
 
   private final Map<Integer, Heard> bySwitch = new ConcurrentHashMap<>();
   private final Map<Integer, Long> clockOffsetsMs = new ConcurrentHashMap<>();
+  private final BitSet heardSwitches = new BitSet();
+
+  /** By switch, the longest wait for exports that it states, if any. */
+  private final Map<Integer, Integer> waitsMs = new HashMap<>();
+
   private Set<BigInteger> revokedSerials = Set.of();
 
   /** Null until the catalog is known. */
@@ -96,13 +104,13 @@ final class TrafficStatsHistory {
       before = Heard.NOTHING;
     }
     if (stats.getForecast()) {
-      bySwitch.put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
+      put(stats.getDevice(), Heard.of(before.sealed, before.last, stats));
     } else if (before.sealed.stream().noneMatch(one -> one.epoch() == stats.getEpoch())) {
       int size = before.sealed.size();
       List<TrafficStats> kept =
           new ArrayList<>(before.sealed.subList(Math.max(0, size - KEPT + 1), size));
       kept.add(TrafficStatsCodec.decode(stats));
-      bySwitch.put(stats.getDevice(), Heard.of(kept, stats, before.forecast));
+      put(stats.getDevice(), Heard.of(kept, stats, before.forecast));
     }
   }
 
@@ -130,9 +138,23 @@ final class TrafficStatsHistory {
     return clockOffsetsMs.getOrDefault(device, 0L);
   }
 
-  int longestWaitMs(int device, int ifUnheardMs) {
-    Heard heard = bySwitch.get(device);
-    return heard == null ? ifUnheardMs : heard.newest().getLongestWaitMs();
+  /** The longest wait for exports that any switch states. Only for the thread that writes. */
+  int longestWaitMs() {
+    return waitsMs.isEmpty() ? 0 : Collections.max(waitsMs.values());
+  }
+
+  /** Whether each of these has sent statistics or a forecast. Only for the thread that writes. */
+  boolean hasHeardAll(BitSet switches) {
+    BitSet unheard = (BitSet) switches.clone();
+    unheard.andNot(heardSwitches);
+    return unheard.isEmpty();
+  }
+
+  private void put(int device, Heard heard) {
+    bySwitch.put(device, heard);
+    heardSwitches.set(device);
+    int waitMs = heard.newest().getLongestWaitMs();
+    waitsMs.compute(device, (_, _) -> waitMs > 0 ? waitMs : null);
   }
 
   Heard of(int device) {
@@ -149,6 +171,9 @@ final class TrafficStatsHistory {
     bySwitch.keySet().removeIf(device -> !enrolled.contains(device));
     clockOffsetsMs.keySet().removeIf(device -> !enrolled.contains(device));
     bySwitch.values().removeIf(heard -> isRevoked(heard.serial()));
+    waitsMs.keySet().retainAll(bySwitch.keySet());
+    heardSwitches.clear();
+    bySwitch.keySet().forEach(heardSwitches::set);
   }
 
   private boolean isRevoked(ByteString serial) {

@@ -1,6 +1,8 @@
 package org.highwater.aggregation.rows;
 
 import java.util.BitSet;
+import org.highwater.aggregation.pages.Lane;
+import org.highwater.aggregation.pages.Pages;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.frame.Summary;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +53,7 @@ public final class DeclaredErrors {
   private int senders;
 
   DeclaredErrors(Pages pages) {
-    lane = new Lane(pages, 1);
+    lane = new Lane(pages);
   }
 
   /** The one word that declares so many pairs of a pack. */

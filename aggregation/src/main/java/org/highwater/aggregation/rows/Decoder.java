@@ -14,6 +14,7 @@ import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.store.ReserveGrower;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
@@ -28,10 +29,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Decoder {
   /**
-   * About 10 ms of work. Each task costs a few cache misses for every measurement, however small it
+   * About 20 ms of work. Each task costs a few cache misses for every measurement, however small it
    * is, so frames wait for a full one unless they will soon be needed.
    */
-  private static final int FULL_BATCH_BYTES = 1 << 20;
+  static final int FULL_BATCH_BYTES = 2 << 20;
+
+  /**
+   * After the close, batches are smaller while the workers keep up, since the merge waits for the
+   * last one.
+   */
+  private static final int CLOSING_BYTES_PER_MEASUREMENT = 1 << 10;
 
   /**
    * Before the close, by when the switches' early reports are in and there is time to sort them.
@@ -62,6 +69,7 @@ public final class Decoder {
   private final ReportStore store;
   private final ChunkPool pool;
   private final Workers workers;
+  private final ReserveGrower reserve;
   private final LongSupplier clusterTimeMs;
   private final Counter damaged;
   private final Map<Long, Cached> cache = new TreeMap<>();
@@ -85,6 +93,7 @@ public final class Decoder {
     this.store = store;
     this.pool = pool;
     this.workers = workers;
+    reserve = new ReserveGrower(pool, workers);
     this.clusterTimeMs = clusterTimeMs;
     damaged =
         Counter.builder("highwater.contributions.damaged")
@@ -109,6 +118,12 @@ public final class Decoder {
     EpochRows rows = rowsOf(held, plan);
     rows.beginMerge();
     return rows;
+  }
+
+  /** The rows so far of an epoch, if it has any. They last at least until the next tick. */
+  public @Nullable EpochRows decoded(long epoch) {
+    Cached cached = cache.get(epoch);
+    return cached == null ? null : cached.rows;
   }
 
   /** Keeps a contribution out of every answer, for a fault that a merge has found. */
@@ -164,11 +179,12 @@ public final class Decoder {
           && rows.queuedBytes() < FULL_BATCH_BYTES
           && awaitsReports.test(held.epoch())) {
         rows.nextSortMs = now + SORT_EVERY_MS;
-        sort(rows);
+        rows.takeSortTasks().forEach(task -> runAhead(rows, task));
       }
     }
     free(current, awaitsReports);
     startTasks();
+    reserve.growIfNeeded();
   }
 
   private static boolean isTimeToSort(long sinceCloseMs) {
@@ -176,23 +192,26 @@ public final class Decoder {
         || (sinceCloseMs >= -SORT_AHEAD_MS && sinceCloseMs < -SORT_UNTIL_MS);
   }
 
-  private void sort(EpochRows rows) {
-
-    for (Runnable task : rows.takeSortTasks()) {
-      sortsRunning++;
-      rows.retain();
-      workers.submit(
-          Workers.Priority.OPEN_EPOCH,
-          0,
-          () -> {
+  /**
+   * Runs a task that prepares rows for their merge, when no frames wait. It is dropped if a merge
+   * is under way by then.
+   */
+  public void runAhead(EpochRows rows, Runnable task) {
+    sortsRunning++;
+    rows.retain();
+    workers.submit(
+        Workers.Priority.OPEN_EPOCH,
+        0,
+        () -> {
+          if (!rows.isMerging()) {
             task.run();
-            return true;
-          },
-          _ -> {
-            sortsRunning--;
-            rows.release();
-          });
-    }
+          }
+          return true;
+        },
+        _ -> {
+          sortsRunning--;
+          rows.release();
+        });
   }
 
   /**
@@ -218,7 +237,7 @@ public final class Decoder {
     if (pool.isLow() && !freed) {
       store.evictOldest();
     }
-    live.removeIf(rows -> rows.references() == 0);
+    live.removeIf(EpochRows::isReleased);
   }
 
   private boolean isHeld(Cached cached) {
@@ -234,9 +253,19 @@ public final class Decoder {
       boolean neededSoon =
           untilCloseMs <= SORT_AHEAD_MS + TimeBudget.HEARTBEAT_MS
               && Math.abs(now - rows.lastTaskMs) >= TimeBudget.HEARTBEAT_MS;
-      long minBytes = neededSoon || rows.isAwaited() ? 1 : FULL_BATCH_BYTES;
+      long batchBytes =
+          untilCloseMs > 0
+              ? FULL_BATCH_BYTES
+              : Math.clamp(
+                  (long) CLOSING_BYTES_PER_MEASUREMENT * rows.schema().size(),
+                  FULL_BATCH_BYTES / 4,
+                  FULL_BATCH_BYTES);
+      long minBytes = neededSoon || rows.isAwaited() ? 1 : batchBytes;
       long share = Math.max(ChunkPool.CHUNK_BYTES, rows.queuedBytes() / workers.threads());
-      long taskBytes = rows.isAwaited() ? Math.min(FULL_BATCH_BYTES, share) : FULL_BATCH_BYTES;
+      long taskBytes =
+          rows.isAwaited()
+              ? Math.min(FULL_BATCH_BYTES / 2, share)
+              : Math.clamp(share, batchBytes, FULL_BATCH_BYTES);
       while (hasWorkerFor(priorityOf(rows, now))
           && rows.isWanted()
           && rows.queuedBytes() >= minBytes) {
@@ -276,6 +305,6 @@ public final class Decoder {
   }
 
   private static Workers.Priority priorityOf(EpochRows rows, long nowMs) {
-    return Workers.Priority.of(rows.frames().epoch(), Epochs.at(nowMs));
+    return rows.priority(Epochs.at(nowMs));
   }
 }

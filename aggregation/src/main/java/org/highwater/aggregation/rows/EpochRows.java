@@ -8,13 +8,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.highwater.aggregation.pages.Pages;
 import org.highwater.aggregation.store.Arena;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
 import org.highwater.aggregation.store.StoredFrame;
+import org.highwater.aggregation.store.SwitchQuota;
+import org.highwater.aggregation.work.Workers;
 import org.highwater.core.plan.Measurement;
-import org.highwater.wire.codec.BadFrameException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,49 +39,13 @@ public final class EpochRows {
     boolean lostForLackOfRoom;
   }
 
-  /** Some frames of one contribution, and what a task made of them. */
-  private static final class Input {
-    final Contribution from;
-    final int sender;
-    final List<StoredFrame> frames;
-    final SwitchQuota quota;
-    int reports;
-    boolean damaged;
-
-    Input(Contribution from, int sender, List<StoredFrame> frames, SwitchQuota quota) {
-      this.from = from;
-      this.sender = sender;
-      this.frames = frames;
-      this.quota = quota;
-    }
-  }
-
   /** Decodes some frames. It touches nothing that the owning thread changes. */
   final class Task {
-    private final List<Input> inputs = new ArrayList<>();
+    private final List<RowWriter.Input> inputs = new ArrayList<>();
 
     /** Returns false if the pool has no room. */
     boolean run() {
-      RowWriter writer = new RowWriter(schema, measurements);
-      for (Input input : inputs) {
-        try {
-          for (StoredFrame frame : input.frames) {
-
-            decode(frame, input, writer);
-          }
-        } catch (BadFrameException e) {
-          input.damaged = true;
-        }
-      }
-      return writer.finish();
-    }
-
-    private void decode(StoredFrame frame, Input input, RowWriter writer) {
-      long wordsBefore = writer.words();
-      long stepsBefore = writer.steps();
-      int added = writer.add(input.sender, frame.message());
-      input.reports += added;
-      input.quota.take(added, writer.words() - wordsBefore, writer.steps() - stepsBefore);
+      return new RowWriter(schema, measurements, inputs).writeAll();
     }
   }
 
@@ -106,10 +72,13 @@ public final class EpochRows {
   private boolean awaited;
   private long queuedBytes;
   private int framesQueued;
-  private int senders;
+  private final AtomicInteger senders = new AtomicInteger();
 
   /** How many merges have acquired it. Sorting gives way to them. */
   private final AtomicInteger merges = new AtomicInteger();
+
+  /** How many of them are for first answers, and began before the next epoch closed. */
+  private int urgentMerges;
 
   private int references = 1;
   private int tasksRunning;
@@ -122,10 +91,7 @@ public final class EpochRows {
     Pages pages = new Pages(arena);
     measurements =
         IntStream.range(0, schema.size())
-            .mapToObj(
-                index ->
-                    new MeasurementRows(
-                        schema.measurement(index), schema.partitioner().seed(), pages))
+            .mapToObj(index -> new MeasurementRows(schema, index, pages))
             .toList();
     reports.arena().retain();
   }
@@ -141,7 +107,27 @@ public final class EpochRows {
     merges.incrementAndGet();
   }
 
-  public void endMerge() {
+  /**
+   * Keeps the priority of the last closed epoch until the caller's {@link #endMerge}. Behind the
+   * next epoch's decoding, a merge that overruns might never end, and the memory that it holds
+   * would slow that epoch too.
+   */
+  public void keepUrgent() {
+    urgentMerges++;
+  }
+
+  /** Of its decoding, and of merging its first answers. */
+  public Workers.Priority priority(long currentEpoch) {
+    return urgentMerges > 0 && reports.epoch() < currentEpoch
+        ? Workers.Priority.LAST_CLOSED_EPOCH
+        : Workers.Priority.of(reports.epoch(), currentEpoch);
+  }
+
+  /**
+   * @param wasUrgent whether that merge called {@link #keepUrgent}
+   */
+  public void endMerge(boolean wasUrgent) {
+    urgentMerges -= wasUrgent ? 1 : 0;
     merges.decrementAndGet();
     release();
   }
@@ -158,8 +144,13 @@ public final class EpochRows {
     return references > tasksRunning;
   }
 
-  int references() {
-    return references;
+  boolean isMerging() {
+    return merges.get() > 0;
+  }
+
+  /** Whether its memory has gone back to the pool. */
+  public boolean isReleased() {
+    return references == 0;
   }
 
   /** Queues what this coordinator's own switches have sent since the last call. */
@@ -210,8 +201,8 @@ public final class EpochRows {
       if (done.framesTaken < frames.size() && !from.isDamaged()) {
         List<StoredFrame> fresh = List.copyOf(frames.subList(done.framesTaken, frames.size()));
         SwitchQuota quota = quotas.computeIfAbsent(from.quotaNumber(), id -> new SwitchQuota(pool));
-        done.sender = done.sender < 0 ? senders++ : done.sender;
-        task.inputs.add(new Input(from, done.sender, fresh, quota));
+        done.sender = done.sender < 0 ? senders.getAndIncrement() : done.sender;
+        task.inputs.add(new RowWriter.Input(from, done.sender, fresh, quota));
         done.framesTaken = frames.size();
         done.tasksRunning++;
         taken += fresh.stream().mapToInt(StoredFrame::length).sum();
@@ -230,7 +221,7 @@ public final class EpochRows {
   int finish(Task task, boolean kept) {
     tasksRunning--;
     int damaged = 0;
-    for (Input input : task.inputs) {
+    for (RowWriter.Input input : task.inputs) {
       Progress done = progressOf(input.from);
       done.tasksRunning--;
       done.reports += input.reports;
@@ -246,11 +237,11 @@ public final class EpochRows {
   }
 
   /**
-   * Returns tasks that sort the rows which are new, unless a merge is under way. Once a merge has
-   * begun, the tasks do nothing: it reads unsorted rows in less time.
+   * Returns tasks that sort the rows which are new, unless a merge is under way. That reads
+   * unsorted rows in less time.
    */
   List<Runnable> takeSortTasks() {
-    if (merges.get() > 0) {
+    if (isMerging()) {
       return List.of();
     }
     List<List<Partition>> tasks = new ArrayList<>();
@@ -267,10 +258,7 @@ public final class EpochRows {
         }
       }
     }
-    return tasks.stream()
-        .<Runnable>map(
-            some -> () -> some.stream().takeWhile(_ -> merges.get() == 0).forEach(Partition::sort))
-        .toList();
+    return tasks.stream().<Runnable>map(some -> () -> some.forEach(Partition::sort)).toList();
   }
 
   private Progress progressOf(Contribution contribution) {
@@ -307,6 +295,11 @@ public final class EpochRows {
   /** The rows so far of a measurement of the schema. Any thread may call it. */
   public MeasurementRows of(Measurement measurement) {
     return measurements.get(schema.indexOf(measurement.id()));
+  }
+
+  /** Every row so far has a sender below this. Any thread may call it. */
+  public int senders() {
+    return senders.get();
   }
 
   /** The size of all rows so far. */

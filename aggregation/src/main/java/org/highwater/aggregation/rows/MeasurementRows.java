@@ -4,9 +4,14 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.highwater.aggregation.pages.Lane;
+import org.highwater.aggregation.pages.Pages;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
+import org.highwater.wire.frame.KeyLayout;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +31,15 @@ public final class MeasurementRows {
   final long seed;
 
   /** Null for a sum. */
-  final @Nullable PairSampling sampling;
+  public final @Nullable PairSampling sampling;
+
+  public final KeyLayout layout;
+
+  /** Numbers the sorts of all its partitions. */
+  final AtomicInteger sorts = new AtomicInteger();
+
+  /** By shape. */
+  private final List<RowFormat> formats;
 
   private final DeclaredErrors declared;
 
@@ -36,15 +49,19 @@ public final class MeasurementRows {
   private long words;
   private long rows;
 
-  MeasurementRows(Measurement measurement, long seed, Pages pages) {
+  MeasurementRows(Schema schema, int index, Pages pages) {
     this.pages = pages;
-    this.seed = seed;
+    seed = schema.partitioner().seed();
+    formats = schema.formats(index);
+    layout = schema.layout(index);
+    Measurement measurement = schema.measurement(index);
     sampling = measurement.measure().isDistinct() ? PairSampling.of(measurement) : null;
     declared = new DeclaredErrors(pages);
   }
 
   /** Adds at most {@link HashSort#MAX_WORDS}. Returns false if the pool had no room for some. */
-  boolean append(RowFormat format, long[] added, int length) {
+  boolean append(int shape, long[] added, int length) {
+    RowFormat format = formats.get(shape);
     List<Partition> open = partitionsFor(format, length);
     if (open.size() == 1) {
       return open.getFirst().append(format, added, 0, length);
@@ -84,7 +101,13 @@ public final class MeasurementRows {
     return rows;
   }
 
-  int level() {
+  /** Values from this up are not counted at a level. No amount of a sum reaches it. */
+  public long cutAt(int level) {
+    return sampling == null ? Long.MAX_VALUE : sampling.cut(level);
+  }
+
+  /** The highest sampling level of any sender so far. */
+  public int level() {
     return declared.highestLevel();
   }
 
@@ -136,6 +159,33 @@ public final class MeasurementRows {
 
   /** Reads every row of the chosen buckets once, and some other rows of their partition. */
   public void readBuckets(Buckets wanted, BitSet chosen, RowReader reader) {
+    readBuckets(wanted, _ -> chosen, reader);
+  }
+
+  /**
+   * The same, with a choice that depends on when the rows were sorted.
+   *
+   * @param chosen by the number of the rows' sort. Those that have had none are all read
+   */
+  public void readBuckets(Buckets wanted, IntFunction<BitSet> chosen, RowReader reader) {
     partitionsOf(wanted).forEach(each -> each.readBuckets(wanted, chosen, reader));
+  }
+
+  /** Sorts the rows so far of one partition of a merge. */
+  public void sort(Buckets wanted) {
+    partitionsOf(wanted).forEach(Partition::sort);
+  }
+
+  /**
+   * The number of the next sort. A reading that begins after this call has the rows of all earlier
+   * ones.
+   */
+  public int nextSort() {
+    return sorts.get();
+  }
+
+  /** An empty one, whose memory goes back to the pool with the rows'. */
+  public Lane newLane() {
+    return new Lane(pages);
   }
 }

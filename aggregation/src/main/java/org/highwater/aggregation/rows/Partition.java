@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.IntFunction;
 import org.highwater.core.bound.PairSampling;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +34,7 @@ final class Partition {
 
   private final MeasurementRows owner;
   private final Buckets range;
-  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  private final StampedLock lock = new StampedLock();
   private final @Nullable SortedLane[] byShape = new SortedLane[RowFormat.SHAPES];
   private final List<SortedLane> lanes = new ArrayList<>();
 
@@ -58,7 +58,7 @@ final class Partition {
 
   /** Returns false if the pool has no room. */
   boolean append(RowFormat format, long[] rows, int from, int length) {
-    lock.writeLock().lock();
+    long stamp = lock.writeLock();
     try {
       SortedLane lane = byShape[format.shape];
       if (lane == null) {
@@ -69,7 +69,7 @@ final class Partition {
       words.addAndGet(length);
       return lane.append(rows, from, length);
     } finally {
-      lock.writeLock().unlock();
+      lock.unlockWrite(stamp);
     }
   }
 
@@ -103,7 +103,7 @@ final class Partition {
 
   void sort() {
     if (unsortedWords() > 0 || isStale()) {
-      locked(lock.writeLock(), this::sortLocked);
+      locked(lock.asWriteLock(), this::sortLocked);
     }
   }
 
@@ -125,8 +125,9 @@ final class Partition {
     }
     long cut = owner.sheddingCut(level);
     shedLevel = cut == Long.MAX_VALUE ? shedLevel : Math.max(shedLevel, level);
+    int number = owner.sorts.getAndIncrement();
     for (SortedLane lane : lanes) {
-      lane.sort(owner.seed, cut, totals);
+      lane.sort(number, owner.seed, cut, totals);
     }
     sortedMass = totals.mass();
     sortedWords = words.get();
@@ -152,7 +153,7 @@ final class Partition {
    */
   void sketch(Buckets wanted, int level, BucketTotals.@Nullable Sink ahead, RowReader reader) {
     if (level < readLevel) {
-      locked(lock.writeLock(), () -> keepRowsOf(level));
+      locked(lock.asWriteLock(), () -> keepRowsOf(level));
     }
     read(
         wanted,
@@ -170,7 +171,7 @@ final class Partition {
         });
   }
 
-  void readBuckets(Buckets wanted, BitSet chosen, RowReader reader) {
+  void readBuckets(Buckets wanted, IntFunction<BitSet> chosen, RowReader reader) {
     read(wanted, reader, () -> lanes.forEach(lane -> lane.readSorted(wanted, chosen, reader)));
   }
 
@@ -184,7 +185,7 @@ final class Partition {
       sort();
     }
     locked(
-        lock.readLock(),
+        lock.asReadLock(),
         () -> {
           readSorted.run();
           if (!isShared) {

@@ -82,6 +82,11 @@ public final class RowFormat {
     return value <= valueMask && sender <= senderMask;
   }
 
+  /** 0 if they {@link #fit}, and else 1. It has no branch. */
+  int misfit(long value, int sender) {
+    return (int) (((valueMask - value) | (senderMask - sender)) >>> 63);
+  }
+
   /** Writes all of a row but its key's later words. */
   void write(long[] words, int at, long firstKeyWord, long value, int sender) {
     long first = firstKeyWord << keyShift;
@@ -98,6 +103,15 @@ public final class RowFormat {
   /** Of the row that begins at {@code at}. The key's other words follow it as they are. */
   public long firstKeyWord(long[] words, int at) {
     return words[at] >>> keyShift;
+  }
+
+  /** Whether the two rows that begin there have the same key. */
+  public boolean haveOneKey(long[] words, int at, int otherAt) {
+    long difference = (words[at] ^ words[otherAt]) >>> keyShift;
+    for (int word = 1; word != keyWords; word++) {
+      difference |= words[at + word] ^ words[otherAt + word];
+    }
+    return difference == 0;
   }
 
   /** The hash of the row's key, which is the same in every shape. */

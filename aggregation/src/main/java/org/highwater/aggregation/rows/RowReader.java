@@ -1,5 +1,7 @@
 package org.highwater.aggregation.rows;
 
+import org.highwater.aggregation.pages.Lane;
+
 /**
  * Is handed rows in batches that fit the first-level cache, gathered from wherever they lie. Used
  * by one thread.

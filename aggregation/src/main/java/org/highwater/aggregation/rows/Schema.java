@@ -78,6 +78,11 @@ public final class Schema {
     return partitioner;
   }
 
+  /** By shape. */
+  List<RowFormat> formats(int measurement) {
+    return formats.get(measurement);
+  }
+
   RowFormat format(int measurement, int shape) {
     return formats.get(measurement).get(shape);
   }

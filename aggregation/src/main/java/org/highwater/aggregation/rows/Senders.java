@@ -12,7 +12,10 @@ public final class Senders {
   /** Stands for the switch of a contribution that is not counted. */
   public static final int LEFT_OUT = -1;
 
-  /** The last is always left out, and stands for all that were decoded later. */
+  /** Counts every row, and knows no switch or rate. */
+  public static final Senders EVERY = new Senders();
+
+  /** The last stands for all that were decoded later. */
   private final int[] devices;
 
   private final int[] samplingRates;
@@ -28,6 +31,11 @@ public final class Senders {
       devices[rows.senderOf(each)] = each.device();
       samplingRates[rows.senderOf(each)] = requireNonNull(each.seal()).samplingRate();
     }
+  }
+
+  private Senders() {
+    devices = new int[] {0};
+    samplingRates = new int[0];
   }
 
   private Senders(Senders all, IntPredicate keepsSender) {
@@ -67,6 +75,15 @@ public final class Senders {
   public int counts(RowFormat format, long[] words, int at, long cut) {
     return (int) ((format.value(words, at) - cut) >>> 63)
         & (~device(format.sender(words, at)) >>> 31);
+  }
+
+  public boolean countsAllBelow(int senders) {
+    for (int sender = 0; sender < senders; sender++) {
+      if (device(sender) == LEFT_OUT) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean countsAny() {

@@ -3,6 +3,9 @@ package org.highwater.aggregation.rows;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.highwater.aggregation.pages.Lane;
+import org.highwater.aggregation.pages.Pages;
 
 /**
  * A partition's rows of one shape: sorted runs, each with a directory of its buckets, and then
@@ -13,10 +16,11 @@ final class SortedLane {
   private static final int WORDS_PER_ENTRY = 16;
 
   /**
+   * @param sort the number of the sort that made it
    * @param starts where each bucket begins, in words from {@code first}
    */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-  private record Run(int first, Buckets buckets, int[] starts) {}
+  private record Run(int sort, int first, Buckets buckets, int[] starts) {}
 
   private final RowFormat format;
   private final Lane lane;
@@ -25,7 +29,7 @@ final class SortedLane {
 
   SortedLane(RowFormat format, Pages pages) {
     this.format = format;
-    lane = new Lane(pages, format.stride);
+    lane = new Lane(pages);
   }
 
   /** Returns false if the pool has no room. */
@@ -38,7 +42,7 @@ final class SortedLane {
    *
    * @param cut rows from this value up are set aside, and are not read until after {@link #unsort}
    */
-  void sort(long seed, long cut, BucketTotals totals) {
+  void sort(int number, long seed, long cut, BucketTotals totals) {
     HashSort sorter = HashSort.ofThread();
     while (sortedWords < lane.words()) {
       int length =
@@ -54,6 +58,7 @@ final class SortedLane {
 
       runs.add(
           new Run(
+              number,
               sortedWords,
               buckets,
               sorter.sort(format, seed, sorter.input, kept, buckets, totals)));
@@ -75,15 +80,16 @@ final class SortedLane {
 
   /** Reads the sorted rows of exactly that partition. */
   void readSorted(Buckets partition, RowReader reader) {
-    readSorted(partition.withCount(1), BitSet.valueOf(new long[] {1}), reader);
+    readSorted(partition.withCount(1), _ -> BitSet.valueOf(new long[] {1}), reader);
   }
 
   /**
    * Reads the sorted rows of the chosen buckets and of some neighbours in their partition, each
    * once.
    */
-  void readSorted(Buckets wanted, BitSet chosen, RowReader reader) {
+  void readSorted(Buckets wanted, IntFunction<BitSet> chosenBySort, RowReader reader) {
     for (Run run : runs) {
+      BitSet chosen = chosenBySort.apply(run.sort());
       Buckets own = run.buckets();
       int last = wanted.ceiling(own.start(own.count()));
       int done = 0;

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,17 +17,29 @@ public final class ChunkPool {
   /** Twice the largest frame. */
   public static final int CHUNK_BYTES = 128 << 10;
 
+  /** It tries to have so many times the most that was ever in use. */
+  private static final int RESERVE_FACTOR = 2;
+
+  /** So many new chunks take 4 to 30 ms. */
+  private static final int CHUNKS_PER_GROWTH = 32;
+
   private final long maxChunks;
+
+  /** It allocates no more than so many before they are needed. */
+  private final long maxReserved;
+
   private final IntFunction<ByteBuffer> allocator;
   private final Deque<ByteBuffer> free = new ArrayDeque<>();
   private long usedChunks;
+  private long mostUsedChunks;
 
   /** On the heap, for a pool that does not last as long as its process. */
   public ChunkPool(long limitBytes) {
-    this(limitBytes, ByteBuffer::allocate);
+    this(limitBytes, 0, ByteBuffer::allocate);
   }
 
-  private ChunkPool(long limitBytes, IntFunction<ByteBuffer> allocator) {
+  private ChunkPool(long limitBytes, long reserveLimitBytes, IntFunction<ByteBuffer> allocator) {
+    maxReserved = reserveLimitBytes / CHUNK_BYTES;
     maxChunks = limitBytes / CHUNK_BYTES;
     this.allocator = allocator;
   }
@@ -36,7 +49,7 @@ public final class ChunkPool {
    * collector would stop every thread to copy them, just when there is no time for that.
    */
   public static ChunkPool offHeap(long limitBytes) {
-    return new ChunkPool(limitBytes, ByteBuffer::allocateDirect);
+    return new ChunkPool(limitBytes, limitBytes / 4 * 3, ByteBuffer::allocateDirect);
   }
 
   /** Returns null at the limit. The chunk's content is whatever its last user left. */
@@ -46,10 +59,35 @@ public final class ChunkPool {
       if (usedChunks == maxChunks) {
         return null;
       }
-      usedChunks++;
+      mostUsedChunks = Math.max(mostUsedChunks, ++usedChunks);
       chunk = free.poll();
     }
-    return chunk == null ? allocator.apply(CHUNK_BYTES).order(ByteOrder.nativeOrder()) : chunk;
+    return chunk == null ? newChunk() : chunk;
+  }
+
+  private ByteBuffer newChunk() {
+    return allocator.apply(CHUNK_BYTES).order(ByteOrder.nativeOrder());
+  }
+
+  /** Whether {@link #growReserve} should be called when there is time. */
+  synchronized boolean lacksReserve() {
+    return usedChunks + free.size() + CHUNKS_PER_GROWTH
+        <= Math.min(maxReserved, RESERVE_FACTOR * mostUsedChunks);
+  }
+
+  /** Whether the reserve is about to run out, so that growing it cannot wait. */
+  synchronized boolean isReserveShort() {
+    return lacksReserve() && 4L * free.size() < usedChunks;
+  }
+
+  /** Allocates a few chunks ahead of their use. */
+  void growReserve() {
+    List<ByteBuffer> fresh = Stream.generate(this::newChunk).limit(CHUNKS_PER_GROWTH).toList();
+    synchronized (this) {
+      if (lacksReserve()) {
+        free.addAll(fresh);
+      }
+    }
   }
 
   synchronized void giveBack(List<ByteBuffer> chunks) {

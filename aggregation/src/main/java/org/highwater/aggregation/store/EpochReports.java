@@ -45,6 +45,7 @@ public final class EpochReports {
   private final List<StoredFrame> spareFrames = new ArrayList<>();
   private final List<StoredFrame> framesToDecode = new ArrayList<>();
   private final List<Contribution> sealedWithGaps = new ArrayList<>();
+  private final CopyQueue toCopy = new CopyQueue();
   private final BitSet whole = new BitSet();
   private final BitSet own = new BitSet();
   private final BitSet excused = new BitSet();
@@ -108,6 +109,7 @@ public final class EpochReports {
     if (fromSwitch) {
       takeOver(device);
       ownFrames.add(frame);
+      toCopy.add(frame, bytesByDevice.get(device));
       if (head.seal() != null && from.gapEnd() > 0) {
         sealedWithGaps.add(from);
       }
@@ -240,6 +242,11 @@ public final class EpochReports {
     return ownFrames;
   }
 
+  /** Those of them that the other holders are to have. */
+  public CopyQueue toCopy() {
+    return toCopy;
+  }
+
   /** The frames that came from other coordinators, in order of arrival. Not a copy. */
   public List<StoredFrame> spareFrames() {
     return spareFrames;
@@ -273,6 +280,10 @@ public final class EpochReports {
 
   public long bytes() {
     return bytes;
+  }
+
+  public int bytesOf(int device) {
+    return bytesByDevice.get(device);
   }
 
   /** Of the {@link #framesToDecode}. */

@@ -19,6 +19,11 @@ public interface ReportDisk {
         }
 
         @Override
+        public void sync(Runnable onDone) {
+          onDone.run();
+        }
+
+        @Override
         public void forget(long epoch) {}
       };
 
@@ -26,12 +31,15 @@ public interface ReportDisk {
   Map<Long, List<byte[]>> takeSaved();
 
   /**
-   * Adds to an epoch's records, if the disk has room.
+   * Adds to an epoch's records, if the disk has room. They then outlive the process.
    *
    * @param records are read by another thread
    * @param onDone runs on the owner's
    */
   void save(long epoch, Iterable<byte[]> records, Runnable onDone);
+
+  /** Makes what has been saved outlive a loss of power too. */
+  void sync(Runnable onDone);
 
   void forget(long epoch);
 }

@@ -37,6 +37,7 @@ public final class ReportStore {
 
   private final Map<Outcome, Counter> outcomes = new EnumMap<>(Outcome.class);
   private final Counter evicted;
+  private CopyQueue lastOpened = new CopyQueue();
   private LongSet revoked = LongSet.of();
   private LongFunction<BitSet> spared = epoch -> new BitSet();
   private long firstEpoch = Long.MAX_VALUE;
@@ -76,7 +77,7 @@ public final class ReportStore {
    * @param message the frame as its switch sent it
    * @param fromSwitch false for a spare copy
    */
-  public void add(
+  public Outcome add(
       int device, long incarnation, long certificate, byte[] message, boolean fromSwitch) {
     FrameHead head = FrameHead.read(message);
     long epoch = head.epoch();
@@ -86,13 +87,27 @@ public final class ReportStore {
     } else if (epoch >= firstEpoch
         && epoch <= currentEpoch.getAsLong() + EPOCHS_AHEAD
         && !closed.contains(epoch)) {
-      outcome =
-          epochs
-              .computeIfAbsent(epoch, unused -> new EpochReports(epoch, pool))
-              .add(device, incarnation, certificate, head, message, fromSwitch);
+      outcome = open(epoch).add(device, incarnation, certificate, head, message, fromSwitch);
     }
     oldestArrival = outcome == Outcome.KEPT ? Math.min(oldestArrival, epoch) : oldestArrival;
     requireNonNull(outcomes.get(outcome)).increment();
+    return outcome;
+  }
+
+  /** Whether it is so full that old epochs are being dropped. */
+  public boolean isLow() {
+    return pool.isLow();
+  }
+
+  private EpochReports open(long epoch) {
+    EpochReports reports = epochs.get(epoch);
+    if (reports == null) {
+      reports = new EpochReports(epoch, pool);
+      epochs.put(epoch, reports);
+      reports.toCopy().expectAsMuchAs(lastOpened);
+      lastOpened = epoch >= currentEpoch.getAsLong() - 1 ? reports.toCopy() : lastOpened;
+    }
+    return reports;
   }
 
   /**

@@ -12,10 +12,10 @@ import org.highwater.wire.frame.ReplicatedFrame;
 /**
  * Keeps on disk the frames of the epochs that may still be revised. A revision needs every earlier
  * contributor's frames, and a switch that is busy or has died cannot send them again to holders
- * that died together. An epoch whose first answers have every switch is never written.
+ * that died together. An epoch whose first answers have every switch is never synced.
  *
  * <p>The log shares the disk, and its syncs wait behind these. So one slice is written at a time,
- * and none is begun while the log needs the disk.
+ * and none is synced while the log needs the disk.
  */
 public final class SavedReports {
   /** A slice has about 2 s to end before answers are committed, so 2 MB/s is enough for that. */
@@ -26,6 +26,7 @@ public final class SavedReports {
     final EpochReports reports;
     int own;
     int spare;
+    boolean unsynced;
 
     Saved(EpochReports reports) {
       this.reports = reports;
@@ -102,6 +103,26 @@ public final class SavedReports {
           save(epochs.computeIfAbsent(reports.epoch(), unused -> new Saved(reports)));
         }
       }
+      if (epochs.values().stream().anyMatch(saved -> saved.unsynced)) {
+        epochs.values().forEach(saved -> saved.unsynced = false);
+        savesRunning++;
+        disk.sync(this::onSaved);
+      }
+    }
+  }
+
+  /**
+   * Saves an epoch at once if it is small, so that its frames outlive this process by the time that
+   * its answers are committed. That takes no sync, and so does not hold up the log.
+   */
+  public void saveAhead(EpochReports reports) {
+    if (savesRunning == 0 && reports.ownBytes() < SLICE_BYTES) {
+      Saved saved = epochs.computeIfAbsent(reports.epoch(), unused -> new Saved(reports));
+      // An epoch that was dropped and opened anew waits until its old files are forgotten.
+      if (saved.reports == reports) {
+        sliceBytesLeft = SLICE_BYTES;
+        save(saved);
+      }
     }
   }
 
@@ -110,6 +131,7 @@ public final class SavedReports {
     saved.own = copy(saved.reports.ownFrames(), saved.own, records);
     saved.spare = copy(saved.reports.spareFrames(), saved.spare, records);
     if (!records.isEmpty()) {
+      saved.unsynced = true;
       savesRunning++;
       disk.save(saved.reports.epoch(), records, this::onSaved);
     }

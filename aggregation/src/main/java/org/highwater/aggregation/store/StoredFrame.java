@@ -42,4 +42,9 @@ public final class StoredFrame {
     chunk.get(offset, message);
     return message;
   }
+
+  /** Copies it into the array. Valid as long as {@link #message} is. */
+  public void copyTo(byte[] bytes, int at) {
+    chunk.get(offset, bytes, at, length);
+  }
 }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.time;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -18,7 +19,9 @@ final class SwitchClocks {
 
   static SwitchClocks of(LongStream offsetsMs) {
     SwitchClocks clocks = new SwitchClocks();
-    offsetsMs.forEach(ms -> clocks.add(ms - Math.floorMod(ms, BUCKET_MS), 1));
+    Long2IntOpenHashMap buckets = new Long2IntOpenHashMap();
+    offsetsMs.forEach(ms -> buckets.addTo(ms - Math.floorMod(ms, BUCKET_MS), 1));
+    clocks.counts.putAll(buckets);
     return clocks;
   }
 

@@ -1,11 +1,8 @@
 package org.highwater.aggregation.tune;
 
-import it.unimi.dsi.fastutil.ints.Int2LongArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import org.highwater.wire.message.Progress;
@@ -14,8 +11,12 @@ import org.highwater.wire.message.SamplingLevel;
 /** What some switches have told of one epoch: those of one coordinator, or the whole fleet. */
 final class EpochProgress {
   private static final Volume NONE = new Volume(0);
+  private static final int NUMBERS_PER_VOLUME = 4;
 
-  private final Long2ObjectMap<Volume> volumes = new Long2ObjectOpenHashMap<>();
+  private final SortedKeys keys = new SortedKeys();
+
+  /** By the index of its key. */
+  private final List<Volume> volumes = new ArrayList<>();
 
   /** For each distinct count, the highest levels of two different switches, the higher first. */
   private final Long2ObjectMap<List<SamplingLevel>> levels = new Long2ObjectOpenHashMap<>();
@@ -24,39 +25,66 @@ final class EpochProgress {
    * Adds up what coordinators have told. A switch that has told several of them, because it moved
    * or in order to count twice, is still one switch.
    */
-  static EpochProgress of(Collection<Progress> coordinators) {
+  static EpochProgress of(List<Progress> coordinators) {
     EpochProgress fleet = new EpochProgress();
-    Long2ObjectMap<Int2LongMap> largest = new Long2ObjectOpenHashMap<>();
-    for (Progress sums : coordinators) {
-      sums.getLevelsList().forEach(fleet::addLevel);
-      for (int at = 0; at + 3 < sums.getVolumesCount(); at += 4) {
-        long key = sums.getVolumes(at);
-        largest
-            .computeIfAbsent(key, unused -> new Int2LongArrayMap())
-            .mergeLong((int) sums.getVolumes(at + 1), sums.getVolumes(at + 2), Volume::plus);
-        Volume volume = fleet.volume(key);
-        volume.others = Volume.plus(volume.others, sums.getVolumes(at + 3));
+    coordinators.forEach(sums -> sums.getLevelsList().forEach(fleet::addLevel));
+    int[] next = new int[coordinators.size()];
+    int[] devices = new int[next.length];
+    long[] parts = new long[next.length];
+    for (long key; (key = leastKey(coordinators, next)) < Long.MAX_VALUE; ) {
+      Volume volume = fleet.volume(key);
+      int told = 0;
+      for (int i = 0; i < next.length; i++) {
+        Progress sums = coordinators.get(i);
+        if (keyAt(sums, next[i]) == key) {
+          devices[told] = (int) sums.getVolumes(next[i] + 1);
+          parts[told] = sums.getVolumes(next[i] + 2);
+          long before = 0;
+          for (int j = 0; j < told; j++) {
+            before = Volume.plus(before, devices[j] == devices[told] ? parts[j] : 0);
+          }
+          volume.add(devices[told], before, parts[told]);
+          volume.others = Volume.plus(volume.others, sums.getVolumes(next[i] + 3));
+          next[i] += NUMBERS_PER_VOLUME;
+          told++;
+        }
       }
     }
-    largest.forEach(
-        (key, parts) -> parts.forEach((device, part) -> fleet.volume(key).add(device, 0, part)));
     return fleet;
+  }
+
+  private static long leastKey(List<Progress> coordinators, int[] next) {
+    long least = Long.MAX_VALUE;
+    for (int i = 0; i < next.length; i++) {
+      least = Math.min(least, keyAt(coordinators.get(i), next[i]));
+    }
+    return least;
+  }
+
+  private static long keyAt(Progress sums, int at) {
+    return at + NUMBERS_PER_VOLUME <= sums.getVolumesCount() ? sums.getVolumes(at) : Long.MAX_VALUE;
   }
 
   /** Not to be changed. */
   Volume get(long key) {
-    return volumes.getOrDefault(key, NONE);
+    int index = keys.indexOf(key);
+    return index < 0 ? NONE : volumes.get(index);
   }
 
   Volume volume(long key) {
-    return volumes.computeIfAbsent(key, unused -> new Volume(volumes.size()));
+    int index = keys.indexOf(key);
+    if (index < 0) {
+      index = keys.add(key);
+      volumes.add(index, new Volume(volumes.size()));
+    }
+    return volumes.get(index);
   }
 
   /**
    * @param parts what the switch has added, by {@link Volume#place}
    */
   void remove(int device, float[] parts) {
-    for (Volume volume : volumes.values()) {
+    for (Volume volume : volumes) {
       volume.remove(device, volume.place < parts.length ? (long) parts[volume.place] : 0);
     }
     levels.values().forEach(highest -> highest.removeIf(level -> level.getDevice() == device));
@@ -83,11 +111,10 @@ final class EpochProgress {
 
   void addTo(Progress.Builder sums) {
     levels.values().forEach(sums::addAllLevels);
-    volumes.forEach(
-        (key, volume) ->
-            sums.addVolumes(key)
-                .addVolumes(volume.device)
-                .addVolumes(volume.largest)
-                .addVolumes(volume.others));
+    for (int i = 0; i < volumes.size(); i++) {
+      Volume volume = volumes.get(i);
+      sums.addVolumes(keys.get(i)).addVolumes(volume.device);
+      sums.addVolumes(volume.largest).addVolumes(volume.others);
+    }
   }
 }

@@ -2,7 +2,6 @@ package org.highwater.aggregation.tune;
 
 import java.util.Arrays;
 import java.util.Locale;
-import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.StatsMessage;
 import org.jspecify.annotations.Nullable;
 
@@ -69,9 +68,6 @@ final class SwitchProgress {
 
   /** By {@link Volume#place}. */
   float[] parts = {};
-
-  long forecastBytes;
-  Progress.Load load = Progress.Load.LIGHT;
 
   long epoch() {
     return claim.epoch;

@@ -60,12 +60,19 @@ public final class Tuner {
 
   private final NavigableMap<Long, Epoch> epochs = new TreeMap<>();
   private final Int2ObjectMap<SwitchProgress> bySwitch = new Int2ObjectOpenHashMap<>();
+  private final Forecasts forecasts = new Forecasts();
+  private final Map<Integer, String> ownImplausible = new TreeMap<>();
   private final Set<Long> toldLate = new TreeSet<>();
 
   /** By rising measurement, the widest envelope of its queries, for the whole network. */
   private final Long2DoubleMap sums = new Long2DoubleLinkedOpenHashMap();
 
   private final Long2DoubleMap distinctCounts = new Long2DoubleLinkedOpenHashMap();
+
+  /** The keys of those two. */
+  private SortedKeys sumIds = new SortedKeys();
+
+  private SortedKeys distinctIds = new SortedKeys();
 
   private volatile long mergeCapacity = Long.MAX_VALUE;
   private volatile Map<Integer, String> implausible = Map.of();
@@ -78,10 +85,14 @@ public final class Tuner {
   public void setPlan(Plan plan) {
     sums.clear();
     distinctCounts.clear();
+    sumIds = new SortedKeys();
+    distinctIds = new SortedKeys();
     List<PlannedQuery> queries = new ArrayList<>(plan.queries());
     queries.sort(Comparator.comparingLong(each -> each.measurement().id()));
     for (PlannedQuery each : queries) {
-      Long2DoubleMap kind = each.query().measure().isDistinct() ? distinctCounts : sums;
+      boolean distinct = each.query().measure().isDistinct();
+      (distinct ? distinctIds : sumIds).add(each.measurement().id());
+      Long2DoubleMap kind = distinct ? distinctCounts : sums;
       kind.mergeDouble(each.measurement().id(), each.envelope().total(), Math::max);
     }
   }
@@ -108,8 +119,14 @@ public final class Tuner {
     if (told < epoch) {
       toldLate.add(told);
     }
-    ofSwitch.forecastBytes = progress.getForecastBytes();
-    ofSwitch.load = progress.getLoad();
+    if (ofSwitch.implausible() == null) {
+      forecasts.put(device, progress);
+      ownImplausible.remove(device);
+    } else {
+      forecasts.forget(device);
+      ownImplausible.put(
+          device, "Switch " + device + " " + ofSwitch.implausible() + ". Its progress is ignored.");
+    }
     ofSwitch.noteTraffic(progress.getBytes(), progress.getPackets());
     EpochProgress own = at(told).own;
     add(device, ofSwitch, own, Quantity.BYTES.key(), progress.getBytes());
@@ -118,7 +135,7 @@ public final class Tuner {
     VolumeList.read(
         progress.getMeasurements(),
         (id, more, unused) -> {
-          if (sums.containsKey(id)) {
+          if (sumIds.contains(id)) {
             ofSwitch.noteMatched(
                 add(device, ofSwitch, own, Quantity.MATCHED.key(id), LogScale.value(more)));
           }
@@ -126,7 +143,7 @@ public final class Tuner {
     VolumeList.read(
         progress.getDistinctCounts(),
         (id, demand, pairs) -> {
-          if (distinctCounts.containsKey(id)) {
+          if (distinctIds.contains(id)) {
             add(device, ofSwitch, own, Quantity.DEMAND.key(id), LogScale.value(demand));
             add(device, ofSwitch, own, Quantity.PAIRS.key(id), LogScale.value(pairs));
           }
@@ -134,7 +151,7 @@ public final class Tuner {
     ofSwitch.compareWith(
         lastEpoch.get(Quantity.BYTES.key()).others, lastEpoch.get(Quantity.PACKETS.key()).others);
     for (SamplingLevel level : progress.getLevelsList()) {
-      if (distinctCounts.containsKey(level.getMeasurement()) && ofSwitch.implausible() == null) {
+      if (distinctIds.contains(level.getMeasurement()) && ofSwitch.implausible() == null) {
         own.addLevel(
             SamplingLevel.newBuilder()
                 .setMeasurement(level.getMeasurement())
@@ -166,6 +183,8 @@ public final class Tuner {
   /** Takes back what a revoked switch has told of its latest epoch. */
   public void forget(int device) {
     SwitchProgress ofSwitch = bySwitch.remove(device);
+    forecasts.forget(device);
+    ownImplausible.remove(device);
     if (ofSwitch != null
         && ofSwitch.implausible() == null
         && epochs.containsKey(ofSwitch.epoch())) {
@@ -198,28 +217,10 @@ public final class Tuner {
   /** What this coordinator's switches have told, for its peers. */
   public Progress ownSums(long forEpoch) {
     Progress.Builder own = Progress.newBuilder().setEpoch(forEpoch);
+
+    own.putAllImplausible(ownImplausible);
+    forecasts.addUp(forEpoch, at(forEpoch).own);
     at(forEpoch).own.addTo(own);
-    // Until a switch has told of this epoch, its last forecast stands.
-    EpochProgress forecasts = new EpochProgress();
-    Volume light = forecasts.volume(Quantity.LIGHT_BYTES.key());
-    Volume busy = forecasts.volume(Quantity.BUSY_BYTES.key());
-    Volume shortOfCounters = forecasts.volume(Quantity.SHORT_BYTES.key());
-    for (Int2ObjectMap.Entry<SwitchProgress> entry : bySwitch.int2ObjectEntrySet()) {
-      int device = entry.getIntKey();
-      SwitchProgress ofSwitch = entry.getValue();
-      if (ofSwitch.implausible() != null) {
-        own.putImplausible(
-            device,
-            "Switch " + device + " " + ofSwitch.implausible() + ". Its progress is ignored.");
-      } else if (ofSwitch.epoch() >= forEpoch - 1) {
-        (ofSwitch.load == Progress.Load.LIGHT ? light : busy)
-            .add(device, 0, ofSwitch.forecastBytes);
-        if (ofSwitch.load == Progress.Load.SHORT_OF_COUNTERS) {
-          shortOfCounters.add(device, 0, ofSwitch.forecastBytes);
-        }
-      }
-    }
-    forecasts.addTo(own);
     return own.build();
   }
 
@@ -234,6 +235,7 @@ public final class Tuner {
       epoch = Epochs.at(unixMs);
       epochs.headMap(epoch - Epochs.MAX_REVISABLE_EPOCHS - 1).clear();
       bySwitch.values().removeIf(ofSwitch -> !isKept(ofSwitch.epoch()));
+      ownImplausible.keySet().retainAll(bySwitch.keySet());
       lastEpoch = fleet;
     }
     List<Progress> coordinators = toldOf(epoch);

@@ -36,6 +36,13 @@ final class Volume {
     }
   }
 
+  Volume cleared() {
+    device = -1;
+    largest = 0;
+    others = 0;
+    return this;
+  }
+
   /** Takes out all that a switch has added. The next largest is not known, and stays in the sum. */
   void remove(int from, long part) {
     if (from == device) {

@@ -3,6 +3,7 @@ package org.highwater.aggregation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.core.time.TimeBudget;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +69,29 @@ class InboundLinkTest {
     assertThat(link.mayHaveDropped(nowMs)).isTrue();
     run(1_000, 500, 5, 5);
     assertThat(link.mayHaveDropped(nowMs)).isFalse();
+  }
+
+  @Test
+  void queuesAtAllThePeersAreNotItsOwnIfSwitchesArePrompt() {
+    assertThat(isPacedBesideSwitchesDelayedBy(0, 0, 0, 0)).isFalse();
+    assertThat(link.isCrowded(nowMs)).isFalse();
+  }
+
+  @Test
+  void butAFewPromptSwitchesAmongSlowOnesProveNothing() {
+    assertThat(isPacedBesideSwitchesDelayedBy(0, 0, 0, 55)).isTrue();
+  }
+
+  private boolean isPacedBesideSwitchesDelayedBy(int... delaysMs) {
+    List<QueueDelay> switches = Stream.generate(QueueDelay::new).limit(delaysMs.length).toList();
+    for (int round = 0; round < 50; round++) {
+      boolean queued = round >= 25;
+      run(TimeBudget.HEARTBEAT_MS, 1_000, queued ? 60 : 5, queued ? 60 : 5);
+      for (int i = 0; i < delaysMs.length; i++) {
+        link.onDated(switches.get(i), nowMs - (queued ? delaysMs[i] : 0), nowMs);
+      }
+    }
+    return link.isPaced();
   }
 
   private void run(int forMs, int bytesPerMs, int... delaysMs) {

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.PairSampling;
@@ -31,11 +32,16 @@ class CouponSetsTest {
     CouponSets writer = CouponSets.ofThread();
     SplittableRandom random = new SplittableRandom(1);
     int coupons = 3_000_000;
+    writer.reserve(coupons);
+    writer.setKey(key);
     for (int i = 0; i < coupons; i++) {
-      writer.add(key, random.nextLong(exact.cut(0)));
+      writer.add(random.nextLong(exact.cut(0)));
     }
 
-    List<byte[]> sets = writer.write(scanned, exact).sinks.stream().map(ByteSink::toArray).toList();
+    List<byte[]> sets =
+        writer.write(scanned, exact, 1, CouponSets.ReportFilter.ALL).sinks.stream()
+            .map(ByteSink::toArray)
+            .toList();
     KeyTable counted = new KeyTable(layout, 1);
     CouponSets.count(sets, counted, exact, Scan.newBuilder().setCutoff(1).build(), 1).runHere();
 
@@ -57,21 +63,28 @@ class CouponSetsTest {
       int key = scanned.number(0, false, new long[] {7}, 0, 1);
       CouponSets writer = CouponSets.ofThread();
       for (int end = device + 4; device < end; device++) {
+        writer.reserve(20_000);
+        writer.setKey(key);
         LongSet sent = new LongOpenHashSet();
         for (int i = 0; i < 20_000; i++) {
           long coupon = sampling.coupon(Hashing.draw(1, random.nextLong(2_000_000)));
-          writer.add(key, CouponCount.tagged(sampling, coupon, device));
+          writer.add(CouponCount.report(coupon, sampling == PairSampling.LOSSY ? device : 0));
           senders.addTo(coupon, sent.add(coupon) ? 1 : 0);
         }
       }
-      writer.write(scanned, sampling).sinks.forEach(sink -> sets.add(sink.toArray()));
+      writer
+          .write(scanned, sampling, 1, CouponSets.ReportFilter.ALL)
+          .sinks
+          .forEach(sink -> sets.add(sink.toArray()));
     }
     Scan scan = Scan.newBuilder().setCutoff(1).setLevel(3).build();
 
     DividedTask<KeyTable> count =
         CouponSets.count(sets, new KeyTable(layout, 1), sampling, scan, 5);
 
-    assertThat(count.pieces()).hasSizeGreaterThan(1);
+    assertThat(count.pieces().size() > 1)
+        .as("only sorting needs pieces")
+        .isEqualTo(sampling == PairSampling.EXACT);
     assertThat(count.runHere().sum(0))
         .isEqualTo(
             senders

@@ -3,6 +3,8 @@ package org.highwater.aggregation.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.highwater.aggregation.answer.DegradedReasons;
+import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;

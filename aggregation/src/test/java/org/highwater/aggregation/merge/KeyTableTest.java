@@ -12,6 +12,7 @@ import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.ByteBuffer;
@@ -15,11 +16,16 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Tag;
+import org.highwater.aggregation.answer.AnswerBuilder;
+import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.rows.KeyHash;
 import org.highwater.aggregation.rows.Schema;
 import org.highwater.aggregation.store.ChunkPool;
@@ -44,6 +50,7 @@ import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
+import org.highwater.wire.message.MergeMessage;
 
 /** Holds the merge across coordinators to a plain map of sets on one machine. */
 class MergeTest {
@@ -57,6 +64,7 @@ class MergeTest {
   private static final String BYTES = "'bytes'";
 
   @Property(tries = 300)
+  @Tag("slow")
   void countsExactlyWhatTheContributorsReported(@ForAll long seed) {
     Random random = new Random(seed);
     int level = random.nextInt(600);
@@ -133,6 +141,73 @@ class MergeTest {
     epoch.check(merge, device -> device != absent);
     merge.sortAhead();
     epoch.check(merge, device -> device <= absent);
+  }
+
+  /**
+   * The last two switches repeat coupons on both sides of the combining, which may have guessed at
+   * another level or switch.
+   */
+  @Property(tries = 16)
+  @Tag("slow")
+  void combiningCouponsAheadChangesNoAnswer(@ForAll long seed) {
+    checkWithLateCoupons(seed, LocalMerge::sortAhead);
+  }
+
+  /**
+   * A key then has sets from before the close and from after it, which sorting alone does not
+   * cause.
+   */
+  @Example
+  void couponsThatWereCombinedAheadAreTheOnesSent() {
+    assertThat(checkWithLateCoupons(1, LocalMerge::sortAhead))
+        .isGreaterThan(checkWithLateCoupons(1, LocalMerge::decode));
+  }
+
+  /** Returns the bytes of the counts in the merge of all switches. */
+  private static long checkWithLateCoupons(long seed, Consumer<LocalMerge> beforeTheClose) {
+    Random random = new Random(seed);
+    Epoch epoch = new Epoch(random.nextBoolean() ? SOURCE : BOTH, DISTINCT, 400, random);
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 1 + random.nextInt(2), seed);
+    for (int device = 0; device < SWITCHES - 2; device++) {
+      epoch.report(merge, device, 12_000, 32, 1);
+    }
+    merge.merge();
+    List<Runnable> afterwards = new ArrayList<>();
+    for (int id = SWITCHES - 2; id < SWITCHES; id++) {
+      int device = id;
+      List<byte[]> frames = new ArrayList<>();
+      epoch.report(frames::add, device, 14_000, 32 + 3 * random.nextInt(2), 1);
+      int early = random.nextInt(frames.size());
+      frames.subList(0, early).forEach(frame -> merge.add(device, frame));
+      afterwards.add(() -> frames.forEach(frame -> merge.add(device, frame)));
+    }
+    beforeTheClose.accept(merge);
+    afterwards.forEach(Runnable::run);
+
+    assertThat(epoch.check(merge, _ -> true).keys()).hasSizeGreaterThan(10);
+    long bytes = requireNonNull(merge.sentBytes().get(MergeMessage.StepCase.COUNTS));
+    int absent = random.nextInt(SWITCHES);
+    epoch.check(merge, device -> device != absent);
+    epoch.check(merge, device -> device < SWITCHES - 1);
+    return bytes;
+  }
+
+  @Example
+  void aDegradedDistinctCountListsNoKeyOfAFewCouponsAndItsBoundSaysSo() {
+    Epoch epoch = new Epoch(SOURCE, DISTINCT, 600, new Random(8));
+    LocalMerge merge = new LocalMerge(EPOCH, epoch.catalog, 2, 5);
+    for (int device = 0; device < SWITCHES; device++) {
+      epoch.report(merge, device, 5_000, 192, 1);
+    }
+
+    Answer answer = epoch.check(merge, _ -> true);
+
+    Answer.ListedKey lightest = answer.keys().getLast();
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(Math.round(lightest.estimate() * epoch.sampling.reportedPart(192))).isEqualTo(6);
+    assertThat((1 + answer.epsilon()) * 600)
+        .as("the most that an unlisted key can have")
+        .isBetween(0.9 * lightest.upper(), lightest.upper());
   }
 
   /** As when spare copies from before the fleet was thinned are decoded after a failover. */
@@ -268,12 +343,12 @@ class MergeTest {
 
     /** Keys follow Zipf's law, coupons often repeat, and every frame comes twice. */
     void report(LocalMerge merge, int device, int count, int level, long quantum) {
-      FrameBuilder frames =
-          new FrameBuilder(
-              (epoch, frame, last) -> {
-                merge.add(device, frame);
-                merge.add(device, frame);
-              });
+      Consumer<byte[]> add = frame -> merge.add(device, frame);
+      report(add.andThen(add), device, count, level, quantum);
+    }
+
+    void report(Consumer<byte[]> to, int device, int count, int level, long quantum) {
+      FrameBuilder frames = new FrameBuilder((_, frame, _) -> to.accept(frame));
       frames.open(EPOCH);
       BlockBuilder block = new BlockBuilder();
       PairPacker packer = new PairPacker();

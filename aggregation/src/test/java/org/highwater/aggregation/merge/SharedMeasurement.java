@@ -19,6 +19,7 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.FleetChanges;
@@ -43,7 +44,7 @@ final class SharedMeasurement {
   private static final long EPOCH = 20;
 
   private final List<PlannedQuery> queries = new ArrayList<>();
-  private final Map<Long, Long> reservedKeys = new HashMap<>();
+  private final Map<Long, Cost> reservedKeys = new HashMap<>();
   private final Measurement measurement = Planner.measurementFor(above(1), 1, Plan.NONE);
 
   /** Of the queries that are added next. */
@@ -63,7 +64,7 @@ final class SharedMeasurement {
     long number = queries.size() + 1L;
     Query query = change.apply(above(threshold));
     queries.add(new PlannedQuery(number, query, measurement, envelope, EPOCH, EPOCH, 1, 1));
-    reservedKeys.put(number, reserved);
+    reservedKeys.put(number, new Cost(0, 0, 0, 0, reserved, 0, 0, 0));
   }
 
   private static Query above(double threshold) {

@@ -3,6 +3,7 @@ package org.highwater.aggregation.report;
 import java.util.Random;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.Tag;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.wire.codec.ByteSink;
 
@@ -11,6 +12,7 @@ class ExtremeFiguresTest {
   private static final int EVERY_SUMMARY_FIELD = 1 | 2 | 4 | 16 | 32;
 
   @Property(tries = 3_000)
+  @Tag("slow")
   void leaveEveryAnswerFiniteAndTrueOfTheHonestSwitch(@ForAll long seed) {
     Random random = new Random(seed);
     ByteSink input = new ByteSink().oneByte(random.nextBoolean() ? random.nextInt() : 0);

@@ -46,6 +46,7 @@ final class ReportNodeFixture implements AnswerLog {
 
   final List<Answer> answers = new ArrayList<>();
   final Map<String, ReportNode> nodes = new HashMap<>();
+  final Map<String, ChunkPool> pools = new HashMap<>();
   final List<byte[]> toHonest = new ArrayList<>();
   final List<byte[]> toHostile = new ArrayList<>();
   final Link honest;
@@ -137,7 +138,7 @@ final class ReportNodeFixture implements AnswerLog {
             task -> (workersStalled ? work : tasks).add(task),
             1,
             new SplittableRandom(name.hashCode()),
-            new ChunkPool(64 << 20),
+            pools.compute(name, (_, _) -> new ChunkPool(64 << 20)),
             ReportDisk.NONE,
             TimeBudget.DEFAULT);
     nodes.put(

@@ -29,6 +29,7 @@ class SavedReportsTest implements ReportDisk {
   private ReportStore store;
   private SavedReports saved;
   private boolean diskIsFree = true;
+  private int syncs;
 
   @BeforeEach
   void start() {
@@ -51,6 +52,31 @@ class SavedReportsTest implements ReportDisk {
     saved.follow();
     endSaves();
     assertThat(written.get(EPOCH).size()).isEqualTo(FLEET);
+  }
+
+  @Test
+  void aSmallEpochIsSavedAheadOnceAndSyncedWhenTheLogCanSpareTheDisk() {
+    report(3);
+    diskIsFree = false;
+    saved.saveAhead(store.epochs().firstEntry().getValue());
+    endSaves();
+    saved.follow();
+    assertThat(written.get(EPOCH)).hasSize(3);
+    assertThat(syncs).isZero();
+
+    diskIsFree = true;
+    saved.follow();
+    saved.follow();
+    assertThat(written.get(EPOCH)).hasSize(3);
+    assertThat(syncs).isOne();
+  }
+
+  @Test
+  void aLargeEpochIsNotSavedAhead() {
+    report(FLEET);
+    saved.saveAhead(store.epochs().firstEntry().getValue());
+
+    assertThat(written).isEmpty();
   }
 
   @Test
@@ -132,6 +158,12 @@ class SavedReportsTest implements ReportDisk {
   public void save(long epoch, Iterable<byte[]> records, Runnable onDone) {
     records.forEach(written.computeIfAbsent(epoch, unused -> new ArrayList<>())::add);
     running.add(onDone);
+  }
+
+  @Override
+  public void sync(Runnable onDone) {
+    syncs++;
+    onDone.run();
   }
 
   @Override

@@ -38,7 +38,8 @@ public final class AuditCommand extends RemoteCommand {
             Column.text("FROM", "address"),
             Column.text("ACTION", "action"),
             Column.text("OUTCOME", "outcome"),
-            Column.text("SUBJECT", "subject")));
+            Column.text("SUBJECT", "subject"),
+            Column.text("PERSON", "person")));
     return 0;
   }
 }

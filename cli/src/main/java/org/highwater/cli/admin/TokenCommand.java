@@ -38,7 +38,8 @@ public final class TokenCommand {
           Column.percent("MAX SHARE", "max_share"),
           Column.time("EXPIRES", "expires_at_ms"),
           Column.time("REVOKED", "revoked_at_ms"),
-          Column.yesOrNo("SUSPENDED", "suspended"));
+          Column.yesOrNo("SUSPENDED", "suspended"),
+          Column.text("PERSON", "person"));
 
   enum Role {
     VIEWER,

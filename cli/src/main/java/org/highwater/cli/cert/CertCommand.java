@@ -3,6 +3,7 @@ package org.highwater.cli.cert;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
-import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.config.PemFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -24,10 +25,11 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "cert",
-    description = "Issue, rotate and revoke the certificates of switches and coordinators.",
+    description = "Issue, renew, rotate and revoke the certificates of switches and coordinators.",
     subcommands = {
       CertCommand.CreateAuthority.class,
       CertCommand.Issue.class,
+      RenewCommand.class,
       RevokeCommand.class,
       CertCommand.Rotate.class,
       CertCommand.Show.class,
@@ -164,11 +166,8 @@ public final class CertCommand {
       Authority authority = signer.load();
       for (Path file : files) {
         NodeCertificate old = NodeCertificate.read(file);
-        byte[] pem = Files.readAllBytes(file);
         int rate = signer.maxSamplingRateOr(old.identity().maxSamplingRate());
         show(authority.rotate(file, rate).certificate());
-        DurableFiles.write(
-            file.resolveSibling(old.identity().name() + "-" + serial(old) + ".old"), pem);
       }
       return 0;
     }
@@ -189,6 +188,11 @@ public final class CertCommand {
   }
 
   private static void show(Path file) throws IOException {
+    X509Certificate any = PemFiles.certificate(file);
+    if (any.getBasicConstraints() >= 0) {
+      System.out.println("authority  expires " + any.getNotAfter().toInstant());
+      return;
+    }
     NodeCertificate certificate = NodeCertificate.read(file);
     int rate = certificate.identity().maxSamplingRate();
     String line =

@@ -92,6 +92,7 @@ public final class DevicesCommand extends RemoteCommand {
             Column.amount("RECORDS/EPOCH", "stats/records"),
             Column.rate("TRAFFIC", "stats/bytes", Measure.Kind.BYTES),
             Column.number("CLOCK MS", "clock_offset_ms"),
+            Column.text("VERSION", "version"),
             Column.text("PROBLEM", "problem")));
     long connected =
         all.valueStream().filter(device -> device.path("connected").asBoolean()).count();

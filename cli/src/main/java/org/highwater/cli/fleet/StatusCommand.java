@@ -51,6 +51,7 @@ public final class StatusCommand extends RemoteCommand {
         List.of(
             Column.text("COORDINATOR", "name"),
             Column.text("API", "api"),
+            Column.text("VERSION", "version"),
             Column.yesOrNo("VOTER", "voter"),
             Column.yesOrNo("AGGREGATOR", "aggregator"),
             Column.yesOrNo("LEADER", "leader"),

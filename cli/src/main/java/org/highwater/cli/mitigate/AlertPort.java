@@ -41,15 +41,19 @@ final class AlertPort implements AutoCloseable {
   /**
    * After any status but 200 the coordinator sends the alerts again.
    *
-   * @param refusals why alerts got no routes, by their incidents
+   * @param outcomes as {@link RouteLeases#accept} returns them
    */
-  record Reply(int status, Map<String, String> refusals) {
+  record Reply(int status, Map<String, Object> outcomes) {
     Reply(int status) {
       this(status, Map.of());
     }
   }
 
   /** With one worker, so that requests are obeyed in the order in which they came. */
+  private final Promise<Void> listening = Promise.promise();
+
+  private final Promise<Void> started = Promise.promise();
+
   private final Vertx vertx =
       Vertx.builder()
           .with(
@@ -60,10 +64,10 @@ final class AlertPort implements AutoCloseable {
                       new FileSystemOptions().setClassPathResolvingEnabled(false)))
           .withTransport(
               new GuardedTransport(
-                  () -> new PortGuard(MAX_STRANGERS, STRANGER_DEADLINE_MS, reason -> {})))
+                  () -> new PortGuard(MAX_STRANGERS, STRANGER_DEADLINE_MS, reason -> {}),
+                  listening.future()))
           .build();
 
-  private final Promise<Void> started = Promise.promise();
   private final byte[] authorization;
   private final Function<byte[], Reply> receiver;
   private final int port;
@@ -105,6 +109,7 @@ final class AlertPort implements AutoCloseable {
               .toCompletableFuture()
               .join()
               .actualPort();
+      listening.complete();
     } catch (CompletionException e) {
       close();
       throw new IOException(
@@ -156,7 +161,7 @@ final class AlertPort implements AutoCloseable {
                 call.response()
                     .setStatusCode(reply.status())
                     .putHeader("Content-Type", WebhookClient.REFUSALS_TYPE)
-                    .end(Json.encode(reply.refusals())),
+                    .end(Json.encode(reply.outcomes())),
             call::fail);
   }
 }

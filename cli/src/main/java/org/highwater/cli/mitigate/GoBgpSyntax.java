@@ -56,6 +56,8 @@ final class GoBgpSyntax {
   }
 
   /**
+   * A Flowspec rule is read as one that discards, since a speaker has one rule for each match.
+   *
    * @param network as a listing names it
    * @param nlri its JSON, which has protocols' numbers where the name has words
    */

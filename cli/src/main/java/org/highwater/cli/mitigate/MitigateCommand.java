@@ -27,7 +27,12 @@ import picocli.CommandLine.Option;
 /** The {@code highwater mitigate} command: a destination of alerts that drives GoBGP. */
 @Command(
     name = "mitigate",
-    description = "Turn alerts into BGP blackhole routes or Flowspec rules, through GoBGP.")
+    description = "Turn alerts into BGP blackhole routes or Flowspec rules, through GoBGP.",
+    subcommands = {
+      RouteCommands.ListAll.class,
+      RouteCommands.Approve.class,
+      RouteCommands.Withdraw.class
+    })
 public final class MitigateCommand implements Callable<Integer> {
   private static final JsonMapper JSON = new JsonMapper();
 
@@ -36,26 +41,23 @@ public final class MitigateCommand implements Callable<Integer> {
 
   private static final int EXPIRE_EVERY_MS = 1_000;
 
-  @Option(names = "--action", required = true, description = "blackhole or flowspec.")
+  @Option(names = "--action", description = "blackhole or flowspec.")
   RouteAction action;
 
   @Option(
       names = "--allow",
-      required = true,
       paramLabel = "FILE",
       description = "The prefixes inside which traffic may be dropped, one a line.")
   Path allowedFile;
 
   @Option(
       names = "--owner",
-      required = true,
       paramLabel = "NAME",
       description = "Only this operator's alert rules are obeyed.")
   String owner;
 
   @Option(
       names = "--bearer-token-file",
-      required = true,
       paramLabel = "FILE",
       description = "The secret that coordinators must send, as set for the destination.")
   Path tokenFile;
@@ -109,6 +111,21 @@ public final class MitigateCommand implements Callable<Integer> {
   @Option(names = "--announce", description = "Announce routes, so that routers drop traffic.")
   boolean announce;
 
+  // On, a person sees each route before it drops anything. It is off because an attack then gets
+  // through until somebody is awake. Turn it on for the first weeks. See
+  // journal/deciding-on-routes.md.
+  @Option(
+      names = "--await-approval",
+      description = "Announce a route only after 'mitigate approve'.")
+  boolean awaitsApproval;
+
+  @Option(
+      names = "--rate-limit-mbps",
+      paramLabel = "N",
+      description =
+          "With flowspec: let this much through at each router, and discard only the rest.")
+  Double rateLimitMbps;
+
   @Option(names = "--dry-run", description = "Only log what would be announced.")
   boolean dryRun;
 
@@ -149,6 +166,13 @@ public final class MitigateCommand implements Callable<Integer> {
   /** Names every option to change at once, so that one more start is enough. */
   private void requireSafeOptions(InetSocketAddress address) {
     List<String> changes = new ArrayList<>();
+    if (action == null || allowedFile == null || owner == null || tokenFile == null) {
+      changes.add("give all of --action, --allow, --owner and --bearer-token-file");
+    }
+    if (rateLimitMbps != null && (action != RouteAction.FLOWSPEC || bytesPerSecond() <= 0)) {
+      changes.add(
+          "give --rate-limit-mbps a positive number and --action flowspec, or leave it out");
+    }
     if (announce == dryRun) {
       changes.add(
           announce
@@ -186,7 +210,12 @@ public final class MitigateCommand implements Callable<Integer> {
                                     ExitCode.USAGE,
                                     allowedFile + ": '" + line + "' is not a prefix")))
             .toList();
-    return new RoutePolicy(action, owner, allowed, shortestV4, shortestV6);
+    return new RoutePolicy(
+        action, owner, allowed, shortestV4, shortestV6, bytesPerSecond(), awaitsApproval);
+  }
+
+  private long bytesPerSecond() {
+    return rateLimitMbps == null ? 0 : Math.round(rateLimitMbps * 1e6 / Byte.SIZE);
   }
 
   private List<String> attributesOf(Route route) {

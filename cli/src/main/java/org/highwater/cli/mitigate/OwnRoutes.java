@@ -73,7 +73,7 @@ record OwnRoutes(
   /** Null unless the speaker originates this route. It cannot look up a single Flowspec rule. */
   private @Nullable JsonNode attributesOf(Route route) throws IOException {
     List<String> prefix = action == RouteAction.BLACKHOLE ? route.words() : List.of();
-    return speaker.localRoutes(route.family(), prefix, GoBgp.TIMEOUT).get(route);
+    return speaker.localRoutes(route.family(), prefix, GoBgp.TIMEOUT).get(route.then("discard"));
   }
 
   private boolean isMarked(JsonNode routeAttributes) {

@@ -9,12 +9,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.route.RouteRefusedException;
+import org.highwater.state.message.RouteReport;
 
 /**
  * Keeps a route announced for as long as an alert that asks for it is firing.
@@ -52,11 +54,11 @@ final class RouteLeases {
    * Takes one request's alerts, in order. An alert that fired and was resolved within the request,
    * as after an outage, announces nothing.
    *
-   * @return why alerts got no routes, by their incidents
+   * @return by incident, a firing alert's routes with their state, or why it has none
    * @throws IOException if the speaker failed; the same alerts should then be sent again
    */
-  synchronized Map<String, String> accept(JsonNode alerts, Instant now) throws IOException {
-    Map<String, String> refusals = new HashMap<>();
+  synchronized Map<String, Object> accept(JsonNode alerts, Instant now) throws IOException {
+    Map<String, Object> outcomes = new HashMap<>();
     Map<Route, List<String>> renewed = new LinkedHashMap<>();
     for (JsonNode alert : alerts) {
       Map<String, String> labels =
@@ -75,6 +77,11 @@ final class RouteLeases {
       String incident = alert.at("/annotations/incident").asText();
       try {
         List<Route> routes = policy.routesFor(alert);
+        RouteReport.State state = policy.stateFor(alert);
+        outcomes.put(incident, report(state, routes));
+        if (state != RouteReport.State.ANNOUNCED) {
+          continue;
+        }
         if (Stream.concat(wanted().stream(), routes.stream()).distinct().count() > mostRoutes) {
           throw new RouteRefusedException("the limit of " + mostRoutes + " routes is reached");
         }
@@ -83,7 +90,7 @@ final class RouteLeases {
         routes.forEach(
             route -> renewed.computeIfAbsent(route, first -> new ArrayList<>()).add(incident));
       } catch (RouteRefusedException refusal) {
-        refusals.put(incident, refusal.getMessage());
+        outcomes.put(incident, refusal.getMessage());
         log.accept(
             "ignored, since "
                 + refusal.getMessage()
@@ -100,11 +107,20 @@ final class RouteLeases {
       if (!speaker.announce(route)) {
         announced.remove(route);
         String reason = "somebody else announces it at this speaker: " + route;
-        renewed.getOrDefault(route, List.of()).forEach(incident -> refusals.put(incident, reason));
+        renewed.getOrDefault(route, List.of()).forEach(incident -> outcomes.put(incident, reason));
         log.accept("left alone, since " + reason);
       }
     }
-    return refusals;
+    return outcomes;
+  }
+
+  private Map<String, Object> report(RouteReport.State state, List<Route> routes) {
+    boolean isDryRun = state == RouteReport.State.ANNOUNCED && speaker.equals(Speaker.SILENT);
+    return Map.of(
+        "state",
+        (isDryRun ? RouteReport.State.DRY_RUN : state).name().toLowerCase(Locale.ROOT),
+        "routes",
+        routes.stream().map(Route::toString).toList());
   }
 
   /** Withdraws the routes that no alert asks for any more. */

@@ -7,6 +7,7 @@ import org.highwater.core.query.Prefix;
 import org.highwater.core.route.RouteAction;
 import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
+import org.highwater.state.message.RouteReport;
 
 /**
  * Decides which routes an alert asks for, and whether the administrator allows them.
@@ -14,9 +15,17 @@ import org.highwater.core.route.RouteRefusedException;
  * @param owner whose alert rules are obeyed; any operator can send a rule to any destination
  * @param allowed a destination must lie wholly inside one of these
  * @param shortestV4 the shortest prefix length that may be dropped
+ * @param bytesPerSecond what a Flowspec rule lets through at each router; 0 to discard
+ * @param awaitsApproval whether routes are announced only once an operator has approved them
  */
 record RoutePolicy(
-    RouteAction action, String owner, List<Prefix> allowed, int shortestV4, int shortestV6) {
+    RouteAction action,
+    String owner,
+    List<Prefix> allowed,
+    int shortestV4,
+    int shortestV6,
+    long bytesPerSecond,
+    boolean awaitsApproval) {
 
   /**
    * @param alert as Alertmanager gets it
@@ -41,9 +50,19 @@ record RoutePolicy(
     List<Route> routes = new ArrayList<>();
     for (RouteMatch match : action.matches(traffic)) {
       requireAllowed(match.destination());
-      routes.add(GoBgpSyntax.write(action, match));
+      Route route = GoBgpSyntax.write(action, match);
+      routes.add(bytesPerSecond == 0 ? route : route.then("rate-limit", "" + bytesPerSecond));
     }
     return routes;
+  }
+
+  /** What the alert's routes are to be, by what an operator has decided. */
+  RouteReport.State stateFor(JsonNode alert) {
+    return switch (alert.at("/annotations/decision").asText()) {
+      case "approved" -> RouteReport.State.ANNOUNCED;
+      case "" -> awaitsApproval ? RouteReport.State.AWAITING_APPROVAL : RouteReport.State.ANNOUNCED;
+      default -> RouteReport.State.WITHDRAWN;
+    };
   }
 
   private void requireAllowed(Prefix target) throws RouteRefusedException {

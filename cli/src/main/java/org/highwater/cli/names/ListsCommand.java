@@ -1,10 +1,13 @@
 package org.highwater.cli.names;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
+import java.util.stream.Collectors;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
@@ -12,6 +15,7 @@ import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
@@ -49,13 +53,21 @@ public final class ListsCommand extends RemoteCommand {
     return Figures.time(Epochs.startMs(epoch.asLong()));
   }
 
+  private static String names(JsonNode columns) {
+    return columns.valueStream().map(JsonNode::asText).collect(Collectors.joining(", "));
+  }
+
+  private static String fieldOf(String column) {
+    return column.matches("prefix|label") ? column + "_column" : column;
+  }
+
   private static String path(String name) {
     return "/v1/lists/" + Request.escape(name);
   }
 
   @Command(
       name = "import",
-      description = "Save a list from a CSV file of prefixes and labels, or replace its entries.",
+      description = "Save a list from a CSV file of prefixes and labels, or replace it.",
       footerHeading = "%nExample:%n",
       footer = {
         "  printf '203.0.112.0/22,acme\\n2001:db8::/32,acme\\n' | highwater lists import customers -",
@@ -71,22 +83,27 @@ public final class ListsCommand extends RemoteCommand {
     @Parameters(
         index = "1",
         paramLabel = "FILE",
-        description = "A prefix and its label on each line; - is standard input.")
+        description =
+            "A prefix and its label on each line; - is standard input. Further columns with a heading, such as limit, give labels their thresholds.")
     Path file;
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      Map<String, String> entries =
-          NamesCsv.read(
+      NamesCsv csv =
+          new NamesCsv(
               file, "an address or prefix", text -> Prefixes.parse(text).map(Prefix::toString));
-      JsonNode reply = client.putList(name, entries);
+      JsonNode reply =
+          client.putList(name, csv.names(PrefixList.MAX_PREFIXES), csv.limits(output::note));
       output.done(
-          "Saved version %d of %s: %s with %s, in force from %s."
+          "Saved version %d of %s: %s with %s%s, in force from %s."
               .formatted(
                   reply.path("version").asInt(),
                   name,
                   Figures.count(reply.path("prefixes").asInt(), "prefix", "prefixes"),
                   Figures.count(reply.path("labels").asInt(), "label", "labels"),
+                  reply.path("column_names").isEmpty()
+                      ? ""
+                      : " and their " + names(reply.path("column_names")),
                   startOf(reply.path("first_epoch"))),
           reply,
           NAME,
@@ -104,18 +121,22 @@ public final class ListsCommand extends RemoteCommand {
     @Override
     protected int run(HighwaterClient client, Output output) {
       JsonNode reply = client.call(Request.get(path(name)));
-      output.table(
-          reply,
-          reply
-              .path("entries")
-              .propertyStream()
-              .map(
-                  entry ->
-                      object()
-                          .put("prefix", entry.getKey())
-                          .put("label", entry.getValue().asText()))
-              .toList(),
-          List.of(Column.text("PREFIX", "prefix"), Column.text("LABEL", "label")));
+      List<Column> columns =
+          new ArrayList<>(List.of(Column.text("PREFIX", "prefix"), Column.text("LABEL", "label")));
+      JsonNode values = reply.path("columns");
+      values
+          .fieldNames()
+          .forEachRemaining(
+              column ->
+                  columns.add(Column.number(column.toUpperCase(Locale.ROOT), fieldOf(column))));
+      List<ObjectNode> rows = new ArrayList<>();
+      for (var entry : reply.path("entries").properties()) {
+        String label = entry.getValue().asText();
+        ObjectNode row = object().put("prefix", entry.getKey()).put("label", label);
+        values.forEachEntry((column, byLabel) -> row.set(fieldOf(column), byLabel.get(label)));
+        rows.add(row);
+      }
+      output.table(reply, rows, columns);
       return 0;
     }
   }

@@ -14,6 +14,7 @@ import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.core.answer.DeviceSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,10 +46,11 @@ public final class NameDevicesCommand extends RemoteCommand {
     Map<String, String> given =
         file == null
             ? names
-            : NamesCsv.read(
-                file,
-                "a switch's id",
-                text -> Optional.of(text).filter(id -> id.matches("[0-9]+")));
+            : new NamesCsv(
+                    file,
+                    "a switch's id",
+                    text -> Optional.of(text).filter(id -> id.matches("[0-9]+")))
+                .names(DeviceSet.ID_LIMIT);
     ObjectNode body = object();
     ObjectNode byId = body.putObject("names");
     given.forEach((id, name) -> byId.put(id, name.isEmpty() ? null : name));

@@ -1,91 +1,178 @@
 package org.highwater.cli.names;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.highwater.cli.exit.CommandException;
-import org.highwater.cli.remote.ExitCodes;
+import org.highwater.cli.names.Spreadsheet.Row;
 
 /**
- * Reads a CSV file (RFC 4180) whose first column is a thing and whose second is its name. Further
- * columns, blank lines, lines that begin with {@code #} and a heading line are skipped.
+ * A {@link Spreadsheet} that gives things, such as prefixes, their names. The rows above the first
+ * thing are titles and headings.
  */
 final class NamesCsv {
-  private static final CSVFormat FORMAT =
-      CSVFormat.RFC4180
-          .builder()
-          .setCommentMarker('#')
-          .setIgnoreEmptyLines(true)
-          .setIgnoreSurroundingSpaces(true)
-          .get();
+  private static final Pattern THING_HEADING = Pattern.compile("(?i)prefix|id");
+  private static final Pattern NAME_HEADING = Pattern.compile("(?i)name|customer");
 
-  private NamesCsv() {}
+  /**
+   * A cell that was meant as an address or a number, so that a mistake is not taken for a title.
+   */
+  private static final Pattern ATTEMPT =
+      Pattern.compile("[0-9]\\w*|\\S*(\\.\\w+\\.[0-9]|:\\p{XDigit}*:)\\S*");
+
+  private final Spreadsheet sheet;
+  private final String what;
+  private final Function<String, Optional<String>> usualForm;
+  private final int thingColumn;
+  private final int nameColumn;
+
+  /** Without cells if the file has none. */
+  private final Row headings;
+
+  private final List<Row> entries;
 
   /**
    * @param file {@code -} is standard input
-   * @param what the first column holds, for messages
-   * @param usualForm of a first column's text; empty if that is not valid
+   * @param what a thing is, for messages
+   * @param usualForm of a thing's text; empty if that is not valid
    */
-  static Map<String, String> read(
-      Path file, String what, Function<String, Optional<String>> usualForm) throws IOException {
-    byte[] bytes =
-        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-    Map<String, String> names = new LinkedHashMap<>();
-    try (CSVParser parser = CSVParser.parse(decode(bytes, file), FORMAT)) {
-      for (CSVRecord row : parser) {
-        String where = file + ": line " + parser.getCurrentLineNumber() + ": ";
-        // A heading has no digit, so that a mistake in the first entry is not taken for one.
-        if (row.getRecordNumber() == 1 && row.get(0).matches("[^0-9:]+")) {
-          continue;
-        }
-        String thing =
-            usualForm
-                .apply(row.get(0))
-                .orElseThrow(() -> malformed(where + "\"" + row.get(0) + "\" is not " + what));
-        if (row.size() < 2 || row.get(1).isBlank()) {
-          throw malformed(where + "expected a comma and a name after " + thing);
-        }
-        String other = names.put(thing, row.get(1));
-        if (other != null && !other.equals(row.get(1))) {
-          throw malformed(where + thing + " is named " + other + " further up");
-        }
-      }
-    } catch (UncheckedIOException e) {
-      throw malformed(file + ": " + requireNonNull(e.getCause()).getMessage());
+  NamesCsv(Path file, String what, Function<String, Optional<String>> usualForm)
+      throws IOException {
+    this.what = what;
+    this.usualForm = usualForm;
+    Predicate<String> isThing = cell -> usualForm.apply(cell).isPresent();
+    sheet = Spreadsheet.read(file, isThing);
+    List<Row> rows = sheet.rows();
+    List<Row> above =
+        rows.stream().takeWhile(row -> row.cells().stream().noneMatch(isThing)).toList();
+    if (above.size() == rows.size()) {
+      throw sheet.wrong("it has no entries: no cell is " + what);
     }
-    if (names.isEmpty()) {
-      throw malformed(file + ": it has no entries");
+    entries = rows.subList(above.size(), rows.size());
+    headings =
+        above.reversed().stream()
+            .filter(row -> row.cells().size() > 1)
+            .findFirst()
+            .orElse(new Row(0, List.of()));
+    thingColumn =
+        chooseThings(columnsWhere(column -> isThing.test(entries.getFirst().cell(column))));
+    above.stream()
+        .filter(row -> ATTEMPT.matcher(row.cell(thingColumn)).matches())
+        .forEach(this::thingOf);
+    nameColumn = chooseNames();
+  }
+
+  private List<Integer> columnsWhere(IntPredicate holds) {
+    int width = Math.max(headings.cells().size(), entries.getFirst().cells().size());
+    return IntStream.range(0, width).filter(holds).boxed().toList();
+  }
+
+  private List<Integer> headed(List<Integer> columns, Pattern heading) {
+    return columns.stream()
+        .filter(column -> heading.matcher(headings.cell(column)).matches())
+        .toList();
+  }
+
+  private int chooseThings(List<Integer> candidates) {
+    List<Integer> headed = headed(candidates, THING_HEADING);
+    if (headed.size() != 1 && candidates.size() > 1 && candidates.getFirst() != 0) {
+      throw sheet.wrong(
+          entries.getFirst(), "several cells are " + what + "; put the column that counts first");
+    }
+    return (headed.size() == 1 ? headed : candidates).getFirst();
+  }
+
+  /**
+   * The column headed "label"; or the next, if the things come first; or the only one that can be.
+   */
+  private int chooseNames() {
+    List<Integer> others =
+        columnsWhere(
+            column -> column != thingColumn && !LimitColumn.isMeant(headings, entries, column));
+    List<Integer> labelled = headed(others, Pattern.compile("(?i)label"));
+    List<Integer> named = headed(others, NAME_HEADING);
+    if (labelled.size() == 1) {
+      return labelled.getFirst();
+    }
+    List<Integer> filled =
+        others.stream()
+            .filter(column -> entries.stream().anyMatch(row -> !row.cell(column).isEmpty()))
+            .toList();
+    if (filled.isEmpty()) {
+      throw noName(entries.getFirst());
+    } else if (thingColumn == 0 && others.getFirst() == 1) {
+      return filled.getFirst();
+    }
+    if (named.size() != 1 && (filled.size() != 1 || thingColumn == 0)) {
+      throw sheet.wrong(
+          "several columns could hold the names; give that one the heading \"label\"");
+    }
+    return (named.size() == 1 ? named : filled).getFirst();
+  }
+
+  private String thingOf(Row row) {
+    String cell = row.cell(thingColumn);
+    return usualForm
+        .apply(cell)
+        .orElseThrow(() -> sheet.wrong(row, "\"" + cell + "\" is not " + what));
+  }
+
+  private CommandException noName(Row row) {
+    return sheet.wrong(row, "expected a comma and a name beside " + thingOf(row));
+  }
+
+  /** By thing, in the file's order. More than so many are refused. */
+  Map<String, String> names(int most) {
+    Map<String, String> names = new LinkedHashMap<>();
+    for (Row row : entries) {
+      String thing = thingOf(row);
+      String name = row.cell(nameColumn);
+      if (name.isEmpty()) {
+        throw noName(row);
+      }
+      String other = names.put(thing, name);
+      if (other != null && !other.equals(name)) {
+        throw sheet.wrong(row, thing + " is named " + other + " further up");
+      }
+      if (names.size() > most) {
+        throw sheet.wrong(
+            String.format(
+                Locale.ROOT, "it has %,d entries, and may have %,d", entries.size(), most));
+      }
     }
     return names;
   }
 
-  /** Spreadsheets begin a file with a byte order mark. */
-  private static String decode(byte[] bytes, Path file) {
-    try {
-      return UTF_8
-          .newDecoder()
-          .decode(ByteBuffer.wrap(bytes))
-          .toString()
-          .replaceFirst("^\uFEFF", "");
-    } catch (CharacterCodingException e) {
-      throw malformed(file + ": it is not UTF-8");
+  /**
+   * The other columns that hold thresholds, by their names and then by a thing's name.
+   *
+   * @param skipped is told of each further column, in a sentence
+   */
+  Map<String, Map<String, String>> limits(Consumer<String> skipped) {
+    Map<String, Map<String, String>> limits = new LinkedHashMap<>();
+    for (int column : columnsWhere(each -> each != thingColumn && each != nameColumn)) {
+      try {
+        LimitColumn read = new LimitColumn(sheet, headings, column);
+        if (limits.putIfAbsent(read.name(), read.values(entries, nameColumn)) != null) {
+          throw sheet.wrong(headings, "two columns are named " + read.name());
+        }
+      } catch (CommandException notLimits) {
+        if (LimitColumn.isMeant(headings, entries, column)) {
+          throw notLimits;
+        }
+        skipped.accept("Column " + (column + 1) + " is left out (" + notLimits.getMessage() + ").");
+      }
     }
-  }
-
-  private static CommandException malformed(String message) {
-    return new CommandException(ExitCodes.MALFORMED, message);
+    return limits;
   }
 }

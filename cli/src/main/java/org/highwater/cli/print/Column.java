@@ -3,6 +3,7 @@ package org.highwater.cli.print;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.function.Function;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 
 /**
@@ -29,6 +30,11 @@ public record Column(
   /** An epoch's bytes or packets as in {@code 12.3 Gbps}, or a distinct count. */
   public static Column rate(String heading, String pointer, Measure.Kind measure) {
     return new Column(heading, pointer, value -> Rates.format(measure, value.asDouble()), true);
+  }
+
+  /** The same for a value over a query's whole window. */
+  public static Column rate(String heading, String pointer, Query query) {
+    return new Column(heading, pointer, value -> Rates.format(query, value.asDouble()), true);
   }
 
   /** An epoch's number, with the time of its close. */

@@ -17,11 +17,11 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.SavedQuery;
 import org.highwater.client.UnavailableException;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
-import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
@@ -48,7 +48,10 @@ final class AnswerPrinter {
               "key",
               "estimate",
               "lower",
-              "upper")
+              "upper",
+              "window_start_epoch",
+              "partly_counted",
+              "unlisted_upper")
           .map(field -> Column.text(field, field))
           .toList();
 
@@ -75,26 +78,34 @@ final class AnswerPrinter {
     }
     Answer answer = AnswerJson.parse(json);
     Query query = queryOf(requireNonNull(saved));
-    output.say(heading(saved, query.measure(), answer));
-    warnings(answer).forEach(warning -> output.say("  ! " + warning));
+    output.say(heading(saved, query, answer));
+    warnings(query, answer).forEach(warning -> output.say("  ! " + warning));
     int keys = answer.keys().size();
     if (keys > 0) {
       List<ObjectNode> rows = rows(json).subList(0, Math.min(top, keys));
       for (int i = 0; i < rows.size(); i++) {
         rows.get(i).put("key", keyText(query, answer.keys().get(i)));
       }
-      Measure.Kind measure = query.measure().kind();
-      output.aligned(
-          rows,
-          List.of(
-              Column.text("KEY", "key"),
-              Column.rate("ESTIMATE", "estimate", measure),
-              Column.rate("LOWER", "lower", measure),
-              Column.rate("UPPER", "upper", measure)),
-          "  ");
+      List<Column> columns =
+          new ArrayList<>(
+              List.of(
+                  Column.text("KEY", "key"),
+                  Column.rate("ESTIMATE", "estimate", query),
+                  Column.rate("LOWER", "lower", query),
+                  Column.rate("UPPER", "upper", query)));
+      if (query.threshold().byLabel() != null) {
+        columns.add(Column.rate("THRESHOLD", "threshold", query));
+      }
+      output.aligned(rows, columns, "  ");
     }
     if (keys > top) {
       output.say("  and " + (keys - top) + " more (watch and history take --top 0 for all)");
+    }
+    if (answer.unlistedUpper() != null && keys == query.limit()) {
+      output.say(
+          "  No key beyond the limit is above "
+              + Rates.format(query, answer.unlistedUpper())
+              + ".");
     }
     output.say("");
   }
@@ -119,7 +130,15 @@ final class AnswerPrinter {
   /** A row a key. An answer without keys still gets one, so that no epoch seems to be missing. */
   static List<ObjectNode> rows(JsonNode answer) {
     ObjectNode head = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) answer);
-    head.remove("keys");
+    head.remove(List.of("keys", "gaps"));
+    head.put(
+        "partly_counted",
+        answer
+            .path("gaps")
+            .valueStream()
+            .map(gap -> DeviceSet.parse(gap.asText()))
+            .reduce(DeviceSet.EMPTY, DeviceSet::plus)
+            .toString());
     head.put("closed_at_ms", Epochs.closeMs(answer.path("epoch").asLong()));
     List<ObjectNode> rows = new ArrayList<>();
     for (JsonNode listed : answer.path("keys")) {
@@ -136,15 +155,19 @@ final class AnswerPrinter {
     return rows.isEmpty() ? List.of(head) : rows;
   }
 
-  private static String heading(SavedQuery saved, Measure measure, Answer answer) {
+  private static String heading(SavedQuery saved, Query query, Answer answer) {
     String finding =
         answer.status() == Answer.Status.NO_DATA
             ? "nothing is known"
-            : "%s over %s%s (%s)"
+            : "%s%s over %s%s%s (%s)"
                 .formatted(
+                    query.hasLimit() && answer.keys().size() == query.limit() ? "the top " : "",
                     Figures.count(answer.keys().size(), "key", "keys"),
-                    Rates.format(measure.kind(), answer.threshold()),
-                    measure.isDistinct() ? " distinct" : "",
+                    query.threshold().byLabel() == null
+                        ? Rates.format(query, answer.threshold())
+                        : query.threshold().byLabel(),
+                    query.measure().isDistinct() ? " distinct" : "",
+                    query.hasWindow() ? " in " + query.windowSeconds() + " s" : "",
                     answer.epsilon() == 0
                         ? "exact"
                         : "within " + Figures.percent(answer.epsilon()));
@@ -161,7 +184,7 @@ final class AnswerPrinter {
                 : " (" + answer.sampled().size() + " by samples or with lost packets)");
   }
 
-  private static List<String> warnings(Answer answer) {
+  private static List<String> warnings(Query query, Answer answer) {
     List<String> warnings = new ArrayList<>();
     if (answer.status() == Answer.Status.NO_DATA) {
       warnings.add("NO DATA: no switch contributed");
@@ -175,15 +198,33 @@ final class AnswerPrinter {
     if (answer.revision() > 0) {
       warnings.add("REVISION " + answer.revision() + ": more switches have reported since");
     }
-    String missing = answer.missing().toString();
-    if (!missing.isEmpty()) {
-      int cut = missing.indexOf(',', MISSING_CHARS);
+    if (!answer.missing().isEmpty()) {
       warnings.add(
           "MISSING "
-              + (answer.missing().size() == 1 ? "switch " : "switches ")
-              + (cut < 0 ? missing : missing.substring(0, cut) + ",...")
+              + switches(answer.missing())
               + ": not counted here; flow exports and late reports come in a revision");
     }
+    if (!answer.gaps().isEmpty()) {
+      warnings.add(
+          "GAPS: %s not counted in up to %s of the window"
+              .formatted(
+                  switches(
+                      answer.gaps().values().stream().reduce(DeviceSet.EMPTY, DeviceSet::plus)),
+                  Figures.count(answer.gaps().size(), "epoch", "epochs")));
+    }
+    long seconds = (answer.epoch() - answer.windowStartEpoch() + 1) * Epochs.LENGTH_MS / 1000;
+    if (seconds < query.windowSeconds()) {
+      warnings.add(
+          "FILLING: it covers %d s so far, and figures are for the whole %d s"
+              .formatted(seconds, query.windowSeconds()));
+    }
     return warnings;
+  }
+
+  private static String switches(DeviceSet set) {
+    String ids = set.toString();
+    int cut = ids.indexOf(',', MISSING_CHARS);
+    return (set.size() == 1 ? "switch " : "switches ")
+        + (cut < 0 ? ids : ids.substring(0, cut) + ",...");
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.util.stream.Collectors;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
@@ -12,6 +13,7 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.SavedEdit;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
@@ -24,7 +26,7 @@ import picocli.CommandLine.Parameters;
     name = "edit",
     description = {
       "Change a standing query. It keeps its id, history, alert rules and firing alerts.",
-      "Give the whole new query, or only the parts that change. Its key and measure cannot change."
+      "Give the whole new query, or only the parts that change. Its key, measure and window cannot change."
     },
     footerHeading = "%nExample:%n",
     footer = "  highwater query edit floods --threshold '12 Gbps'")
@@ -51,6 +53,9 @@ final class EditCommand extends RemoteCommand {
       paramLabel = "TEXT",
       description = "As after WHERE. It replaces the whole filter, and '' removes it.")
   String where;
+
+  @Option(names = "--limit", paramLabel = "N", description = "As after LIMIT. 0 removes the limit.")
+  Integer limit;
 
   @Option(
       names = "--idempotency-key",
@@ -89,6 +94,9 @@ final class EditCommand extends RemoteCommand {
     if (delta != null) {
       patch.put("delta", delta);
     }
+    if (limit != null) {
+      patch.put("limit", limit == Query.NO_LIMIT ? null : limit);
+    }
     ObjectNode clauses = QueryJson.patchTo(clauses(present, names));
     if (threshold != null) {
       patch.set("threshold", clauses.get("threshold"));
@@ -101,7 +109,7 @@ final class EditCommand extends RemoteCommand {
     }
     if (patch.isEmpty()) {
       throw QuerySources.malformed(
-          "give the new query, or any of --threshold, --within, --delta, --where and --name");
+          "give the new query, or any of --threshold, --within, --delta, --where, --limit and --name");
     }
     return patch;
   }
@@ -110,13 +118,16 @@ final class EditCommand extends RemoteCommand {
   private static ObjectNode patchTo(Query wanted, Query present) {
     if (!present.canBeEditedTo(wanted)) {
       throw QuerySources.malformed(
-          "a query's key and measure cannot be edited; use 'query add' for a new one");
+          "a query's key, measure, window and EARLY cannot be edited; use 'query add' for a new one");
     }
     ObjectNode patch = QueryJson.patchTo(wanted);
     return wanted.name().isEmpty() ? patch.without("name") : patch;
   }
 
-  /** The options, read as clauses of a query with the same measure and stand-ins for the rest. */
+  /**
+   * The options, read as clauses of a query with the same key, measure and window, and stand-ins
+   * for the rest.
+   */
   private Query clauses(Query present, DeviceNames names) {
     String measure =
         switch (present.measure().kind()) {
@@ -125,12 +136,13 @@ final class EditCommand extends RemoteCommand {
           case DISTINCT -> "COUNT(DISTINCT " + present.measure().items().get(0) + ")";
         };
     String text =
-        "SELECT %s\n%s\nHAVING %s > %s\nWITHIN %s"
+        "SELECT %s\n%s\nHAVING %s > %s\nOVER %ds WITHIN %s"
             .formatted(
-                present.key().get(0),
+                present.key().stream().map(KeyPart::toString).collect(Collectors.joining(", ")),
                 where == null || where.isBlank() ? "" : "WHERE " + where,
                 measure,
                 requireNonNullElse(threshold, "1"),
+                present.windowSeconds(),
                 requireNonNullElse(within, "10%"));
     return QuerySources.parse(text, "", names).get(0);
   }

@@ -18,7 +18,6 @@ import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
-import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
@@ -113,7 +112,7 @@ final class HistoryCommand extends RemoteCommand {
               .formatted(query.id(), Figures.epoch(query.firstEpoch())));
     }
     if (key != null) {
-      output.table(keyHistory, rows, keyColumns(asked.measure().kind()));
+      output.table(keyHistory, rows, keyColumns(asked));
     }
     return 0;
   }
@@ -122,16 +121,16 @@ final class HistoryCommand extends RemoteCommand {
     return "Answers before " + Figures.epoch(oldestEpoch) + " are past retention.";
   }
 
-  private static List<Column> keyColumns(Measure.Kind measure) {
+  private static List<Column> keyColumns(Query query) {
     return List.of(
         Column.time("CLOSED", "closed_at_ms"),
         Column.number("EPOCH", "epoch"),
         Column.number("REVISION", "revision"),
         Column.text("STATUS", "status"),
-        Column.rate("THRESHOLD", "threshold", measure),
-        Column.rate("ESTIMATE", "estimate", measure),
-        Column.rate("LOWER", "lower", measure),
-        Column.rate("UPPER", "upper", measure),
+        Column.rate("THRESHOLD", "threshold", query),
+        Column.rate("ESTIMATE", "estimate", query),
+        Column.rate("LOWER", "lower", query),
+        Column.rate("UPPER", "upper", query),
         Column.text("MISSING", "missing"));
   }
 
@@ -145,6 +144,8 @@ final class HistoryCommand extends RemoteCommand {
         return rows.get(i);
       }
     }
-    return rows.get(0).remove(List.of("key", "estimate", "lower", "upper"));
+    ObjectNode row = rows.get(0).remove(List.of("key", "estimate", "lower", "upper"));
+    // Only a listed key states its own threshold.
+    return query.threshold().byLabel() == null ? row : row.remove(List.of("threshold"));
   }
 }

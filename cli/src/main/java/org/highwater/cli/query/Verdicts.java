@@ -35,6 +35,7 @@ final class Verdicts {
     output.say("It reserves:");
     json.path("cost")
         .propertyStream()
+        .filter(cost -> !cost.getKey().equals("window_memory") || cost.getValue().asLong() > 0)
         .forEach(cost -> output.say("  " + cost(cost.getKey(), cost.getValue().asLong())));
   }
 
@@ -58,6 +59,8 @@ final class Verdicts {
               + (amount == 1 ? " report" : " reports")
               + " in 5 s at the coordinators";
       case "answer_keys" -> Figures.count(amount, "key", "keys") + " in each answer";
+      case "window_memory" ->
+          Figures.count(amount, "byte", "bytes") + " of each coordinator's memory";
       case "plan_entries" -> Figures.count(amount, "entry", "entries") + " in the switches' plan";
       default -> Figures.amount(amount) + " " + budget.replace('_', ' ');
     };

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
@@ -35,7 +36,7 @@ public abstract class RemoteCommand implements Callable<Integer> {
   public final Integer call() throws IOException {
     Output output =
         new Output(format.format(), spec.commandLine().getOut(), spec.commandLine().getErr());
-    try (HighwaterClient client = HighwaterClient.connect(connection.settings(System.getenv()))) {
+    try (HighwaterClient client = HighwaterClient.connect(connection.settings(environment()))) {
       return run(client, output);
     } catch (HighwaterException e) {
       if (e instanceof ProblemException problem && output.isJson()) {
@@ -43,6 +44,10 @@ public abstract class RemoteCommand implements Callable<Integer> {
       }
       throw new CommandException(ExitCodes.of(e), e.getMessage());
     }
+  }
+
+  protected Map<String, String> environment() {
+    return System.getenv();
   }
 
   /** Deletes one named member of a collection of the API, and says so. Returns the exit code. */

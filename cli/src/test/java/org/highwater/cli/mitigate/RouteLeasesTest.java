@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.json.Prefixes;
@@ -29,6 +30,7 @@ class RouteLeasesTest {
   private final Set<String> routes = new HashSet<>();
   private final List<String> log = new ArrayList<>();
   private boolean speakerIsDown;
+  private boolean awaitsApproval;
 
   private RouteLeases leases(RouteAction action) {
     RoutePolicy policy =
@@ -39,7 +41,9 @@ class RouteLeasesTest {
                 .map(text -> Prefixes.parse(text).orElseThrow())
                 .toList(),
             24,
-            128);
+            128,
+            0,
+            awaitsApproval);
     Speaker speaker =
         new Speaker() {
           @Override
@@ -143,6 +147,24 @@ class RouteLeasesTest {
     leases.accept(alert(VICTIM + ";query_name=old", FIRING), NOW);
     assertThat(routes).hasSize(1);
     leases.accept(alert(VICTIM + ";query_name=new", RESOLVED), NOW);
+    assertThat(routes).isEmpty();
+  }
+
+  @Test
+  void aRouteFollowsTheOperatorsDecision() throws IOException {
+    awaitsApproval = true;
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    ArrayNode alerts = alert(VICTIM, FIRING);
+    assertThat(leases.accept(alerts, NOW).values())
+        .containsExactly(Map.of("state", "awaiting_approval", "routes", List.of("203.0.113.5/32")));
+    assertThat(routes).isEmpty();
+
+    alerts.get(0).withObjectProperty("annotations").put("decision", "approved");
+    leases.accept(alerts, NOW);
+    assertThat(routes).hasSize(1);
+
+    alerts.get(0).withObjectProperty("annotations").put("decision", "withdrawn");
+    assertThat(leases.accept(alerts, NOW)).asString().contains("state=withdrawn");
     assertThat(routes).isEmpty();
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NamesCsvTest {
   @TempDir Path directory;
@@ -35,13 +36,53 @@ class NamesCsvTest {
       10.0.0.0/8,a;10.1.0.0/16   | line 2: expected a comma
       10.0.0.0/8,a;10.0.0.1/8,b  | line 2: 10.0.0.0/8 is named a
       prefix,label               | no entries
+          ::1,a;::2,b;::3,c          | it has 3 entries, and may have 2
       """)
   void aMistakeNamesItsLine(String lines, String message) {
     assertThatThrownBy(() -> read(lines.replace(';', '\n') + "\n")).hasMessageContaining(message);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "prefix,label,limit\n10.0.0.0/8,acme,2.5 Gbps\n11.0.0.0/8,acme,\n",
+        "Prefix;Customer;Limit\r\n;;\r\n  \r\n10.0.0.0/8;acme;2,5 Gbps\r\n11.0.0.0/8;acme;2500 Mbps\r\n",
+        "sep=|\ncustomer|prefix|limit\nacme|10.0.0.0/8|2.5Gbps\nacme|11.0.0.0/8\n",
+        "Customers 2027\t\t\n\nPrefix\tLimit (Gbps)\tName\n10.0.0.0/8\t2.5\tacme\n11.0.0.0/8\t2,50E+00\tacme\n",
+        "Limits, January\n,name,note,prefix,limit [Mbps]\n,acme,x,10.0.0.0/8,\"2,500\"\n,acme,y,11.0.0.0/8,2 500\n"
+      })
+  void readsLimitsHoweverTheyWereSaved(String text) throws IOException {
+    NamesCsv csv = open(text);
+    assertThat(csv.names(2))
+        .containsExactly(entry("10.0.0.0/8", "acme"), entry("11.0.0.0/8", "acme"));
+    assertThat(csv.limits(note -> {})).isEqualTo(Map.of("limit", Map.of("acme", "2.5 Gbps")));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+    prefix;label;limit~10.0.0.0/8;a;1.250 Gbps       | line 2: the mark in 1.250 may be
+    prefix,label,limit~10.0.0.0/8,a,1,250            | line 2: it has more cells
+    prefix,label,limit~10.0.0.0/8,a,2 GB             | line 2: "2 GB" is not
+    prefix,label,limit (GB)~10.0.0.0/8,a,2           | line 2: "2 GB" is not
+    prefix,label,limit~10.0.0.0/8,a,1~11.0.0.0/8,a,2 | line 3: a has the limit 1 further up
+    10.0.0.0/8,a,2 Gbps                              | column 3 needs a heading
+    prefix,limit,scans~10.0.0.0/8,2 Gbps,300         | several columns could hold the names
+          a,b,10.0.0.0/8                                   | several columns could hold the names
+    """)
+  void whatIsAmbiguousNamesItsCause(String lines, String message) {
+    assertThatThrownBy(() -> open(lines.replace('~', '\n')).limits(note -> {}))
+        .hasMessageContaining(message);
+  }
+
   private Map<String, String> read(String text) throws IOException {
+    return open(text).names(2);
+  }
+
+  private NamesCsv open(String text) throws IOException {
     Path file = Files.writeString(directory.resolve("list.csv"), text);
-    return NamesCsv.read(file, "a prefix", prefix -> Prefixes.parse(prefix).map(Prefix::toString));
+    return new NamesCsv(file, "a prefix", prefix -> Prefixes.parse(prefix).map(Prefix::toString));
   }
 }

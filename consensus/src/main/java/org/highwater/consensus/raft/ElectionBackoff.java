@@ -12,7 +12,8 @@ import org.highwater.core.time.Epochs;
  * for longer.
  *
  * <p>It also lengthens the rounds of voting while terms pass with no winner, as they do when a vote
- * takes longer to sync than a round lasts.
+ * takes longer to sync than a round lasts. A node that {@linkplain #onStart starts} has just timed
+ * its disk, and allows for that before any round has failed.
  *
  * <p>The report path sees an overload before any election has failed, and then asks for the same
  * {@linkplain #setPatience patience} in advance.
@@ -39,9 +40,15 @@ final class ElectionBackoff {
   private long heardMs;
   private long countedTerm;
   private int leaderlessTerms;
+  private int syncAllowanceMs;
   private volatile boolean wonSlowly;
   private volatile int patienceMs;
   private final AtomicInteger snapshotsInTransit = new AtomicInteger();
+
+  /** Every timeout is at least this much longer, until a leader has lasted. */
+  synchronized void onStart(int syncAllowanceMs) {
+    this.syncAllowanceMs = syncAllowanceMs;
+  }
 
   void setPatience(int ms) {
     patienceMs = ms;
@@ -86,6 +93,9 @@ final class ElectionBackoff {
     if (!termsBeganMs.isEmpty() && nowMs - termsBeganMs.getLast() > STABLE_MS) {
       termsBeganMs.clear();
     }
+    if (termsBeganMs.isEmpty()) {
+      syncAllowanceMs = 0;
+    }
     // A winner that needed longer rounds needs longer to hear from its followers too.
     wonSlowly = !termsBeganMs.isEmpty() && (wonSlowly || leaderlessTerms > FREE_TERMS);
     leaderlessTerms = 0;
@@ -99,7 +109,8 @@ final class ElectionBackoff {
   synchronized int extraTimeoutMs(long nowMs) {
     termsBeganMs.removeIf(beganMs -> nowMs - beganMs > WINDOW_MS);
     return Math.max(
-        patienceMs, Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
+        Math.max(patienceMs, syncAllowanceMs),
+        Math.min(MAX_EXTRA_MS, STEP_MS * (termsBeganMs.size() - FREE_TERMS)));
   }
 
   /** How much longer than usual a round of voting, and the wait before it, may be in this term. */
@@ -110,6 +121,7 @@ final class ElectionBackoff {
       countedTerm = currentTerm;
     }
     int failed = leaderlessTerms - FREE_TERMS;
-    return failed <= 0 ? 0 : STEP_MS << Math.min(failed - 1, MAX_DOUBLINGS);
+    return Math.max(
+        syncAllowanceMs, failed <= 0 ? 0 : STEP_MS << Math.min(failed - 1, MAX_DOUBLINGS));
   }
 }

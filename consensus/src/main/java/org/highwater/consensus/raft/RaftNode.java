@@ -38,6 +38,7 @@ public final class RaftNode implements AutoCloseable {
         new RatisStateMachine(
             context.replica(), context.disk(), context.mark(), context.revoked(), server::fail);
     votes = new VotePolicy(server.name(), minLog, context.clock());
+    votes.backoff().onStart(context.disk().syncAllowanceMs());
     contact = new QuorumContact(context.replica()::applied, context.clock());
     followers = new FollowerTracker(server, contact);
     RaftTransport transport = new RaftTransport(server, votes, followers);

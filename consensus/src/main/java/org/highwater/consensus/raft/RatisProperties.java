@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.rpc.RpcType;
@@ -120,6 +121,8 @@ final class RatisProperties {
         };
     try {
       replace(division, "divisionProperties", growing);
+      // Until a node has won, lost or heard a leader, Ratis would use fixed timeouts of its own.
+      replace(division, "firstElectionSinceStartup", new AtomicBoolean(false));
       replace(division, "leaderStepDownWaitTime", STEP_DOWN_WAIT);
     } catch (ReflectiveOperationException e) {
       throw new IOException("Ratis keeps its timeouts elsewhere, so this needs a review", e);

@@ -75,6 +75,9 @@ public final class LogDisk implements Recovery.Disk {
   /** With this much free, or a tenth of the disk, files may be kept for others. Chosen by hand. */
   private static final long AMPLE_BYTES = 1L << 30;
 
+  /** One write that stalled must not slow elections for longer. Chosen by hand. */
+  private static final int MAX_ALLOWANCE_MS = 4_000;
+
   /** Not a legal name, so no candidate can claim this vote. */
   private static final String NOBODY = "(forgotten)";
 
@@ -88,6 +91,7 @@ public final class LogDisk implements Recovery.Disk {
   private final CatchUpHolds holds;
   private final Snapshots snapshots;
   private boolean endsInBadEntry;
+  private volatile long termWriteMs;
 
   public LogDisk(Path dataDir, Clock clock) {
     this(dataDir.toAbsolutePath().normalize(), "log", clock);
@@ -316,6 +320,14 @@ public final class LogDisk implements Recovery.Disk {
     TwinLines.write(root.resolve(SEATS), JSON.writeValueAsString(table));
   }
 
+  /**
+   * How much longer to wait for a vote, which must first be synced to a disk like this one. That is
+   * twice the time that {@link #enterTerm} took, since the voter may be amid another write.
+   */
+  public int syncAllowanceMs() {
+    return Math.clamp(2 * termWriteMs, 0, MAX_ALLOWANCE_MS);
+  }
+
   /** In place and with no sync, so that no command waits. It has a checksum. */
   public void save(Trail trail) throws IOException {
     Files.write(
@@ -340,7 +352,9 @@ public final class LogDisk implements Recovery.Disk {
   @Override
   public void enterTerm(long term) throws IOException {
     String meta = "term=" + term + "\nvotedFor=" + NOBODY + "\n";
+    long beganMs = clock.monotonicMs();
     DurableFiles.write(current.resolve("raft-meta"), meta.getBytes(UTF_8));
+    termWriteMs = clock.monotonicMs() - beganMs;
   }
 
   /** Begins a new cluster's log with a state, and only then sets the old log aside. */

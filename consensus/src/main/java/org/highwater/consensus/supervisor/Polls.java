@@ -44,6 +44,12 @@ final class Polls {
    */
   private static final int TIMEOUT_MS = 400;
 
+  /**
+   * A roll call may need every answer, and each node first syncs the runs that it has just heard
+   * of. One that is down or frozen fails sooner, with its connection. Chosen by hand.
+   */
+  private static final int ROLL_CALL_TIMEOUT_MS = 3_000;
+
   /** What this node said, and the replies that it may believe. */
   record Poll(NodeStatus self, List<NodeStatus> replies) {
     /** The names of the other members of this node's cluster that pass the test. */
@@ -89,6 +95,7 @@ final class Polls {
     Said own = say();
     byte[] request = JSON.writeValueAsBytes(own);
     Links links = context.links();
+    int timeoutMs = recovery.isAdmitted() ? TIMEOUT_MS : ROLL_CALL_TIMEOUT_MS;
     Map<Identity, CompletableFuture<byte[]>> calls = new HashMap<>();
     for (String name : links.names()) {
       links
@@ -99,7 +106,7 @@ final class Polls {
                       peer,
                       links
                           .call(name, MessageKind.STATUS, own.status().run(), request)
-                          .orTimeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                          .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
                           .exceptionally(absent -> new byte[0])));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))

@@ -49,7 +49,10 @@ final class RaftSupervisor {
   private static final long STOP_BELOW_BYTES = 2 << 20;
 
   private static final long START_ABOVE_BYTES = 8 << 20;
-  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(3);
+
+  /** A new leader's first commit takes several syncs, and a barrier that is given up is wasted. */
+  private static final Duration BARRIER_TIMEOUT = Duration.ofSeconds(15);
+
   private static final int POLL_GAP_MS = 100;
   private static final int POLL_GAP_IN_TOUCH_MS = 1_000;
   private static final int SHORTAGE_SHOWN_MS = 2_000;
@@ -71,6 +74,10 @@ final class RaftSupervisor {
   private final AtomicBoolean yieldWanted = new AtomicBoolean();
 
   private volatile @Nullable RaftNode node;
+
+  /** What the disk holds while Raft starts. It can talk to nobody before {@link #node} is set. */
+  private volatile Optional<DiskContents> starting = Optional.empty();
+
   private volatile RaftMembers wanted = RaftMembers.NONE;
   private volatile String waitReason = "this disk to be checked";
 
@@ -266,15 +273,25 @@ final class RaftSupervisor {
     waitReason = "a leader";
     context.revoked().save();
     context.disk().dropUnfinishedTransfers();
+    starting = recovery.atRest();
+    try {
+      node = startRaft();
+    } finally {
+      starting = Optional.empty();
+    }
+    maintenance = new RaftMaintenance(node, context.clock());
+    barrier = null;
+  }
+
+  private RaftNode startRaft() throws IOException {
     RaftMembers members = recovery.startRaft();
     if (!members.everyone().containsKey(name)) {
       // With no members at all, Ratis would wait to be added as a voter.
       members =
           new RaftMembers(Map.of(), Map.of(), Map.of(name, context.settings().self().logAddress()));
     }
-    node = new RaftNode(context, recovery.minLog(), members, this::mayTalkTo);
-    maintenance = new RaftMaintenance(node, context.clock());
-    barrier = null;
+    return new RaftNode(
+        context, recovery.minLog(), members, peer -> starting.isEmpty() && mayTalkTo(peer));
   }
 
   /**
@@ -433,11 +450,16 @@ final class RaftSupervisor {
     }
   }
 
-  /** Empty while Raft starts or stops, and until the disk has been checked. */
+  /**
+   * Empty while Raft stops, and until the disk has been checked. The others' roll calls may need
+   * this node's answer, so it gives one while Raft starts too.
+   */
   private Optional<DiskContents> held() {
     RaftNode running = node;
     try {
-      return running == null ? recovery.atRest() : Optional.of(running.server().contents());
+      return running == null
+          ? recovery.atRest().or(() -> starting)
+          : Optional.of(running.server().contents());
     } catch (IllegalStateException closed) {
       return Optional.empty();
     }

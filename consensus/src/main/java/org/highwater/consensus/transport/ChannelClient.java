@@ -91,7 +91,7 @@ final class ChannelClient implements Connection.Listener {
     DialOptions options =
         new DialOptions(CONNECT_TIMEOUT_MS, HANDSHAKE_TIMEOUT_MS, LinkMessage.MAX_BYTES);
     connection.whenDialled(() -> {}, this::abort);
-    connection.dial(address, options, authorizer.client(), thread, this::watchForSilence);
+    connection.dial(address, options, authorizer.client().get(), thread, this::watchForSilence);
   }
 
   private void watchForSilence(ChannelPipeline socket) {

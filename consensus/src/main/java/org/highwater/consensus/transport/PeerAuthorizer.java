@@ -5,14 +5,16 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
 
 /** Decides who may talk to the log: coordinators whose certificates are not revoked. */
-public record PeerAuthorizer(SslContext server, SslContext client, Predicate<BigInteger> revoked) {
+public record PeerAuthorizer(
+    Supplier<SslContext> server, Supplier<SslContext> client, Predicate<BigInteger> revoked) {
   public static PeerAuthorizer of(Credentials credentials, Predicate<BigInteger> revoked)
       throws IOException {
-    return new PeerAuthorizer(credentials.serverContext(), credentials.clientContext(), revoked);
+    return new PeerAuthorizer(credentials.serverContexts(), credentials.clientContexts(), revoked);
   }
 
   /**

@@ -43,6 +43,20 @@ class ElectionBackoffTest {
   }
 
   @Test
+  void aSlowDiskIsAllowedForFromTheFirstRoundUntilALeaderHasLasted() {
+    backoff.onStart(2_000);
+    assertThat(backoff.extraRoundMs(3)).isEqualTo(2_000);
+
+    backoff.onLeaderHeard(4, 0);
+    assertThat(backoff.withholdsPreVote(1_999)).isTrue();
+    assertThat(backoff.withholdsPreVote(2_000)).isFalse();
+
+    backoff.onLeaderHeard(4, 8_000);
+    assertThat(backoff.extraRoundMs(4)).isZero();
+    assertThat(backoff.withholdsPreVote(8_000)).isFalse();
+  }
+
+  @Test
   void aLeaderIsPatientOnlyWhileItSendsASnapshot() {
     backoff.onSnapshotBegun();
     backoff.onSnapshotBegun();

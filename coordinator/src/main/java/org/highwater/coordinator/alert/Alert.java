@@ -21,8 +21,12 @@ import org.highwater.state.message.AlertTrack;
 record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long epoch) {
   /** The same when it fires and when it is resolved, whichever coordinator says so. */
   String incident() {
+    return incident(rule, track);
+  }
+
+  static String incident(AlertRule rule, AlertTrack track) {
     String identity =
-        rule.getNumber() + " " + kind() + " " + track.getSinceEpoch() + " " + track.getKey();
+        rule.getNumber() + " " + kindOf(track) + " " + track.getSinceEpoch() + " " + track.getKey();
     return UUID.nameUUIDFromBytes(identity.getBytes(UTF_8)).toString();
   }
 
@@ -40,11 +44,24 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
     return new Alert(rule, query, track, false, Math.max(epoch, resolvedEpoch));
   }
 
+  Alert with(AlertTrack other) {
+    return new Alert(rule, query, other, firing, epoch);
+  }
+
+  /** Whether an operator has withdrawn its routes. */
+  boolean isWithdrawn() {
+    return track.hasApproved() && !track.getApproved();
+  }
+
   String state() {
     return firing ? "firing" : "resolved";
   }
 
   String kind() {
+    return kindOf(track);
+  }
+
+  private static String kindOf(AlertTrack track) {
     return track.getKind().name().toLowerCase(Locale.ROOT);
   }
 
@@ -63,8 +80,8 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
         : List.of(track.getKey().split(" "));
   }
 
-  private String rate(double perEpoch) {
-    return Rates.format(query.measure().kind(), perEpoch);
+  private String rate(double value) {
+    return Rates.format(query, value);
   }
 
   /** One line for a person. */
@@ -72,6 +89,10 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
     String name = query.name().isEmpty() ? queryId() : query.name() + " (" + queryId() + ")";
     if (isAboutKey()) {
       String key = QueryText.printKey(query, keyParts(), deviceNames);
+      if (firing && track.getEarly()) {
+        return "%s is in %s: already over its threshold of %s"
+            .formatted(key, name, rate(track.getThreshold()));
+      }
       return firing
           ? "%s is in %s: %s (%s to %s) against a threshold of %s"
               .formatted(

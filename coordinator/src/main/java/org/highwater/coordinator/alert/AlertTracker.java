@@ -2,18 +2,19 @@ package org.highwater.coordinator.alert;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.StringJoiner;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
@@ -47,7 +48,7 @@ final class AlertTracker {
 
   private final AlertRule rule;
   private final Query query;
-  private final boolean hasTwoLabels;
+  private final AlertKeys keys;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
   private DeviceSet suspects;
@@ -58,7 +59,7 @@ final class AlertTracker {
   AlertTracker(AlertRule rule, Query query, AlertProgress from) {
     this.rule = rule;
     this.query = query;
-    hasTwoLabels = query.key().stream().filter(KeyPart::isLabel).count() > 1;
+    keys = new AlertKeys(query);
     ended = new ArrayList<>(from.getEndedList());
     nextEpoch = from.getNextEpoch();
     finalThreshold = from.getThreshold();
@@ -90,8 +91,15 @@ final class AlertTracker {
   List<Alert> accept(Answer answer, DeviceSet lost) {
     List<Alert> news = new ArrayList<>();
     Map<Condition, AlertTrack.Builder> holding = conditionsIn(answer);
-    DeviceSet stillAway = suspects.intersect(answer.missing());
-    suspects = DeviceSet.EMPTY;
+    DeviceSet stillAway =
+        suspects.intersect(
+            answer.gaps().values().stream().reduce(answer.missing(), DeviceSet::plus));
+    // A window loses a switch's traffic bit by bit, so a key may go with it at any time until then.
+    suspects = answer.gaps().getOrDefault(answer.epoch(), DeviceSet.EMPTY);
+    DeviceSet justGone = query.hasWindow() ? lost.plus(suspects).plus(stillAway) : lost;
+    boolean isFilling =
+        answer.epoch() - answer.windowStartEpoch() + 1 < query.windowEpochs()
+            && !query.threshold().isShare();
     for (AlertTrack track : List.copyOf(tracks.values())) {
       boolean raisedByLaterEpoch = track.getSinceEpoch() > answer.epoch();
       if (raisedByLaterEpoch || holding.containsKey(Condition.of(track))) {
@@ -107,14 +115,15 @@ final class AlertTracker {
         continue;
       }
       boolean isOfKeys = track.getFiring() && track.getKind() != Kind.DEGRADED;
-      DeviceSet away = track.getUnknownEpochs() == 0 ? lost : stillAway;
+      DeviceSet away = track.getUnknownEpochs() == 0 ? justGone : stillAway;
       if (isOfKeys && mayEnterAt(away, track)) {
         suspects = suspects.plus(away);
         tracks.put(
             Condition.of(track),
             track.toBuilder().setUnknownEpochs(track.getUnknownEpochs() + 1).build());
-      } else if (!isOfKeys || answer.status() != Answer.Status.NO_DATA) {
-        // An answer without contributors is no evidence that a key has gone.
+      } else if (!isOfKeys || (answer.status() != Answer.Status.NO_DATA && !isFilling)) {
+        // An answer without contributors is no evidence that a key has gone. Nor is a window that
+        // has restarted, and is still filling towards its threshold.
         absent(track, answer.epoch(), news);
       }
     }
@@ -127,6 +136,37 @@ final class AlertTracker {
     }
     finalThreshold = answer.status() == Answer.Status.NO_DATA ? finalThreshold : answer.threshold();
     return news;
+  }
+
+  /** Fires the alert that the epoch's answer would, with the same id. */
+  Optional<Alert> accept(Notices.Notice notice) {
+    Condition condition = new Condition(Kind.KEY, keys.of(notice.keyParts()));
+    if (!rule.getOnKeys()
+        || rule.getForEpochs() > 1
+        || notice.epoch() < nextEpoch
+        || tracks.containsKey(condition)
+        || room() <= 0) {
+      return Optional.empty();
+    }
+    AlertTrack track =
+        AlertTrack.newBuilder()
+            .setKey(condition.key())
+            .addAllKeyParts(notice.keyParts())
+            .setSinceEpoch(notice.epoch())
+            .setListedEpoch(notice.epoch())
+            .setFiring(true)
+            .setEarly(true)
+            .setEstimate(notice.lower())
+            .setLower(notice.lower())
+            .setUpper(notice.lower())
+            .setThreshold(notice.threshold())
+            .build();
+    tracks.put(condition, track);
+    return Optional.of(new Alert(rule, query, track, true, notice.epoch()));
+  }
+
+  private long room() {
+    return MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
   }
 
   private boolean lists(Answer answer, AlertTrack track) {
@@ -187,15 +227,22 @@ final class AlertTracker {
    * @param latest a final epoch's latest revision, or null if it has none
    */
   List<Alert> acceptLate(Answer revision, @Nullable Answer previous, LongFunction<Answer> latest) {
-    Map<Long, Set<Condition>> listed = new HashMap<>();
-    LongFunction<Set<Condition>> keysAt =
-        epoch ->
-            listed.computeIfAbsent(epoch, unread -> keysAndRestIn(latest.apply(epoch)).keySet());
-    Map<Condition, AlertTrack.Builder> added = keysAndRestIn(revision);
-    if (added.containsKey(TOO_MANY) && !leavesOutANewKey(revision, previous, added.keySet())) {
+    Map<Long, Set<String>> listed = new HashMap<>();
+    LongFunction<Set<String>> keysAt =
+        epoch -> listed.computeIfAbsent(epoch, unread -> keysAndRestIn(latest.apply(epoch)));
+    Set<String> old = new HashSet<>(alarmingKeys(previous));
+    if (revision.keys().size() > MAX_KEYS
+        && wasToldSince(TOO_MANY.key(), revision.epoch(), keysAt)) {
+      // In time, these would have had no alerts of their own either.
+      revision.keys().stream().skip(MAX_KEYS).map(this::keyOf).forEach(old::add);
+    }
+    Predicate<String> isNews =
+        key ->
+            !old.contains(key) && (isFiring(key) || !wasToldSince(key, revision.epoch(), keysAt));
+    Map<Condition, AlertTrack.Builder> added = keysAndRestIn(revision, isNews);
+    if (added.containsKey(TOO_MANY) && !isNews.test(TOO_MANY.key())) {
       added.remove(TOO_MANY);
     }
-    added.keySet().removeAll(keysIn(previous).keySet());
     List<Alert> news = new ArrayList<>();
     added.forEach(
         (condition, seen) -> {
@@ -206,17 +253,14 @@ final class AlertTracker {
             tracks.put(condition, before.toBuilder().setAbsentEpochs((int) absentEpochs).build());
             return;
           }
-          if (joinEndedIncident(condition, revision.epoch())) {
-            return;
-          }
           long since = revision.epoch();
           long until = revision.epoch();
-          while (!hasLasted(since, until) && keysAt.apply(since - 1).contains(condition)) {
+          while (!hasLasted(since, until) && keysAt.apply(since - 1).contains(condition.key())) {
             since--;
           }
           while (!hasLasted(since, until)
               && until + 1 < nextEpoch
-              && keysAt.apply(until + 1).contains(condition)) {
+              && keysAt.apply(until + 1).contains(condition.key())) {
             until++;
           }
           AlertTrack track = seen.setSinceEpoch(since).setFiring(hasLasted(since, until)).build();
@@ -230,43 +274,51 @@ final class AlertTracker {
     return news;
   }
 
+  private boolean isFiring(String key) {
+    AlertTrack track = tracks.get(key.isEmpty() ? TOO_MANY : new Condition(Kind.KEY, key));
+    return track != null && track.getFiring();
+  }
+
+  private Set<String> alarmingKeys(@Nullable Answer answer) {
+    return answer == null
+        ? Set.of()
+        : answer.keys().stream()
+            .filter(listed -> !mayBeFarBelowThreshold(listed, answer))
+            .map(this::keyOf)
+            .collect(Collectors.toSet());
+  }
+
   /**
-   * The room is that of the present, so it cannot show whether the previous answer had too many.
+   * Whether the key has had an alert since an epoch. That epoch is then a part of the same flood,
+   * and a new alert would only repeat older news. If the flood goes on, the next open epoch raises
+   * it.
    */
-  private boolean leavesOutANewKey(
-      Answer revision, @Nullable Answer previous, Set<Condition> held) {
-    Set<String> old = previous == null ? Set.of() : alarmingKeys(previous);
-    boolean leftOut = false;
-    for (String key : alarmingKeys(revision)) {
-      Condition condition = new Condition(Kind.KEY, key);
-      leftOut |=
-          !old.contains(key)
-              && !held.contains(condition)
-              && !joinEndedIncident(condition, revision.epoch());
+  private boolean wasToldSince(String key, long epoch, LongFunction<Set<String>> keysAt) {
+    if (joinEndedAlert(key, epoch)) {
+      return true;
     }
-    return leftOut;
+    // The answers still show the alerts that there was no room to remember.
+    long forgottenThrough =
+        ended.size() < MAX_ENDED ? Long.MIN_VALUE : ended.getFirst().getResolvedEpoch();
+    long reach = (long) rule.getHoldDownEpochs() + rule.getForEpochs() - 1;
+    long from = epoch - Math.min(reach, RevisionFollower.REVISED_EPOCHS);
+    int run = 0;
+    for (long other = from; other <= forgottenThrough && run < rule.getForEpochs(); other++) {
+      run = other != epoch && keysAt.apply(other).contains(key) ? run + 1 : 0;
+    }
+    return run >= rule.getForEpochs();
   }
 
-  private Set<String> alarmingKeys(Answer answer) {
-    return answer.keys().stream()
-        .filter(listed -> !mayBeFarBelowThreshold(listed, answer))
-        .map(this::keyOf)
-        .collect(Collectors.toSet());
-  }
-
-  /** Adds the epoch to an ended alert, if it would only have belonged to that one in time. */
-  private boolean joinEndedIncident(Condition condition, long epoch) {
-    int holdDown = rule.getHoldDownEpochs();
-    for (int i = 0; i < ended.size() && epoch + holdDown < nextEpoch; i++) {
-      EndedIncident incident = ended.get(i);
-      if (incident.getKey().equals(condition.key())
-          && epoch >= incident.getSinceEpoch() - holdDown
-          && epoch <= incident.getResolvedEpoch()) {
+  private boolean joinEndedAlert(String key, long epoch) {
+    long heldThrough = Math.min(epoch + rule.getHoldDownEpochs(), nextEpoch - 1);
+    for (int i = 0; i < ended.size(); i++) {
+      EndedIncident alert = ended.get(i);
+      if (alert.getKey().equals(key) && epoch <= alert.getResolvedEpoch()) {
         ended.set(
             i,
-            incident.toBuilder()
-                .setSinceEpoch(Math.min(incident.getSinceEpoch(), epoch))
-                .setResolvedEpoch(Math.max(incident.getResolvedEpoch(), epoch + holdDown))
+            alert.toBuilder()
+                .setSinceEpoch(Math.min(alert.getSinceEpoch(), epoch))
+                .setResolvedEpoch(Math.max(alert.getResolvedEpoch(), heldThrough))
                 .build());
         return true;
       }
@@ -274,17 +326,19 @@ final class AlertTracker {
     return false;
   }
 
-  private Map<Condition, AlertTrack.Builder> keysIn(@Nullable Answer answer) {
-    Map<Condition, AlertTrack.Builder> keys = keysAndRestIn(answer);
-    keys.remove(TOO_MANY);
-    return keys;
+  private Map<Condition, AlertTrack.Builder> keysIn(Answer answer) {
+    Map<Condition, AlertTrack.Builder> held = keysAndRestIn(answer, key -> true);
+    held.remove(TOO_MANY);
+    return held;
   }
 
-  private Map<Condition, AlertTrack.Builder> keysAndRestIn(@Nullable Answer answer) {
-    Map<Condition, AlertTrack.Builder> keys =
-        answer == null ? new HashMap<>() : conditionsIn(answer);
-    keys.keySet().removeIf(condition -> condition.kind() == Kind.DEGRADED);
-    return keys;
+  /** The answer's keys, and the empty one if there is no room for them all now. */
+  private Set<String> keysAndRestIn(@Nullable Answer answer) {
+    Set<String> all = new HashSet<>(alarmingKeys(answer));
+    if (answer != null && keysAndRestIn(answer, key -> true).containsKey(TOO_MANY)) {
+      all.add(TOO_MANY.key());
+    }
+    return all;
   }
 
   /** A share's threshold grows with more switches, so the last final answer's stands in for it. */
@@ -293,9 +347,9 @@ final class AlertTracker {
     if (answer == null || (isShare && finalThreshold == 0)) {
       return Map.of();
     }
-    Map<Condition, AlertTrack.Builder> keys = keysIn(answer);
-    keys.values().removeIf(seen -> isShare && seen.getEstimate() < finalThreshold);
-    return keys;
+    Map<Condition, AlertTrack.Builder> held = keysIn(answer);
+    held.values().removeIf(seen -> isShare && seen.getEstimate() < finalThreshold);
+    return held;
   }
 
   private boolean hasLasted(long sinceEpoch, long epoch) {
@@ -404,15 +458,24 @@ final class AlertTracker {
           new Condition(Kind.DEGRADED, ""),
           AlertTrack.newBuilder().setKind(Kind.DEGRADED).setReason(reason));
     }
+    holding.putAll(keysAndRestIn(answer, key -> true));
+    return holding;
+  }
+
+  /** Gives the room to the wanted keys, largest first. */
+  private Map<Condition, AlertTrack.Builder> keysAndRestIn(
+      Answer answer, Predicate<String> wanted) {
+    Map<Condition, AlertTrack.Builder> holding = new LinkedHashMap<>();
     if (!rule.getOnKeys()) {
       return holding;
     }
-    long room = MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
+    long room = room();
     int leftOut = 0;
     for (ListedKey listed : answer.keys()) {
       Condition condition = new Condition(Kind.KEY, keyOf(listed));
       AlertTrack track = tracks.get(condition);
-      if (!isSurelyFiring(track) && mayBeFarBelowThreshold(listed, answer)) {
+      if ((!isSurelyFiring(track) && mayBeFarBelowThreshold(listed, answer))
+          || !wanted.test(condition.key())) {
         continue;
       }
       if (track != null || room-- > 0) {
@@ -425,7 +488,7 @@ final class AlertTracker {
                 .setEstimate(listed.estimate())
                 .setLower(listed.lower())
                 .setUpper(listed.upper())
-                .setThreshold(answer.threshold()));
+                .setThreshold(AlertKeys.thresholdOf(listed, answer)));
       } else {
         leftOut++;
       }
@@ -440,22 +503,13 @@ final class AlertTracker {
     return holding;
   }
 
-  /** The parts with spaces between them. Only two labels could then be read in two ways. */
   String keyOf(ListedKey listed) {
-    if (listed.key().size() == 1) {
-      return String.valueOf(listed.key().get(0));
-    }
-    StringJoiner key = new StringJoiner(" ");
-    for (Object value : listed.key()) {
-      String part = String.valueOf(value);
-      key.add(hasTwoLabels ? part.replace("\\", "\\\\").replace(" ", "\\ ") : part);
-    }
-    return key.toString();
+    return keys.of(listed.key());
   }
 
   /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */
   private boolean mayBeFarBelowThreshold(ListedKey listed, Answer answer) {
     return answer.status() == Answer.Status.DEGRADED
-        && listed.lower() < (1 - query.epsilon()) * answer.threshold();
+        && listed.lower() < (1 - query.epsilon()) * AlertKeys.thresholdOf(listed, answer);
   }
 }

@@ -1,15 +1,20 @@
 package org.highwater.coordinator.alert;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -23,6 +28,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,10 +63,15 @@ public final class Alerter implements AutoCloseable {
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
   private final AlertMeters meters;
+  private final Notices notices = new Notices();
+  private final AtomicBoolean woken = new AtomicBoolean();
   private final WebhookClient webhooks = new WebhookClient();
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
   private final ScheduledExecutorService thread =
-      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "alerts"));
+      new ScheduledThreadPoolExecutor(
+          1, task -> new Thread(task, "alerts"), new ThreadPoolExecutor.DiscardPolicy());
+  private volatile Map<Long, AlertProgress> newest = Map.of();
+  private @Nullable AnswerReader reader;
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
 
   private Alerter(
@@ -93,14 +104,46 @@ public final class Alerter implements AutoCloseable {
     return alerter;
   }
 
+  /**
+   * Fires the key's alerts without waiting for the epoch's answer, for the rules that ask for only
+   * one answer. It never blocks, may be repeated, and has no effect unless this coordinator leads.
+   *
+   * @param keyParts as an answer would list them
+   * @param lower what the key has been proved to have
+   * @param threshold the key's own
+   */
+  public void notice(
+      long query, long epoch, List<String> keyParts, double lower, double threshold) {
+    if (notices.add(query, new Notices.Notice(epoch, List.copyOf(keyParts), lower, threshold))) {
+      wake();
+    }
+  }
+
+  /** On the leader, this is up to an epoch newer than what is saved. Any thread may ask. */
+  public AlertProgress progressOf(AlertRule rule) {
+    AlertProgress saved = state.alerts().progressOf(rule);
+    AlertProgress own = newest.get(rule.getNumber());
+    return own == null || AlertState.isBehind(own, saved) ? saved : own;
+  }
+
+  private void wake() {
+    if (!woken.getAndSet(true)) {
+      thread.execute(this::poll);
+    }
+  }
+
   @Override
   public void close() {
     thread.shutdownNow();
   }
 
   private void poll() {
+    woken.set(false);
     try {
+      state.alerts().destinations().forEach(webhooks::clientFor);
       if (log.leader().filter(name::equals).isEmpty()) {
+        newest = Map.of();
+        reader = null;
         deliveries.clear();
       } else if (log.inTouch() && knowsTime.getAsBoolean()) {
         deliver(clusterTimeMs.getAsLong());
@@ -117,29 +160,51 @@ public final class Alerter implements AutoCloseable {
     List<AlertRule> rules = state.alerts().rules();
     Map<String, List<AlertRule>> byDestination =
         rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
-    List<AlertDestination> destinations = state.alerts().destinations();
+    // Shortest job first, so that a destination with a thousand rules delays no other.
+    List<AlertDestination> destinations =
+        state.alerts().destinations().stream()
+            .sorted(
+                Comparator.comparingInt(
+                    to -> byDestination.getOrDefault(to.getName(), List.of()).size()))
+            .toList();
     deliveries
         .keySet()
         .retainAll(
             destinations.stream().map(AlertDestination::getName).collect(Collectors.toSet()));
-    AnswerReader reader =
-        new AnswerReader(
-            state.answers(), rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet()));
+    notices.expire(Epochs.at(nowMs));
+    Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
+    if (reader == null || !reader.isCurrent(state.answers(), queries)) {
+      reader = new AnswerReader(state.answers(), notices, queries);
+    }
     for (AlertDestination destination : destinations) {
       deliveries
           .computeIfAbsent(
               destination.getName(),
-              fresh -> new DeliveryQueue(state, webhooks, meters, this::append))
+              fresh -> new DeliveryQueue(state, webhooks, meters, this::append, this::wake))
           .step(
               destination,
               byDestination.getOrDefault(destination.getName(), List.of()),
               reader,
               nowMs);
     }
+    newest =
+        rules.stream()
+            .filter(rule -> deliveries.containsKey(rule.getDestination()))
+            .collect(
+                Collectors.toMap(
+                    AlertRule::getNumber,
+                    rule ->
+                        requireNonNull(deliveries.get(rule.getDestination())).progressOf(rule)));
     long sinceCloseMs = Math.floorMod(nowMs, Epochs.LENGTH_MS);
-    if (saving.isDone() && sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS) {
+    boolean isLogIdle = sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS;
+    if (saving.isDone() && (isLogIdle || rules.stream().anyMatch(this::hasUnsavedRoutes))) {
       save(rules);
     }
+  }
+
+  /** An operator may be waiting to see these. */
+  private boolean hasUnsavedRoutes(AlertRule rule) {
+    return !progressOf(rule).getRoutesMap().equals(state.alerts().progressOf(rule).getRoutesMap());
   }
 
   private void save(List<AlertRule> rules) {
@@ -153,13 +218,13 @@ public final class Alerter implements AutoCloseable {
     for (Map.Entry<AlertRule, AlertProgress> entry :
         before.entrySet().stream().sorted(byAge).toList()) {
       AlertRule rule = entry.getKey();
-      DeliveryQueue own = deliveries.get(rule.getDestination());
       AlertProgress saved = entry.getValue();
-      AlertProgress now = own == null ? saved : own.progressOf(rule);
+      AlertProgress now = progressOf(rule);
       boolean coversSentAlerts =
           state.alerts().sentOf(rule).stream()
               .anyMatch(sent -> sent.getPosition() <= now.getPosition());
-      if (bytes < SAVE_BYTES && (coversSentAlerts || isWorthSaving(saved, now))) {
+      if (bytes < SAVE_BYTES
+          && (coversSentAlerts || hasUnsavedRoutes(rule) || isWorthSaving(saved, now))) {
         delivered.addProgress(now);
         bytes += now.getSerializedSize();
       }
@@ -187,7 +252,13 @@ public final class Alerter implements AutoCloseable {
   private static List<List<Object>> firing(List<AlertTrack> tracks) {
     return tracks.stream()
         .filter(AlertTrack::getFiring)
-        .map(track -> List.<Object>of(track.getKind(), track.getKey(), track.getSinceEpoch()))
+        .map(
+            track ->
+                List.<Object>of(
+                    track.getKind(),
+                    track.getKey(),
+                    track.getSinceEpoch(),
+                    track.getAbsentEpochs() > 0))
         .toList();
   }
 }

@@ -36,6 +36,7 @@ final class AnswerReader {
   private record Name(long query, long epoch, long revision) {}
 
   private final AnswerState answers;
+  private final Notices notices;
   private final Set<Long> queries;
   private final long finalizedBelowEpoch;
   private final long lastPosition;
@@ -46,7 +47,8 @@ final class AnswerReader {
   /**
    * @param queries those that have rules
    */
-  AnswerReader(AnswerState answers, Set<Long> queries) {
+  AnswerReader(AnswerState answers, Notices notices, Set<Long> queries) {
+    this.notices = notices;
     this.answers = answers;
     this.queries = queries;
     // This is read first, so that no revision of a final epoch lies beyond the last position.
@@ -54,8 +56,20 @@ final class AnswerReader {
     lastPosition = answers.lastPosition();
   }
 
+  /** Whether a new reader would see the same. */
+  boolean isCurrent(AnswerState now, Set<Long> wanted) {
+    return answers.equals(now)
+        && lastPosition == now.lastPosition()
+        && finalizedBelowEpoch == now.finalizedBelowEpoch()
+        && queries.equals(wanted);
+  }
+
   long lastPosition() {
     return lastPosition;
+  }
+
+  List<Notices.Notice> noticesOf(long query) {
+    return notices.of(query);
   }
 
   boolean mayBeRevised(long epoch) {

@@ -31,6 +31,9 @@ final class DeliveryQueue {
   /** Chosen, not measured: five rules can fire on all their keys in one request. */
   static final int BATCH_ALERTS = 500;
 
+  /** The other destinations get a turn after so many rules: 20 ms if each follows 5,000 keys. */
+  private static final int RULES_PER_STEP = 50;
+
   /** Exponential backoff. Chosen, not measured: several retries fit in one epoch. */
   private static final long FIRST_RETRY_MS = 500;
 
@@ -46,6 +49,7 @@ final class DeliveryQueue {
   private final WebhookClient webhooks;
   private final AlertMeters meters;
   private final Saver saver;
+  private final Runnable wake;
   private final Map<Long, RuleOutbox> outboxes = new HashMap<>();
 
   /** While delivery fails, each rule is also followed ahead of it, to show what is firing. */
@@ -63,7 +67,12 @@ final class DeliveryQueue {
   private long retryAtMs;
   private String trouble = "";
 
-  DeliveryQueue(ClusterState state, WebhookClient webhooks, AlertMeters meters, Saver saver) {
+  /**
+   * @param wake asks for a step soon
+   */
+  DeliveryQueue(
+      ClusterState state, WebhookClient webhooks, AlertMeters meters, Saver saver, Runnable wake) {
+    this.wake = wake;
     this.state = state;
     this.webhooks = webhooks;
     this.meters = meters;
@@ -90,7 +99,7 @@ final class DeliveryQueue {
     if (attempt != null && attempt.isDone()) {
       WebhookClient.Result result = attempt.join();
       if (result.trouble().isEmpty()) {
-        batch.forEach(outbox -> outbox.noteRefusals(result.refusals()));
+        batch.forEach(outbox -> outbox.noteRoutes(result));
         succeeded(nowMs);
       } else {
         failed(destination, result.trouble(), nowMs);
@@ -107,6 +116,7 @@ final class DeliveryQueue {
         succeeded(nowMs);
       } else if (nowMs >= retryAtMs) {
         attempt = send(destination, nowMs);
+        var unused = attempt.thenRun(wake);
       }
     }
     lookAhead(rules, reader);
@@ -146,8 +156,17 @@ final class DeliveryQueue {
     inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastRuleServed));
     batch.clear();
     int room = BATCH_ALERTS;
+    int reads = 0;
     for (AlertRule rule : inTurn) {
       RuleOutbox outbox = outboxOf(rule);
+      if (outbox.isIdle(rule, reader) && !(leases && outbox.mayRenew(rule, nowMs))) {
+        continue;
+      }
+      if (++reads > RULES_PER_STEP && !isFailing()) {
+        wake.run();
+        return;
+      }
+      lastRuleOfBatch = room > 0 ? rule.getNumber() : lastRuleOfBatch;
       if (leases) {
         outbox.readLeases(rule, reader, nowMs);
       } else if (room > 0) {
@@ -158,7 +177,6 @@ final class DeliveryQueue {
       } else if (room > 0) {
         batch.add(outbox);
         room -= outbox.alerts().size();
-        lastRuleOfBatch = rule.getNumber();
       }
     }
   }

@@ -83,6 +83,9 @@ public final class Payloads {
     for (AlertTrack track : AlertState.firingIn(progress)) {
       Alert alert = alertOf.apply(track);
       ObjectNode json = json(alert, deviceNames);
+      if (track.getAbsentEpochs() > 0) {
+        json.put("holding_down", true);
+      }
       if (!delivered.contains(alert.incident())) {
         json.put("undelivered", true);
       } else if (progress.containsRefusals(track.getKey())) {
@@ -91,6 +94,11 @@ public final class Payloads {
       firing.add(json);
     }
     return firing;
+  }
+
+  /** What pairs an alert's firing with its end, and names its routes. */
+  public static String idOf(AlertRule rule, AlertTrack track) {
+    return Alert.incident(rule, track);
   }
 
   private static ObjectNode json(Alert alert, Map<Integer, String> deviceNames) {
@@ -116,10 +124,13 @@ public final class Payloads {
     addKey(json.putObject("key"), alert);
     json.put("estimate", track.getEstimate()).put("threshold", track.getThreshold());
     json.put("lower", track.getLower()).put("upper", track.getUpper());
+    if (track.getEarly()) {
+      json.put("early", true);
+    }
     Measure measure = alert.query().measure();
     return measure.isDistinct()
         ? json
-        : json.put("rate", Rates.perSecond(measure.kind(), track.getEstimate()))
+        : json.put("rate", Rates.perSecond(alert.query(), track.getEstimate()))
             .put("rate_unit", Rates.unit(measure.kind()));
   }
 
@@ -147,7 +158,16 @@ public final class Payloads {
       if (!alert.track().getTraffic().isEmpty()) {
         annotations.put("traffic", alert.track().getTraffic());
       }
-      long endsAtMs = alert.firing() ? nowMs + LEASE_MS : Epochs.closeMs(alert.epoch());
+      if (alert.track().hasApproved()) {
+        annotations.put("decision", alert.isWithdrawn() ? "withdrawn" : "approved");
+      }
+      // An early alert's epoch is still open, and its rule may be removed before it closes.
+      long endsAtMs =
+          alert.firing()
+              ? nowMs + LEASE_MS
+              : alert.track().getEarly()
+                  ? Math.min(nowMs, Epochs.closeMs(alert.epoch()))
+                  : Epochs.closeMs(alert.epoch());
       json.put("startsAt", time(Epochs.startMs(alert.track().getSinceEpoch())));
       json.put("endsAt", time(endsAtMs));
     }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -15,6 +16,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.OpenEpoch;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * switch whose exporter is 20 s behind is waited for in every epoch, and one that has died is
  * waited for once. Until then an epoch is open: its answer can raise a key's alert, but resolves
  * nothing and is not called degraded. A revision of a final epoch can still raise a key's alert.
+ *
+ * <p>For a window all of this goes by its last epoch, since only reports of that epoch revise it.
  *
  * <p>The order of publication is the same on every coordinator, and no clock is read, so any
  * coordinator can carry on from {@link #progress} with the same result.
@@ -99,7 +103,7 @@ final class RevisionFollower {
   /** Returns the alerts that fire or are resolved with this answer or revision. */
   List<Alert> accept(Answer answer) {
     if (answer.revision() > 0 && awaited != null) {
-      awaited = awaited.plus(answer.contributors());
+      awaited = awaited.plus(answer.contributorsOfLastEpoch());
     }
     long newestEpoch = openRevisions.isEmpty() ? nextEpoch() - 1 : openRevisions.lastKey();
     if (answer.revision() > 0 && newestEpoch >= answer.epoch() + Epochs.revisableEpochs(0)) {
@@ -121,6 +125,21 @@ final class RevisionFollower {
     return news;
   }
 
+  /** Returns the alert that fires with this notice, if any. */
+  Optional<Alert> accept(Notices.Notice notice) {
+    return notice.epoch() <= lastEpoch ? tracker.accept(notice) : Optional.empty();
+  }
+
+  /** Takes over an alert that an earlier leader fired on a notice, if it would fire now too. */
+  Optional<Alert> adopt(AlertTrack early) {
+    return accept(
+        new Notices.Notice(
+            early.getSinceEpoch(),
+            early.getKeyPartsList(),
+            early.getLower(),
+            early.getThreshold()));
+  }
+
   /**
    * Resolves everything if the last epoch has its answer, without waiting for revisions. Call it
    * only at the end of the stream, since an earlier leader may have read that far.
@@ -138,7 +157,7 @@ final class RevisionFollower {
   boolean lacksSwitchesAtTheEnd() {
     for (long epoch = lastEpoch; epoch >= lastEpoch - openEpochs(); epoch--) {
       Answer answer = epoch < nextEpoch() ? latestFinal(epoch) : open(epoch);
-      if (answer != null && !answer.missing().isEmpty()) {
+      if (answer != null && !answer.missingInLastEpoch().isEmpty()) {
         return true;
       }
     }
@@ -166,9 +185,10 @@ final class RevisionFollower {
     List<Alert> news = new ArrayList<>();
     for (Answer next;
         nextEpoch() <= lastEpoch && (next = open(nextEpoch())) != null && isFinal.test(next); ) {
-      DeviceSet lost = awaited == null ? DeviceSet.EMPTY : awaited.intersect(next.missing());
+      DeviceSet lost =
+          awaited == null ? DeviceSet.EMPTY : awaited.intersect(next.missingInLastEpoch());
       news.addAll(tracker.accept(next, lost));
-      awaited = next.contributors();
+      awaited = next.contributorsOfLastEpoch();
       noteFinal(next.epoch(), next.revision());
       openRevisions.remove(next.epoch());
       parsed.remove(next.epoch());
@@ -177,8 +197,10 @@ final class RevisionFollower {
   }
 
   private boolean isFinal(Answer answer) {
-    return answer.missing().isEmpty()
-        || (awaited != null && !awaited.isEmpty() && answer.missing().intersect(awaited).isEmpty())
+    return answer.missingInLastEpoch().isEmpty()
+        || (awaited != null
+            && !awaited.isEmpty()
+            && answer.missingInLastEpoch().intersect(awaited).isEmpty())
         || openRevisions.lastKey() >= answer.epoch() + openEpochs();
   }
 

@@ -23,6 +23,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
@@ -63,6 +64,7 @@ final class RuleOutbox {
   private @Nullable AlertProgress afterAlerts;
   private long renewedAtMs;
   private boolean owesRenewal;
+  private List<RouteDecision> sentDecisions = List.of();
 
   RuleOutbox(ClusterState state, LongConsumer skippedEpochs) {
     this.state = state;
@@ -84,15 +86,17 @@ final class RuleOutbox {
     return raised;
   }
 
-  /** Notes which of {@link #alerts} got no routes. A note lasts until its alert is next sent. */
-  void noteRefusals(Map<String, String> byIncident) {
+  /** Notes the routes of {@link #alerts}. A note lasts until its alert is next sent. */
+  void noteRoutes(WebhookClient.Result result) {
     AlertProgress.Builder progress = requireNonNull(afterAlerts).toBuilder();
     for (Alert alert : alerts) {
-      String reason = byIncident.get(alert.incident());
-      if (reason != null && alert.firing() && alert.isAboutKey()) {
-        progress.putRefusals(alert.track().getKey(), reason);
-      } else {
-        progress.removeRefusals(alert.track().getKey());
+      String key = alert.track().getKey();
+      progress.removeRefusals(key).removeRoutes(key);
+      if (alert.firing() && alert.isAboutKey()) {
+        Optional.ofNullable(result.refusals().get(alert.incident()))
+            .ifPresent(reason -> progress.putRefusals(key, reason));
+        Optional.ofNullable(result.routes().get(alert.incident()))
+            .ifPresent(report -> progress.putRoutes(key, report));
       }
     }
     afterAlerts = progress.build();
@@ -104,6 +108,25 @@ final class RuleOutbox {
     afterAlerts = null;
     alerts.clear();
     raised.clear();
+  }
+
+  /** Whether reading now would change nothing, as between two epochs. */
+  boolean isIdle(AlertRule rule, AnswerReader reader) {
+    return alerts.isEmpty()
+        && delivered(rule).getPosition() >= reader.lastPosition()
+        && reader.noticesOf(rule.getQuery()).isEmpty()
+        && AlertState.isStanding(rule)
+        && state.queries().find(rule.getQuery()).filter(StoredQuery::isStanding).isPresent();
+  }
+
+  /** For leases: whether they are to be sent again, now or once the answers are recent. */
+  boolean mayRenew(AlertRule rule, long nowMs) {
+    return owesRenewal || mustRenew(rule, nowMs);
+  }
+
+  private boolean mustRenew(AlertRule rule, long nowMs) {
+    return nowMs - renewedAtMs >= RENEW_MS
+        || !sentDecisions.containsAll(state.alerts().decisionsOf(rule));
   }
 
   /** For a webhook: reads on if nothing waits, until it has about this many alerts. */
@@ -118,8 +141,10 @@ final class RuleOutbox {
 
   /** Reads on and sends nothing, and returns what is firing by then. */
   List<AlertTrack> skim(AlertRule rule, AnswerReader reader) {
-    read(rule, reader, Integer.MAX_VALUE);
-    accepted();
+    if (!isIdle(rule, reader)) {
+      read(rule, reader, Integer.MAX_VALUE);
+      accepted();
+    }
     return delivered(rule).getTracksList().stream().filter(AlertTrack::getFiring).toList();
   }
 
@@ -131,32 +156,53 @@ final class RuleOutbox {
       long present = Epochs.at(nowMs);
       boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
       boolean isCurrent = hasReadAll && follower.isCurrentAt(present);
-      if (nowMs - renewedAtMs >= RENEW_MS || (owesRenewal && isCurrent)) {
+      if (mustRenew(rule, nowMs) || (owesRenewal && isCurrent)) {
+        sentDecisions = state.alerts().decisionsOf(rule);
         renewedAtMs = nowMs;
         owesRenewal = false;
         alerts.addAll(follower.firing());
       }
+      alerts.replaceAll(this::withDecision);
       Set<String> inDoubt =
           follower.firing().stream()
               .filter(alert -> alert.track().getInDoubt())
               .map(Alert::incident)
               .collect(Collectors.toSet());
-      alerts.removeIf(alert -> alert.firing() && inDoubt.contains(alert.incident()));
-      if (!isCurrent && alerts.stream().anyMatch(Alert::firing)) {
+      alerts.removeIf(alert -> asksForLease(alert) && inDoubt.contains(alert.incident()));
+      if (!isCurrent && alerts.stream().anyMatch(RuleOutbox::asksForLease)) {
         keepLastStates(rule);
         Set<String> recent = hasReadAll ? follower.keysOpenAt(present) : Set.of();
         owesRenewal |=
-            alerts.removeIf(alert -> alert.firing() && !recent.contains(alert.track().getKey()));
+            alerts.removeIf(
+                alert -> asksForLease(alert) && !recent.contains(alert.track().getKey()));
       }
     }
     keepLastStates(rule);
     state.queries().find(rule.getQuery()).ifPresent(query -> noteTraffic(rule, query));
   }
 
+  /** A withdrawal is sent however old the answers are. */
+  private static boolean asksForLease(Alert alert) {
+    return alert.firing() && !alert.isWithdrawn();
+  }
+
+  private Alert withDecision(Alert alert) {
+    return state
+        .alerts()
+        .decisionOn(alert.rule(), alert.track())
+        .filter(
+            decision ->
+                !decision.getApproved() || decision.getTraffic().equals(alert.track().getTraffic()))
+        .map(
+            decision ->
+                alert.with(alert.track().toBuilder().setApproved(decision.getApproved()).build()))
+        .orElseGet(() -> alert.with(alert.track().toBuilder().clearApproved().build()));
+  }
+
   /** A lease whose traffic an edit has changed is renewed at once, so that its routes follow. */
   private void noteTraffic(AlertRule rule, StoredQuery query) {
     TrafficNotes notes = new TrafficNotes(epoch -> query.at(epoch).query());
-    alerts.replaceAll(notes::addTo);
+    alerts.replaceAll(alert -> withDecision(notes.addTo(alert)));
     if (afterAlerts != null) {
       afterAlerts = notes.addTo(afterAlerts);
       owesRenewal |= TrafficNotes.differ(delivered(rule), afterAlerts);
@@ -196,7 +242,7 @@ final class RuleOutbox {
         return null;
       }
     }
-    if (lacksAnyAnswer(rule, planned)) {
+    if (lacksAnyAnswer(rule, planned) && reader.noticesOf(rule.getQuery()).isEmpty()) {
       // Its first epoch may yet be brought forward, and progress never goes back.
       return null;
     }
@@ -223,7 +269,14 @@ final class RuleOutbox {
         planned.isEmpty()
             ? lastPosition
             : advance(follower, reader, rule, from.getPosition(), lastEpoch, room);
+    adoptEarlyAlerts(follower, rule, position + 1);
     resolveOrphans(follower, rule, query, from.getPosition(), position);
+    if (position >= lastPosition && AlertState.isStanding(rule)) {
+      for (Notices.Notice notice : reader.noticesOf(rule.getQuery())) {
+        // It follows the last answer, so no progress that was saved before it may cover it.
+        follower.accept(notice).ifPresent(alert -> add(alert, position + 1));
+      }
+    }
     // A rule that was removed ends at once. One whose query has ended first reads its revisions.
     boolean awaitsRevisions =
         AlertState.isStanding(rule)
@@ -234,7 +287,12 @@ final class RuleOutbox {
       alerts.addAll(follower.finishIfEnded());
     }
     afterAlerts =
-        follower.progress().setPosition(position).putAllRefusals(from.getRefusalsMap()).build();
+        follower
+            .progress()
+            .setPosition(position)
+            .putAllRefusals(from.getRefusalsMap())
+            .putAllRoutes(from.getRoutesMap())
+            .build();
     return follower;
   }
 
@@ -280,6 +338,7 @@ final class RuleOutbox {
           return entry.position() - 1;
         }
         skipLostEpochs(follower, rule, entry.position());
+        adoptEarlyAlerts(follower, rule, entry.position());
         follower.accept(parsed.answer()).forEach(alert -> add(alert, entry.position()));
         bytes += parsed.jsonBytes();
         epochs += entry.revision() == 0 ? 1 : 0;
@@ -303,6 +362,18 @@ final class RuleOutbox {
               .setEpoch(alert.epoch())
               .setTrack(alert.track())
               .build());
+    }
+  }
+
+  /**
+   * Takes over what an earlier leader fired on notices before this position, so that no later
+   * answer or notice fires those keys under other ids.
+   */
+  private void adoptEarlyAlerts(RevisionFollower follower, AlertRule rule, long position) {
+    for (SentAlert sent : state.alerts().sentOf(rule)) {
+      if (sent.getTrack().getEarly() && sent.getPosition() <= position) {
+        follower.adopt(sent.getTrack()).ifPresent(alerts::add);
+      }
     }
   }
 

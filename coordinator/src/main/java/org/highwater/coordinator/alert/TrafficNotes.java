@@ -46,8 +46,7 @@ final class TrafficNotes {
   }
 
   Alert addTo(Alert alert) {
-    return new Alert(
-        alert.rule(), alert.query(), addTo(alert.track()), alert.firing(), alert.epoch());
+    return alert.with(addTo(alert.track()));
   }
 
   private AlertTrack addTo(AlertTrack track) {

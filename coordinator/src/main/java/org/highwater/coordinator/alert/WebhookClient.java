@@ -2,6 +2,7 @@ package org.highwater.coordinator.alert;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -20,23 +21,31 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.highwater.core.json.QueryJson;
 import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.RouteReport;
 
 /** Makes one attempt to hand alerts to a destination. It follows no redirects. */
 public final class WebhookClient {
   /** The time that Prometheus allows Alertmanager by default. */
   private static final long TIMEOUT_SECONDS = 10;
 
-  /** The type of a reply from {@code mitigate}: why alerts got no routes, by their incidents. */
+  /**
+   * The type of a reply from {@code mitigate}: each alert's routes or why it has none, by its
+   * incident.
+   */
   public static final String REFUSALS_TYPE = "application/vnd.highwater.refusals+json";
 
   /** A request has about 900 alerts at most, and a reason is one sentence. */
   private static final int MAX_REFUSALS_BYTES = 1 << 20;
 
-  /** Reasons are saved in the log. */
+  /** Of one alert, to be shown. It is what {@code mitigate} announces in all by default. */
+  private static final int MAX_ROUTES = 20;
+
+  /** Reasons and routes are saved in the log. */
   private static final int MAX_REASON_CHARS = 300;
 
   /**
@@ -44,10 +53,11 @@ public final class WebhookClient {
    *
    * @param trouble what went wrong, or nothing. Viewers see it, so it omits the URL
    * @param refusals why accepted alerts got no routes, by their incidents
+   * @param routes what was done for the others
    */
-  record Result(String trouble, Map<String, String> refusals) {
+  record Result(String trouble, Map<String, String> refusals, Map<String, RouteReport> routes) {
     static Result failed(String trouble) {
-      return new Result(trouble, Map.of());
+      return new Result(trouble, Map.of(), Map.of());
     }
   }
 
@@ -79,6 +89,11 @@ public final class WebhookClient {
     return (certificates.isEmpty() ? client : client.sslContext(trusting(certificates))).build();
   }
 
+  /** The first client takes 0.3 s to make, which no alert should wait for. */
+  synchronized HttpClient clientFor(AlertDestination to) {
+    return clients.computeIfAbsent(to.getCaCertificates(), WebhookClient::client);
+  }
+
   synchronized CompletableFuture<Result> send(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
     boolean isWebhook = to.getKind() == AlertDestination.Kind.WEBHOOK;
@@ -95,9 +110,8 @@ public final class WebhookClient {
     if (!to.getBearerToken().isEmpty()) {
       request.header("Authorization", "Bearer " + to.getBearerToken());
     }
-    HttpClient http = clients.computeIfAbsent(to.getCaCertificates(), WebhookClient::client);
     CompletableFuture<HttpResponse<byte[]>> sent =
-        http.sendAsync(request.build(), WebhookClient::onlyRefusals);
+        clientFor(to).sendAsync(request.build(), WebhookClient::onlyRefusals);
     return sent.thenApply(WebhookClient::resultOf)
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(
@@ -118,12 +132,35 @@ public final class WebhookClient {
       return Result.failed("it replied " + reply.statusCode());
     }
     Map<String, String> refusals = new HashMap<>();
-    for (var refusal : QueryJson.readTree(reply.body()).properties()) {
-      String reason = refusal.getValue().asText();
-      refusals.put(
-          refusal.getKey(), reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)));
+    Map<String, RouteReport> routes = new HashMap<>();
+    for (var outcome : QueryJson.readTree(reply.body()).properties()) {
+      if (outcome.getValue().isObject()) {
+        routes.put(outcome.getKey(), reportOf(outcome.getValue()));
+      } else {
+        refusals.put(outcome.getKey(), shortText(outcome.getValue()));
+      }
     }
-    return new Result("", refusals);
+    return new Result("", refusals, routes);
+  }
+
+  private static RouteReport reportOf(JsonNode json) {
+    return RouteReport.newBuilder()
+        .setState(
+            Stream.of(RouteReport.State.values())
+                .filter(state -> state.name().equalsIgnoreCase(json.path("state").asText()))
+                .findAny()
+                .orElseThrow())
+        .addAllRoutes(
+            json.path("routes")
+                .valueStream()
+                .limit(MAX_ROUTES)
+                .map(WebhookClient::shortText)
+                .toList())
+        .build();
+  }
+
+  private static String shortText(JsonNode json) {
+    return json.asText().substring(0, Math.min(json.asText().length(), MAX_REASON_CHARS));
   }
 
   private static String describe(Throwable failure) {

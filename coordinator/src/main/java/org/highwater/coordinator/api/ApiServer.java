@@ -7,17 +7,19 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.vertx.core.Context;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Future;
+import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
+import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
-import io.vertx.core.net.PemKeyCertOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.endpoint.Endpoints;
@@ -25,7 +27,10 @@ import org.highwater.coordinator.api.endpoint.Health;
 import org.highwater.coordinator.api.stream.StreamMeters;
 import org.highwater.coordinator.api.stream.Streams;
 import org.highwater.coordinator.config.ApiConfig;
+import org.highwater.coordinator.config.ApiKeyPair;
+import org.highwater.core.time.Epochs;
 import org.highwater.wire.link.DroppedConnections;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
 public final class ApiServer implements AutoCloseable {
@@ -37,6 +42,7 @@ public final class ApiServer implements AutoCloseable {
 
   private final Backend backend;
   private final ApiConfig config;
+  private final @Nullable Supplier<ApiKeyPair> keyPair;
   private final int loops =
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   private final Connections connections;
@@ -52,11 +58,13 @@ public final class ApiServer implements AutoCloseable {
   private final TokenLimits limits;
   private final StreamMeters meters;
   private final Counter failedConnections;
+  private final Promise<Void> listening = Promise.promise();
   private volatile int port;
 
-  private ApiServer(Backend backend) {
+  private ApiServer(Backend backend) throws IOException {
     this.backend = backend;
     config = backend.config().api();
+    keyPair = config.certificate() == null ? null : ApiKeyPair.following(config);
     planners = Workers.forPlanning(new AnswersFirst(backend));
     limits = new TokenLimits(config.requestsPerSecond(), config.streamsPerToken());
     meters = StreamMeters.in(backend.metrics());
@@ -77,7 +85,7 @@ public final class ApiServer implements AutoCloseable {
                         new FileSystemOptions()
                             .setClassPathResolvingEnabled(false)
                             .setFileCachingEnabled(false)))
-            .withTransport(connections.guardedTransport())
+            .withTransport(connections.guardedTransport(listening.future()))
             .build();
     diskReaders.execute(WarmUp::run);
   }
@@ -88,6 +96,7 @@ public final class ApiServer implements AutoCloseable {
       join(
           server.vertx.deployVerticle(
               () -> server::listen, new DeploymentOptions().setInstances(server.loops)));
+      server.listening.complete();
       return server;
     } catch (CompletionException e) {
       server.close();
@@ -145,7 +154,16 @@ public final class ApiServer implements AutoCloseable {
               }
             })
         .listen(asked, config.listen().getAddress().getHostAddress())
-        .onSuccess(server -> port = server.actualPort());
+        .onSuccess(server -> port = server.actualPort())
+        .onSuccess(this::followCertificate);
+  }
+
+  /** Vert.x does nothing while the options are equal. Open connections stay as they are. */
+  private void followCertificate(HttpServer server) {
+    if (keyPair != null) {
+      vertx.setPeriodic(
+          Epochs.LENGTH_MS, timer -> server.updateSSLOptions(options().getSslOptions()));
+    }
   }
 
   private HttpServerOptions options() {
@@ -156,14 +174,8 @@ public final class ApiServer implements AutoCloseable {
             .setMaxInitialLineLength(BoundedRequestDecoder.MAX_REQUEST_LINE_BYTES)
             .setAcceptBacklog(1_024)
             .setIdleTimeout(IDLE_SECONDS);
-    if (config.certificate() != null) {
-      options
-          .setSsl(true)
-          .setUseAlpn(false)
-          .setKeyCertOptions(
-              new PemKeyCertOptions()
-                  .setCertPath(config.certificate().toString())
-                  .setKeyPath(requireNonNull(config.key()).toString()));
+    if (keyPair != null) {
+      options.setSsl(true).setUseAlpn(false).setKeyCertOptions(keyPair.get().options());
     }
     return options;
   }

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.util.ReferenceCountUtil;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -14,7 +15,6 @@ import io.vertx.core.net.impl.ConnectionBase;
 import io.vertx.core.transport.Transport;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.highwater.state.message.Token;
@@ -76,9 +76,9 @@ final class Connections {
     this.dropped = dropped;
   }
 
-  Transport guardedTransport() {
+  Transport guardedTransport(Future<?> ready) {
     return new GuardedTransport(
-        () -> new PortGuard(MAX_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped));
+        () -> new PortGuard(MAX_WITHOUT_TOKEN, ANONYMOUS_DEADLINE_MS, dropped), ready);
   }
 
   void opened(HttpConnection connection) {
@@ -170,7 +170,7 @@ final class Connections {
     void linger() {
       stopParsing();
       socket.config().setAutoRead(true);
-      Future<?> end =
+      var end =
           socket
               .eventLoop()
               .schedule(() -> PortGuard.reset(socket), LINGER_MS, TimeUnit.MILLISECONDS);

@@ -28,6 +28,7 @@ import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.PrefixLists;
 import org.highwater.coordinator.api.query.BatchBody;
+import org.highwater.coordinator.api.signon.SignOn;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatcher.class);
 
-  /** No endpoint that is open to all reads a body, but a stray one should still get its 404. */
+  /** Enough to begin a sign-on, and for a stray request to get its 404. */
   private static final int MAX_BYTES_WITHOUT_TOKEN = 1_024;
 
   /** In a reply, the cluster that gave it. In a request, the only cluster that may serve it. */
@@ -177,7 +178,7 @@ final class Dispatcher {
 
   private int bodyLimit(Endpoint endpoint) {
     if (endpoint.role() == null) {
-      return MAX_BYTES_WITHOUT_TOKEN;
+      return endpoint.path().equals(SignOn.PATH) ? SignOn.MAX_BYTES : MAX_BYTES_WITHOUT_TOKEN;
     }
     if (endpoint.path().equals(Endpoints.LIST) && endpoint.method().equals(HttpMethod.PUT)) {
       return PrefixLists.MAX_BYTES;

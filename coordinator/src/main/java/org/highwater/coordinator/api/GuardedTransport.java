@@ -1,6 +1,10 @@
 package org.highwater.coordinator.api;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.vertx.core.Future;
 import io.vertx.core.impl.transports.NioTransport;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.transport.Transport;
@@ -15,13 +19,25 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedTransport implements Transport {
   private final NioTransport guarded;
 
-  public GuardedTransport(Supplier<PortGuard> guard) {
+  /**
+   * @param ready until it completes, connections wait in the socket's backlog. Vert.x binds before
+   *     it has a thread for them, and would reset those that come in between
+   */
+  public GuardedTransport(Supplier<PortGuard> guard, Future<?> ready) {
     guarded =
         new NioTransport() {
           @Override
           public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap server) {
             super.configure(config, domainSocket, server);
-            server.handler(guard.get());
+            server.option(ChannelOption.AUTO_READ, false);
+            server.handler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel listening) {
+                    listening.pipeline().addLast(guard.get());
+                    ready.onSuccess(done -> listening.config().setAutoRead(true));
+                  }
+                });
           }
         };
   }

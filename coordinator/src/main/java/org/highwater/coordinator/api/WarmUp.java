@@ -77,6 +77,7 @@ final class WarmUp {
         RECORDS,
         rows,
         rows,
+        List.of(),
         RECORDS,
         RECORDS,
         0,

@@ -1,14 +1,9 @@
 package org.highwater.coordinator.config;
 
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.net.PemKeyCertOptions;
-import io.vertx.core.net.impl.KeyStoreHelper;
+import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import org.highwater.wire.config.Addresses;
-import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.config.Setting;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +23,8 @@ public record ApiConfig(
     int maxRequestBytes,
     int requestsPerSecond,
     int streamsPerToken,
-    int maxConnections) {
+    int maxConnections,
+    @Nullable SignOnConfig signOn) {
 
   static ApiConfig read(Setting api) {
     api.allowing(
@@ -39,7 +35,8 @@ public record ApiConfig(
         "max_request_bytes",
         "requests_per_second",
         "streams_per_token",
-        "max_connections");
+        "max_connections",
+        "oidc");
     InetSocketAddress named = api.get("listen").parsed("host:port", Addresses::hostAndPort);
     InetSocketAddress listen = new InetSocketAddress(named.getHostString(), named.getPort());
     if (listen.isUnresolved()) {
@@ -66,28 +63,15 @@ public record ApiConfig(
         api.get("max_request_bytes").integer(256 * 1024, 1024),
         api.get("requests_per_second").integer(100, 1),
         api.get("streams_per_token").integer(16, 1),
-        api.get("max_connections").integer(4_096, 16));
+        api.get("max_connections").integer(4_096, 16),
+        api.get("oidc").or(null, SignOnConfig::read));
   }
 
-  /** Read as the server will read them, which takes more forms of key than the links do. */
   private static void requirePair(Setting certificate, Setting key) {
-    Path certificateFile = certificate.readableFile();
-    Path keyFile = key.readableFile();
-    KeyStore.PrivateKeyEntry pair;
     try {
-      KeyStore store =
-          new PemKeyCertOptions()
-              .setCertValue(Buffer.buffer(Files.readAllBytes(certificateFile)))
-              .setKeyValue(Buffer.buffer(Files.readAllBytes(keyFile)))
-              .loadKeyStore(null);
-      pair =
-          (KeyStore.PrivateKeyEntry)
-              store.getEntry(
-                  store.aliases().nextElement(),
-                  new KeyStore.PasswordProtection(KeyStoreHelper.DUMMY_PASSWORD.toCharArray()));
-    } catch (Exception e) {
-      throw key.wrong("cannot be used with " + certificateFile + ": " + e.getMessage());
+      ApiKeyPair.read(certificate.readableFile(), key.readableFile());
+    } catch (IOException e) {
+      throw key.wrong(e.getMessage());
     }
-    PemFiles.requirePair(pair.getCertificate(), pair.getPrivateKey(), certificate, key);
   }
 }

@@ -23,6 +23,7 @@ import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.config.Setting;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.Serials;
 
 /**
  * A coordinator's one configuration file. docs/reference/configuration.md describes every key.
@@ -136,7 +137,7 @@ public record CoordinatorConfig(
 
   private static Set<BigInteger> serials(Setting list) {
     return list.items().stream()
-        .map(serial -> serial.parsed("a serial number in hex", hex -> new BigInteger(hex, 16)))
+        .map(serial -> serial.parsed("a serial number in hex", Serials::parse))
         .collect(Collectors.toUnmodifiableSet());
   }
 

@@ -22,6 +22,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.SavedAlerts;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,7 +133,8 @@ public final class BackupFile {
     } catch (InvalidProtocolBufferException | IllegalArgumentException e) {
       throw new IllegalArgumentException("is not a backup", e);
     }
-    if (backup.getFormat() != ClusterState.BACKUP_FORMAT) {
+    if (backup.getFormat() != ClusterState.BACKUP_FORMAT
+        || backup.getCluster().getWireVersion() > WireVersion.newest()) {
       throw new IllegalArgumentException("is in format " + backup.getFormat() + ", not known here");
     }
     return backup;

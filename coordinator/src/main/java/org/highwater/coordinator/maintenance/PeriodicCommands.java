@@ -22,6 +22,7 @@ import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.tls.WireVersion;
 
 /**
  * The commands that nobody asks for: forming or beginning the cluster, a tick each epoch, new hash
@@ -90,6 +91,7 @@ public final class PeriodicCommands implements Runnable {
           RotateSecret.newBuilder()
               .setExposures(rotation.exposures())
               .setDayAhead(true)
+              .setKeepsSecretOfWindows(true)
               .setSecret(new SecureRandom().nextLong()));
     } else {
       return;
@@ -152,6 +154,7 @@ public final class PeriodicCommands implements Runnable {
         .setAdminTokenSha256(config.adminTokenSha256())
         .setCluster(
             SavedCluster.newBuilder()
+                .setWireVersion(WireVersion.newest())
                 .setEnrolled(config.switches().toString())
                 .addAllMembers(
                     config.coordinators().stream().map(MembershipState::saved).toList()));

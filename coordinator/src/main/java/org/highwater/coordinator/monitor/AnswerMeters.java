@@ -20,6 +20,7 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEvent;
 
 /** How good the answers are, and how soon they could be read on this coordinator. */
@@ -84,9 +85,10 @@ final class AnswerMeters {
         if (page.throughPosition() == position) {
           break; // Past retention, or replaced by a snapshot.
         }
+        AnswerJson.HeadReader heads = new AnswerJson.HeadReader();
         for (StreamEvent event : page.events()) {
           if (event.position() <= mark.position()) {
-            mostMissing = Math.max(mostMissing, count(AnswerJson.parseHead(event.json()), mark));
+            mostMissing = Math.max(mostMissing, count(heads.read(event.answer()), mark));
           }
         }
         position = page.throughPosition();
@@ -98,12 +100,16 @@ final class AnswerMeters {
   /** Returns how many switches a revision 0 lacks. */
   private int count(Answer answer, Mark mark) {
     listener.accept(answer);
+    if (state.queries().find(answer.query()).filter(StoredQuery::isFollowUp).isPresent()) {
+      // Its traffic falls away whenever an attack ends, which is no fault of the cluster.
+      return 0;
+    }
     if (answer.revision() > 0) {
       revisions.increment();
       return 0;
     }
     requireNonNull(byStatus.get(answer.status())).increment();
     wait.record(Math.max(0, mark.atMs() - Epochs.closeMs(answer.epoch())), TimeUnit.MILLISECONDS);
-    return answer.missing().size();
+    return answer.missingInLastEpoch().size();
   }
 }

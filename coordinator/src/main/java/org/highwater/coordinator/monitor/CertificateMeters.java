@@ -2,28 +2,30 @@ package org.highwater.coordinator.monitor;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Supplier;
+import org.highwater.coordinator.config.ApiKeyPair;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.link.CertificateExpiry;
+import org.highwater.wire.tls.Credentials;
 
-/**
- * When this coordinator's certificates expire. It reads them once, as TLS does, so a file that was
- * renewed without a restart still shows the old date.
- */
+/** When this coordinator's certificates expire. It follows their files, as TLS does. */
 public final class CertificateMeters {
   private CertificateMeters() {}
 
   public static void register(CoordinatorConfig config, MeterRegistry metrics) throws IOException {
-    register("authority", config.tls().authority(), metrics);
-    register("coordinator", config.tls().certificate(), metrics);
+    Credentials tls = config.tls();
+    register("authority", tls.following(() -> PemFiles.earliestExpiry(tls.authority())), metrics);
+    register(
+        "coordinator", tls.following(() -> PemFiles.earliestExpiry(tls.certificate())), metrics);
     if (config.api().certificate() != null) {
-      register("api", config.api().certificate(), metrics);
+      Supplier<ApiKeyPair> api = ApiKeyPair.following(config.api());
+      register("api", () -> api.get().expires(), metrics);
     }
   }
 
-  private static void register(String name, Path file, MeterRegistry metrics) throws IOException {
-    long seconds = PemFiles.earliestExpiry(file).getEpochSecond();
-    CertificateExpiry.register(name, () -> seconds, metrics);
+  private static void register(String name, Supplier<Instant> expiry, MeterRegistry metrics) {
+    CertificateExpiry.register(name, () -> expiry.get().getEpochSecond(), metrics);
   }
 }

@@ -223,6 +223,12 @@ paths:
           schema: {type: array, items: {type: string}}
         - {$ref: "#/components/parameters/Top"}
         - {$ref: "#/components/parameters/Key"}
+        - name: early
+          in: query
+          description: >-
+            Adds early notices. Each is an event of the type `early`, with no id, and with `query`,
+            `version`, `epoch`, `key`, `lower` and `threshold` as its data.
+          schema: {type: boolean, default: false}
         - name: Last-Event-ID
           in: header
           description: Resumes without a gap on any coordinator, or gets 410. Overrides from_epoch.
@@ -273,6 +279,78 @@ paths:
                 type: object
                 required: [alerts]
                 properties: {alerts: {type: array, items: {$ref: "#/components/schemas/Alert"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/incidents:
+    get:
+      operationId: listIncidents
+      summary: The attacks of the last 90 days, each with all the alerts that it raised
+      x-role: viewer
+      parameters:
+        - {name: state, in: query, schema: {enum: [open, ended]}}
+        - {name: target, in: query, description: "An address or prefix that overlaps the target, or a label.", schema: {type: string}}
+        - {name: from, in: query, description: Leaves out those that had ended by then., schema: {type: string, format: date-time}}
+        - {name: to, in: query, description: Leaves out those that began later., schema: {type: string, format: date-time}}
+        - {name: from_epoch, in: query, schema: {type: integer}}
+        - {name: to_epoch, in: query, schema: {type: integer}}
+        - {name: before, in: query, description: "For the next page: the last id of this one.", schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, default: 100}}
+      responses:
+        "200":
+          description: Newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [incidents]
+                properties: {incidents: {type: array, items: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/incidents/{id}:
+    get:
+      operationId: getIncident
+      summary: An incident's whole report
+      x-role: viewer
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: That incident, or the one of which it turned out to be a part.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Incident"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/mitigations:
+    get:
+      operationId: listMitigations
+      summary: The routes of the alerts that go to highwater mitigate
+      x-role: viewer
+      responses:
+        "200":
+          description: By rule.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [mitigations]
+                properties: {mitigations: {type: array, items: {$ref: "#/components/schemas/Mitigation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/mitigations/{id}/approve:
+    post:
+      operationId: approveMitigation
+      summary: Announce an alert's routes; for the rule's owner or an administrator
+      x-role: operator
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The decision is saved. Its state follows once mitigate has obeyed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Mitigation"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/mitigations/{id}/withdraw:
+    post:
+      operationId: withdrawMitigation
+      summary: Withdraw an alert's routes while it fires; for the rule's owner or an administrator
+      x-role: operator
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200":
+          description: The decision is saved. Its state follows once mitigate has obeyed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Mitigation"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/rules:
     get:
@@ -406,7 +484,7 @@ paths:
     put:
       operationId: putPrefixList
       summary: Save a prefix list, or replace all entries of one's own
-      description: The reply comes once the switches have the version. The same entries again make no new version. It is a 422 if the switches have no room.
+      description: The reply comes once the switches have the version. The same entries again make no new version. It is a 422 if the switches have no room, or if it would break a query, whose id the problem then has as id.
       x-role: operator
       requestBody:
         required: true
@@ -417,7 +495,8 @@ paths:
               required: [entries]
               properties:
                 entries: {type: object, maxProperties: 100000, additionalProperties: {type: string}}
-            example: {entries: {203.0.112.0/22: acme, "2001:db8::/32": acme}}
+                columns: {$ref: "#/components/schemas/Columns"}
+            example: {entries: {203.0.112.0/22: acme, "2001:db8::/32": acme}, columns: {limit: {acme: 2 Gbps}}}
       responses:
         "200": {$ref: "#/components/responses/PrefixList"}
         "201": {$ref: "#/components/responses/PrefixList"}
@@ -526,6 +605,67 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [cluster], properties: {cluster: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade:
+    get:
+      operationId: showUpgrade
+      summary: Which builds the nodes run, and the wire version that they write
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/upgrade/finalize:
+    post:
+      operationId: finalizeUpgrade
+      summary: Have all nodes write the newest wire version, for good. A 409 names those that lack it
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                without_absent_switches: {type: boolean, default: false, description: Go on although some switches are away. One that returns with an older build is refused.}
+      responses:
+        "200": {$ref: "#/components/responses/Upgrade"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/certificates:
+    get:
+      operationId: listCertificates
+      summary: The certificates of this coordinator, and of the switches that are connected to it
+      x-role: viewer
+      responses:
+        "200":
+          description: Those in use.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [certificates]
+                properties:
+                  certificates:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, expires_at_ms, pem]
+                      properties: {name: {type: string}, expires_at_ms: {type: integer}, pem: {type: string}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: deliverCertificates
+      summary: Hand renewed certificates to this coordinator and its switches, which check and save them
+      x-role: administrator
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [certificates], properties: {certificates: {type: array, items: {type: string, description: In PEM form.}}}}
+      responses:
+        "200":
+          description: How many were for a node here.
+          content:
+            application/json:
+              schema: {type: object, required: [delivered], properties: {delivered: {type: integer}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/revocations:
     get:
@@ -678,6 +818,76 @@ paths:
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /sign-on:
+    get:
+      operationId: showSignOn
+      summary: Whether people can sign on by OpenID Connect
+      security: []
+      responses:
+        "200":
+          description: By this coordinator's configuration.
+          content: {application/json: {schema: {type: object, required: [offered], properties: {offered: {type: boolean}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    post:
+      operationId: finishSignOn
+      summary: Exchange the provider's code for a token of the person's team
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: Either device_code, or code with verifier and redirect_uri.
+              properties:
+                code: {type: string}
+                verifier: {type: string}
+                redirect_uri: {type: string}
+                device_code: {type: string}
+                team: {type: string, description: By default the first configured team that the person is in.}
+      responses:
+        "201":
+          description: Signed on.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [token, person, owner, expires_at_ms]
+                properties: {token: {type: string}, person: {type: string}, owner: {type: string}, expires_at_ms: {type: integer}}
+        "202":
+          description: The person has yet to approve the device.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /sign-on/browser:
+    post:
+      operationId: beginSignOnInBrowser
+      summary: Where to send a browser, which returns with a code and the same state
+      security: []
+      requestBody:
+        required: true
+        content: {application/json: {schema: {type: object, required: [redirect_uri], properties: {redirect_uri: {type: string}}}}}
+      responses:
+        "200":
+          description: Keep the state and the verifier.
+          content:
+            application/json:
+              schema: {type: object, required: [url, state, verifier], properties: {url: {type: string}, state: {type: string}, verifier: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /sign-on/device:
+    post:
+      operationId: beginSignOnOnDevice
+      summary: A page on which a person can approve a program that has no browser
+      security: []
+      responses:
+        "200":
+          description: Try to finish with the device_code at each interval.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [url, user_code, device_code, interval_seconds]
+                properties: {url: {type: string}, user_code: {type: string}, device_code: {type: string}, interval_seconds: {type: integer}}
+        default: {$ref: "#/components/responses/Problem"}
   /readyz:
     get:
       operationId: checkReady
@@ -752,6 +962,7 @@ components:
               epsilon: {type: number}
               delta: {type: [number, "null"]}
               filter: {type: [object, "null"]}
+              limit: {type: [integer, "null"]}
     Query:
       required: true
       content:
@@ -797,6 +1008,25 @@ components:
             type: object
             required: [coordinators]
             properties: {coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}}
+    Upgrade:
+      description: The nodes by their builds.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [wire_version, newest_wire_version, builds, absent]
+            properties:
+              wire_version: {type: integer, description: What all nodes write.}
+              newest_wire_version: {type: integer, description: The newest that any node speaks.}
+              builds:
+                type: array
+                items:
+                  type: object
+                  properties: {version: {type: string}, wire_version: {type: integer}, coordinators: {type: array, items: {type: string}}, switches: {type: string}}
+              absent:
+                type: object
+                description: The nodes that are away, or have yet to say what they run.
+                properties: {coordinators: {type: array, items: {type: string}}, switches: {type: string}}
     Serials:
       description: All that are revoked now, in hexadecimal.
       content:
@@ -807,6 +1037,97 @@ components:
             properties: {serials: {type: array, items: {type: string}}}
 
   schemas:
+    Incident:
+      type: object
+      description: A listing has only the required fields.
+      required: [id, state, title, target, start, end, seconds, peak, vector, mitigated]
+      properties:
+        id: {type: string}
+        state: {enum: [open, ended]}
+        title: {type: string}
+        target: {type: object, description: By field., additionalProperties: {type: string}}
+        start: {type: string, format: date-time}
+        end: {type: [string, "null"], format: date-time, description: "When it was last seen, without the hold-down."}
+        seconds: {type: integer}
+        peak: {$ref: "#/components/schemas/Rate"}
+        vector: {type: string, description: "For a person, as in udp from port 123. Empty if unknown."}
+        mitigated: {type: boolean, description: Whether a route was announced.}
+        series:
+          type: array
+          description: The target's traffic, in each measure that showed it.
+          items:
+            type: object
+            properties:
+              start: {type: string, format: date-time}
+              step_seconds: {type: integer}
+              values: {type: array, description: "Each step's highest epoch; null if none listed the target.", items: {type: [number, "null"]}}
+              peak: {$ref: "#/components/schemas/Rate"}
+        breakdowns:
+          type: object
+          description: Any of protocols, source_ports, destination_ports, sources, destinations and entry_points.
+          additionalProperties:
+            type: object
+            properties:
+              at: {type: string, format: date-time, description: The epoch in which follow-ups saw the most traffic.}
+              total: {type: number}
+              unit: {type: string}
+              listed_above: {type: number, description: Every key with more than this share of the total was listed.}
+              missing_switches: {type: integer}
+              rows: {type: array, items: {$ref: "#/components/schemas/Rate"}}
+        follow_ups: {enum: [waiting, running, ended]}
+        follow_up_trouble: {type: string}
+        alerts:
+          type: array
+          items:
+            type: object
+            properties:
+              rule: {type: string}
+              query: {type: string}
+              query_name: {type: string}
+              destination: {type: string}
+              key: {type: string}
+              since: {type: string, format: date-time}
+              resolved: {type: [string, "null"], format: date-time}
+              indirect: {type: boolean, description: "Its key is not the target or a part of it, but passed its threshold because of the attack."}
+        routes:
+          type: array
+          items:
+            type: object
+            properties:
+              route: {type: string}
+              state: {enum: [announced, awaiting_approval, withdrawn, dry_run]}
+              from: {type: string, format: date-time}
+              until: {type: [string, "null"], format: date-time}
+              decided_by: {type: string}
+        truncated: {type: boolean, description: It had more alerts or routes than are kept.}
+    Rate:
+      type: object
+      required: [value, lower, upper, unit, at]
+      properties:
+        value: {type: number}
+        lower: {type: number}
+        upper: {type: number}
+        unit: {enum: [bps, pps, distinct]}
+        at: {type: string, format: date-time, description: The start of its epoch.}
+        key: {type: array, description: "This and the next two: in a breakdown.", items: {type: string}}
+        text: {type: string}
+        share: {type: number}
+    Mitigation:
+      type: object
+      required: [id, key, state, since, rule, owner, query, destination, routes]
+      properties:
+        id: {type: string, description: The alert's incident field.}
+        key: {type: string}
+        state: {enum: [announced, awaiting_approval, withdrawn, dry_run, refused, undelivered], description: As mitigate last reported it.}
+        since: {type: string, format: date-time}
+        rule: {type: string}
+        owner: {type: string}
+        query: {type: string}
+        destination: {type: string}
+        routes: {type: array, items: {type: string}}
+        decision: {enum: [approved, withdrawn]}
+        decided_by: {type: string}
+        trouble: {type: string, description: "Why it was refused, or why delivery is stuck."}
     Alert:
       type: object
       description: Also what a webhook receives.
@@ -825,6 +1146,8 @@ components:
         epoch: {type: integer}
         summary: {type: string}
         reason: {type: string, description: Unless it is about a key.}
+        holding_down: {type: boolean, description: "Only in a listing: its condition has gone, and its hold-down is running."}
+        early: {type: boolean, description: "An early notice raised it, so its figures are only what the epoch has had so far."}
         key: {type: object, description: By field., additionalProperties: {type: string}}
         estimate: {type: number, description: "This and the next three: for one epoch."}
         lower: {type: number}
@@ -871,7 +1194,7 @@ components:
       required: [key, measure, threshold, epsilon]
       properties:
         name: {type: string}
-        key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56, dst_ip@customers, device, in_if]}}
+        key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56, dst_ip@customers, device, in_if, src_as, dst_as, out_if]}}
         measure:
           oneOf:
             - {enum: [bytes, packets]}
@@ -888,18 +1211,29 @@ components:
             proto: {$ref: "#/components/schemas/Numbers"}
             device: {type: array, items: {type: [integer, array, string]}, description: "Ids, ranges of ids, or names."}
             in_if: {$ref: "#/components/schemas/Numbers"}
+            src_as: {$ref: "#/components/schemas/Numbers"}
+            dst_as: {$ref: "#/components/schemas/Numbers"}
+            out_if: {$ref: "#/components/schemas/Numbers"}
+            not: {type: object, description: "The same fields. Traffic that matches any of them is left out. Replies show negated numbers as the ranges that remain."}
             tcp_flags: {type: object, properties: {mask: {type: integer}, value: {type: integer}}}
         threshold: {$ref: "#/components/schemas/Threshold"}
         epsilon: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1}
         delta: {type: number, exclusiveMinimum: 0, exclusiveMaximum: 1, default: 0.000001}
+        window_seconds: {type: integer, minimum: 5, maximum: 300, multipleOf: 5, default: 5, description: "The window slides: each epoch has an answer."}
+        limit: {type: integer, minimum: 1, maximum: 1000, description: Keeps the keys with the largest estimates. Not with by_label.}
+        early: {type: boolean, default: false, description: Asks for early notices. Only for a sum with an absolute threshold.}
     Numbers:
       type: array
       description: Numbers, or inclusive [low, high] ranges.
       items: {type: [integer, array]}
     Threshold:
       type: object
-      description: Either absolute, or share with an optional of.
-      properties: {absolute: {type: number}, share: {type: number}, of: {enum: [total, matched]}}
+      description: Either absolute with an optional by_label, or share with an optional of.
+      properties:
+        absolute: {type: number, description: For the whole window.}
+        by_label: {type: string, examples: [dst_ip@customers.limit], description: "A list's column, which gives each key its label's value, or absolute if it has none."}
+        share: {type: number}
+        of: {enum: [total, matched]}
     Forms:
       type: object
       required: [query, text]
@@ -970,6 +1304,7 @@ components:
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
+        gives_early_notices: {type: boolean, description: "Whether it asks for them, or an alert rule has turned them on. Not in the 201."}
         public_name: {type: string, description: "Its label in metrics: its name, or its id if it has none or another owner had it first. Not in the 201."}
         state: {enum: [standing, cancelled], description: "Not in the 201, which never changes."}
         traffic:
@@ -1016,6 +1351,9 @@ components:
         late: {type: boolean}
         contributors: {type: string, examples: ["0-1711,1713-3999"]}
         missing: {type: string}
+        window_start_epoch: {type: integer, description: "The first epoch that it covers. Answers that were stored before there were windows lack it and gaps."}
+        gaps: {type: object, additionalProperties: {type: string}, description: "By epoch of the window, the contributors that do not count in it."}
+        unlisted_upper: {type: number, description: "Only with a limit: no unlisted key's true value is above this."}
         sampled:
           type: string
           description: Contributors whose packet samples it rests on, or for a share whose lost packets its total may lack. The total and a share's threshold are then estimates.
@@ -1043,6 +1381,7 @@ components:
               estimate: {type: number}
               lower: {type: number}
               upper: {type: number}
+              threshold: {type: number, description: "Only with by_label: the key's own."}
     PrefixList:
       type: object
       required: [name, version, owner, saved_at_ms, first_epoch, prefixes, labels, bytes, queries]
@@ -1059,6 +1398,14 @@ components:
         bytes: {type: integer, description: What each switch is sent.}
         queries: {type: array, items: {type: string}, description: The standing queries that use it.}
         entries: {type: object, additionalProperties: {type: string}, description: Only when one list is asked for.}
+        column_names: {type: array, items: {type: string}}
+        columns: {$ref: "#/components/schemas/Columns"}
+        unknown_labels: {type: array, items: {type: string}, description: "Only in the reply to a PUT: up to 20 labels whose values were left out, since no entry has them."}
+    Columns:
+      type: object
+      description: By column and label, a threshold. It is a number for a query's whole window, or a rate such as 2 Gbps.
+      maxProperties: 16
+      additionalProperties: {type: object, additionalProperties: {type: [number, string, "null"]}}
     Device:
       type: object
       required: [id, connected, counters_peak, upstream_bits_per_second_peak]
@@ -1069,6 +1416,7 @@ components:
         home: {type: [string, "null"], description: The coordinator that it reports to.}
         problem: {type: string, description: "Why it is not in the current answers, or only in revisions."}
         implausible: {type: string, description: Why admission or tuning does not believe what it says of its traffic.}
+        version: {type: [string, "null"], description: The build that it last ran.}
         source_delay_ms: {type: integer, description: How long after an epoch's close its live input lets it report.}
         clock_offset_ms: {type: integer}
         counters_peak: {type: integer}
@@ -1110,10 +1458,13 @@ components:
         reachable: {type: boolean}
         clock_offset_ms: {type: [integer, "null"]}
         home_to_switches: {type: integer}
+        version: {type: [string, "null"]}
     Status:
       type: object
       required: [name, ready, waiting_for, leader, time_ms, epoch, switches, coordinators, capacity]
       properties:
+        version: {type: string, description: This coordinator's build.}
+        wire_version: {type: integer, description: What all nodes write.}
         name: {type: string}
         ready: {type: boolean}
         cluster: {type: [string, "null"]}
@@ -1192,6 +1543,7 @@ components:
         created_at_ms: {type: integer}
         expires_at_ms: {type: integer}
         revoked_at_ms: {type: integer}
+        person: {type: string, description: Who signed on. The owner is then their team.}
         suspended: {type: boolean}
         usage:
           type: object
@@ -1204,6 +1556,7 @@ components:
         sequence: {type: integer}
         time_ms: {type: integer}
         owner: {type: string}
+        person: {type: string}
         token_id: {type: string}
         address: {type: string}
         action: {type: string}
@@ -1235,6 +1588,7 @@ components:
         mistake: {type: string}
         suggestion: {type: string}
         oldest_epoch: {type: integer, description: In a 410.}
+        id: {type: string, description: "In a 422 for a prefix list: a query that it would break."}
         cluster: {type: string, description: "In a 421: this coordinator's."}
         last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}

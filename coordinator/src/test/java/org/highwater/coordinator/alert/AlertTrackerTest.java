@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -20,7 +21,6 @@ import org.highwater.core.query.Query;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertTrackerTest {
   private static final Query QUERY =
@@ -274,9 +274,6 @@ class AlertTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A-36: the keys of ended incidents take the room of a new key",
-      withExceptions = AssertionError.class)
   void aNewKeyAmongThemGetsItsOwnAlert() {
     AlertTracker tracker = tracker();
     acceptUntil(tracker, 2, 60);
@@ -293,6 +290,30 @@ class AlertTrackerTest {
     acceptOtherKeysUntil(tracker, 7, 150);
     acceptUntil(tracker, 10, 0);
     assertThat(reviseLate(tracker, 0, 150)).isEmpty();
+  }
+
+  @Test
+  void aFloodThatLaterOnesPushedOutOfMemoryIsFoundInTheAnswers() {
+    AlertTracker tracker = tracker();
+    LongFunction<Answer> answers =
+        epoch ->
+            answer(
+                epoch,
+                Status.OK,
+                epoch > 0 && (epoch - 1) % 5 < 2
+                    ? IntStream.range(0, 100).map(port -> port + (int) epoch / 5 * 100)
+                    : IntStream.empty());
+    for (int epoch = 0; epoch <= 20; epoch++) {
+      tracker.accept(answers.apply(epoch), DeviceSet.EMPTY);
+    }
+    Answer late =
+        answer(0, Status.OK, IntStream.concat(IntStream.range(0, 100), IntStream.of(999)));
+    LongFunction<Answer> revised =
+        epoch -> epoch == -1 ? answer(-1, Status.OK, IntStream.of(999)) : answers.apply(epoch);
+
+    assertThat(tracker.acceptLate(late, answers.apply(0), revised))
+        .extracting(alert -> alert.track().getKey())
+        .containsExactly("999");
   }
 
   @Property

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.answer.Answer;
@@ -18,7 +20,8 @@ import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Switch 0 is on time, and switch 1 waits for its exporter. */
 class RevisionFollowerTest {
@@ -102,6 +105,51 @@ class RevisionFollowerTest {
       }
     }
     return news;
+  }
+
+  /** The epochs in which alerts fire or are resolved, for a window of four epochs. */
+  private List<String> newsOfWindows(LongFunction<Answer> answerOf) {
+    RevisionFollower follower =
+        follower(ABSOLUTE.withWindowEpochs(4), AlertProgress.getDefaultInstance());
+    List<String> news = new ArrayList<>();
+    for (long epoch = 0; epoch < 40; epoch++) {
+      for (Alert alert : publish(follower, answerOf.apply(epoch))) {
+        news.add(epoch + " " + alert.state());
+      }
+    }
+    return news;
+  }
+
+  @Test
+  void aWindowThatRestartsResolvesNothingUntilItIsFull() {
+    assertThat(
+            newsOfWindows(
+                epoch ->
+                    answer(epoch, 0, "0-1", 100, epoch < 10 ? 200 : 0)
+                        .withWindow(Math.max(epoch < 10 ? 0 : 10, epoch - 3), Map.of())))
+        .containsExactly("1 firing", "14 resolved");
+  }
+
+  /** Switch 1 is away from epoch 10 to 19, and the key needs so many of its epochs. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void aKeyThatDrainsFromAWindowWithItsSwitchIsNotResolved(int needed) {
+    LongFunction<Answer> answerOf =
+        epoch -> {
+          Map<Long, DeviceSet> gaps = new HashMap<>();
+          LongStream.rangeClosed(Math.max(10, epoch - 3), Math.min(19, epoch))
+              .forEach(lacking -> gaps.put(lacking, DeviceSet.parse("1")));
+          boolean isGone = gaps.size() == 4;
+          return answer(
+                  epoch,
+                  0,
+                  isGone ? "0" : "0-1",
+                  100,
+                  epoch < 30 && 4 - gaps.size() >= needed ? 200 : 0)
+              .withWindow(epoch - 3, isGone ? Map.of() : gaps);
+        };
+
+    assertThat(newsOfWindows(answerOf)).containsExactly("1 firing", "31 resolved");
   }
 
   @Test
@@ -235,14 +283,31 @@ class RevisionFollowerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A-30: the first late epoch is raised before those that join it to the incident",
-      withExceptions = AssertionError.class)
   void norIfItsLateBeginningIs() {
     RevisionFollower follower = afterAFloodIn(4, 5);
     for (int epoch = 0; epoch <= 3; epoch++) {
       assertThat(publish(follower, answer(epoch, 1, "0-1", 100, 200))).isEmpty();
     }
+  }
+
+  @Test
+  void norIfItsLateEndIsSoRecentThatItsHoldDownWouldStillRun() {
+    RevisionFollower follower = afterAFloodIn(5, 6);
+    assertThat(publish(follower, answer(7, 1, "0-1", 100, 200))).isEmpty();
+    assertThat(publish(follower, answer(8, 1, "0-1", 100, 200))).isEmpty();
+    assertThat(publish(follower, answer(9, 0, "0-1", 100, 0))).isEmpty();
+  }
+
+  @Test
+  void butAFloodThatGoesOnAtTheLateSwitchIsRaisedByItsNextEpoch() {
+    RevisionFollower follower = afterAFloodIn(5, 6);
+    publish(follower, answer(7, 1, "0-1", 100, 200));
+    publish(follower, answer(9, 0, "0", 100, 0));
+    publish(follower, answer(8, 1, "0-1", 100, 200));
+    publish(follower, answer(10, 0, "0", 100, 0));
+    assertThat(publish(follower, answer(9, 1, "0-1", 100, 200)))
+        .extracting(Alert::state)
+        .containsExactly("firing");
   }
 
   /** Nine epochs without switch 1, of which these two list the key. */

@@ -27,6 +27,12 @@ class AccessTest extends TwoNodes {
     for (Endpoint endpoint : Endpoints.of(a.backend, null)) {
       String method = endpoint.method().name();
       String path = endpoint.path().replaceAll("\\{\\w+}", "1");
+      if (path.startsWith("/sign-on") && method.equals("POST")) {
+        assertThat(b.send(null, method, path, "{}").status())
+            .as("without a provider")
+            .isEqualTo(404);
+        continue;
+      }
       if (!path.startsWith("/v1/")) {
         assertThat(b.send(null, method, path, null).status()).isEqualTo(200);
         continue;

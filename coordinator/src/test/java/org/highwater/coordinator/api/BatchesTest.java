@@ -76,6 +76,9 @@ class BatchesTest extends TwoNodes {
 
     assertThat(statuses(again)).isEqualTo(statuses(first)).contains(422);
     assertThat(again.get(0)).isEqualTo(first.get(0));
+    assertThat(again.findValuesAsText("detail"))
+        .isNotEmpty()
+        .allMatch(detail -> detail.contains("Use a new key"));
     assertThat(send(b, ADMIN, COSTLY.subList(0, 2), "Idempotency-Key", "k").status())
         .isEqualTo(409);
     assertThat(b.get("/v1/queries").json().get("queries")).hasSize(saved(first));

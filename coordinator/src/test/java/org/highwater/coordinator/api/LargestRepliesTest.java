@@ -37,7 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LargestRepliesTest {
   private static final int HELD_BYTES = 32 << 20;
   private static final ApiConfig DEFAULTS =
-      new ApiConfig(new InetSocketAddress("127.0.0.1", 0), null, null, 256 << 10, 100, 16, 4_096);
+      new ApiConfig(
+          new InetSocketAddress("127.0.0.1", 0), null, null, 256 << 10, 100, 16, 4_096, null);
 
   @TempDir Path directory;
   private final StillFleet fleet = new StillFleet();

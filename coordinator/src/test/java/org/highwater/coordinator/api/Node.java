@@ -45,6 +45,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.link.PeerCertificates;
 import org.highwater.wire.tls.Credentials;
 
 /** The real API, admission, state and store of one coordinator, over a log in memory. */
@@ -139,7 +140,7 @@ final class Node implements AutoCloseable {
     periodicCommands.run();
     CommandSubmitter submitter =
         new CommandSubmitter(log, fleet::clusterTimeMs, fleet::knowsClusterTime, timer, metrics);
-    Admission admission = Admission.start(config.admission(), fleet, state::catalog);
+    Admission admission = Admission.start(config.admission(), fleet, state::catalog, () -> false);
     backend =
         new Backend(
             config,
@@ -148,6 +149,7 @@ final class Node implements AutoCloseable {
             submitter,
             new DeliveryConfirmer(state, log, fleet),
             fleet,
+            new PeerCertificates(),
             admission,
             metrics);
     server = ApiServer.start(backend);

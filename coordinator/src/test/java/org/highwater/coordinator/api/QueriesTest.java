@@ -220,7 +220,8 @@ class QueriesTest extends TwoNodes {
           heldUp.countDown();
           return later.join();
         };
-    try (Admission admission = Admission.start(a.backend.config().admission(), fleet, slowly)) {
+    try (Admission admission =
+        Admission.start(a.backend.config().admission(), fleet, slowly, () -> false)) {
       assertThat(admission.awaitSnapshot()).isTrue();
       slow.set(true);
       heldUp.await();

@@ -2,6 +2,9 @@ package org.highwater.coordinator.api;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
@@ -17,6 +20,12 @@ final class StillFleet implements Fleet {
   volatile boolean hasMajority = true;
   volatile int samplingRate;
   volatile boolean hasHeardSwitchClocks = true;
+  final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
+
+  @Override
+  public void onEarlyNotice(Consumer<EarlyNotice> listener) {
+    noticeListeners.add(listener);
+  }
 
   @Override
   public List<Device> devices() {
@@ -28,6 +37,7 @@ final class StillFleet implements Fleet {
             0,
             0,
             0,
+            List.of(),
             List.of(),
             List.of(),
             0,

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.state.machine.Samples.answer;
@@ -9,11 +10,16 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.highwater.coordinator.api.Follower.Event;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
+import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +113,51 @@ class StreamsTest extends TwoNodes {
     }
     assertThat(a.backend.metrics().counter("highwater.streams.stalls").count()).isPositive();
     assertThat(a.backend.metrics().counter("highwater.streams.disk.reads").count()).isPositive();
+  }
+
+  @Test
+  void answersThatLackScatteredSwitchesAreStreamedFromMemory() throws IOException {
+    List<String> scattered =
+        Stream.of(2, 3)
+            .map(
+                step ->
+                    IntStream.range(0, 100_000 / step)
+                        .mapToObj(id -> "" + id * step)
+                        .collect(Collectors.joining(",")))
+            .toList();
+    // About 26 MB as clients read them, which is more than the replicated state keeps in memory.
+    List<Answer> answers = new ArrayList<>();
+    for (int epoch = 0; epoch < 30; epoch++) {
+      for (int query = 1; query <= 3; query++) {
+        answers.add(
+            Samples.answer(
+                query, first + epoch, 0, scattered.get(epoch == 0 && query == 2 ? 1 : 0), 2));
+      }
+      // The parts of a larger proposal could reach the log in any order.
+      a.publish(answers.subList(3 * epoch, answers.size()));
+    }
+
+    try (Follower whole = new Follower(a, ADMIN, "from_epoch=" + first, null);
+        Follower top = new Follower(a, ADMIN, "top=1&from_epoch=" + first, null)) {
+      for (Answer answer : answers) {
+        String streamed = whole.take(1).getFirst().data();
+        assertThat(AnswerJson.parse(streamed.getBytes(UTF_8))).isEqualTo(answer);
+        assertThat(
+                a.get("/v1/queries/q-%d/answers/%d".formatted(answer.query(), answer.epoch()))
+                    .raw()
+                    .body())
+            .isEqualTo(streamed);
+        assertThat(AnswerJson.parse(top.take(1).getFirst().data().getBytes(UTF_8)))
+            .isEqualTo(answer.withKeys(answer.keys().subList(0, 1), null));
+      }
+    }
+    assertThat(a.backend.metrics().counter("highwater.streams.disk.reads").count()).isZero();
+
+    AnswerJson.HeadReader heads = new AnswerJson.HeadReader();
+    AnswerState state = a.backend.state().answers();
+    assertThat(state.after(state.positionBefore(first), (_, _) -> true, 1 << 20).events())
+        .extracting(event -> heads.read(event.answer()))
+        .isEqualTo(answers.stream().map(answer -> answer.withKeys(List.of(), null)).toList());
   }
 
   @Test

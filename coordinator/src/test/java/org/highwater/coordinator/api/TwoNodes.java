@@ -25,7 +25,8 @@ abstract class TwoNodes {
           4_096,
           REQUESTS_PER_SECOND,
           STREAMS_PER_TOKEN,
-          4_096);
+          4_096,
+          null);
 
   @TempDir Path directory;
   final StillFleet fleet = new StillFleet();

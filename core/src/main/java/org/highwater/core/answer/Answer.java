@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  * @param traffic that matched the query at the contributors; null if that is not known
  * @param lists by name, the version of each prefix list that every contributor measured by
  * @param version of the query, from 1
+ * @param windowStartEpoch the first epoch that it covers; {@code epoch} is the last
+ * @param gaps by epoch of the window, the contributors that do not count in it; no set is empty
+ * @param unlistedUpper no unlisted key's true value is above this; null unless the query has a
+ *     limit
+ * @param pane of a window, on its way to the log; no reader of the answer gets it
  */
 public record Answer(
     long query,
@@ -36,7 +41,103 @@ public record Answer(
     @Nullable Traffic traffic,
     Map<String, Integer> lists,
     DeviceSet sampled,
-    int version) {
+    int version,
+    long windowStartEpoch,
+    Map<Long, DeviceSet> gaps,
+    @Nullable Double unlistedUpper,
+    @Nullable SavedPane pane) {
+
+  /** An answer as its readers have it. */
+  public Answer(
+      long query,
+      long epoch,
+      int revision,
+      Status status,
+      @Nullable String reason,
+      long publishedAtMs,
+      boolean late,
+      DeviceSet contributors,
+      DeviceSet missing,
+      @Nullable Long total,
+      double threshold,
+      double epsilon,
+      double delta,
+      List<ListedKey> keys,
+      @Nullable Traffic traffic,
+      Map<String, Integer> lists,
+      DeviceSet sampled,
+      int version,
+      long windowStartEpoch,
+      Map<Long, DeviceSet> gaps,
+      @Nullable Double unlistedUpper) {
+    this(
+        query,
+        epoch,
+        revision,
+        status,
+        reason,
+        publishedAtMs,
+        late,
+        contributors,
+        missing,
+        total,
+        threshold,
+        epsilon,
+        delta,
+        keys,
+        traffic,
+        lists,
+        sampled,
+        version,
+        windowStartEpoch,
+        gaps,
+        unlistedUpper,
+        null);
+  }
+
+  /** An answer over one epoch, with no limit. */
+  public Answer(
+      long query,
+      long epoch,
+      int revision,
+      Status status,
+      @Nullable String reason,
+      long publishedAtMs,
+      boolean late,
+      DeviceSet contributors,
+      DeviceSet missing,
+      @Nullable Long total,
+      double threshold,
+      double epsilon,
+      double delta,
+      List<ListedKey> keys,
+      @Nullable Traffic traffic,
+      Map<String, Integer> lists,
+      DeviceSet sampled,
+      int version) {
+    this(
+        query,
+        epoch,
+        revision,
+        status,
+        reason,
+        publishedAtMs,
+        late,
+        contributors,
+        missing,
+        total,
+        threshold,
+        epsilon,
+        delta,
+        keys,
+        traffic,
+        lists,
+        sampled,
+        version,
+        epoch,
+        Map.of(),
+        null);
+  }
 
   /** An answer that does not state its matching traffic. */
   public Answer(
@@ -76,6 +177,98 @@ public record Answer(
   }
 
   /**
+   * The switches that do not count in its own epoch, though the rest of its window may have some.
+   */
+  public DeviceSet missingInLastEpoch() {
+    return gaps.containsKey(epoch) ? missing.plus(gaps.get(epoch)) : missing;
+  }
+
+  public Answer withWindow(long startEpoch, Map<Long, DeviceSet> lacking) {
+    return new Answer(
+        query,
+        epoch,
+        revision,
+        status,
+        reason,
+        publishedAtMs,
+        late,
+        contributors,
+        missing,
+        total,
+        threshold,
+        epsilon,
+        delta,
+        keys,
+        traffic,
+        lists,
+        sampled,
+        version,
+        startEpoch,
+        lacking,
+        unlistedUpper,
+        pane);
+  }
+
+  public Answer withKeys(List<ListedKey> listed, @Nullable Double upperOfOthers) {
+    return new Answer(
+        query,
+        epoch,
+        revision,
+        status,
+        reason,
+        publishedAtMs,
+        late,
+        contributors,
+        missing,
+        total,
+        threshold,
+        epsilon,
+        delta,
+        listed,
+        traffic,
+        lists,
+        sampled,
+        version,
+        windowStartEpoch,
+        gaps,
+        upperOfOthers,
+        pane);
+  }
+
+  /** With a window's pane, and the fields that come from its panes. */
+  public Answer withPane(
+      SavedPane saved, @Nullable String why, Traffic ofLastEpoch, DeviceSet sampledInAny) {
+    return new Answer(
+        query,
+        epoch,
+        revision,
+        status,
+        why,
+        publishedAtMs,
+        late,
+        contributors,
+        missing,
+        total,
+        threshold,
+        epsilon,
+        delta,
+        keys,
+        ofLastEpoch,
+        lists,
+        sampledInAny,
+        version,
+        windowStartEpoch,
+        gaps,
+        unlistedUpper,
+        saved);
+  }
+
+  public DeviceSet contributorsOfLastEpoch() {
+    DeviceSet lacking = gaps.get(epoch);
+    return lacking == null ? contributors : contributors.minus(lacking);
+  }
+
+  /**
    * The matching traffic of one epoch, in the unit of the query's envelope. Bytes and packets are
    * exact. Distinct pairs are estimated from the sampled ones, and count once at each switch.
    */
@@ -93,6 +286,12 @@ public record Answer(
    *
    * @param key a {@code String} for each address, prefix or label, and an {@code Integer} for other
    *     fields; but a {@code Long} for an interface index from 2³¹ on
+   * @param threshold the key's own; null unless the query's threshold is by label
    */
-  public record ListedKey(List<Object> key, double estimate, double lower, double upper) {}
+  public record ListedKey(
+      List<Object> key, double estimate, double lower, double upper, @Nullable Double threshold) {
+    public ListedKey(List<Object> key, double estimate, double lower, double upper) {
+      this(key, estimate, lower, upper, null);
+    }
+  }
 }

@@ -2,6 +2,8 @@ package org.highwater.core.answer;
 
 import java.util.BitSet;
 import java.util.StringJoiner;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,18 @@ public final class DeviceSet {
   public static final int ID_LIMIT = 1 << 20;
 
   public static final DeviceSet EMPTY = new DeviceSet(new BitSet());
+
+  private record Parsed(String text, DeviceSet set) {}
+
+  /**
+   * An epoch's thousands of answers repeat the same few sets, each of up to 10,000 ranges in a
+   * large fleet. So the last long ones are remembered, and parsed and held only once.
+   */
+  private static final AtomicReferenceArray<Parsed> LATELY_PARSED = new AtomicReferenceArray<>(128);
+
+  private static final AtomicInteger NEXT_SLOT = new AtomicInteger();
+  private static final int LONG_TEXT_CHARS = 100;
+  private static final int LONGEST_REMEMBERED_CHARS = 300_000;
 
   private final BitSet ids;
   private @Nullable String text;
@@ -25,6 +39,22 @@ public final class DeviceSet {
 
   /** Reads the form that {@link #toString} writes. */
   public static DeviceSet parse(String text) {
+    if (text.length() < LONG_TEXT_CHARS || text.length() > LONGEST_REMEMBERED_CHARS) {
+      return parseRanges(text);
+    }
+    for (int slot = 0; slot < LATELY_PARSED.length(); slot++) {
+      Parsed known = LATELY_PARSED.get(slot);
+      if (known != null && known.text().equals(text)) {
+        return known.set();
+      }
+    }
+    DeviceSet set = parseRanges(text);
+    LATELY_PARSED.set(
+        Math.floorMod(NEXT_SLOT.getAndIncrement(), LATELY_PARSED.length()), new Parsed(text, set));
+    return set;
+  }
+
+  private static DeviceSet parseRanges(String text) {
     BitSet ids = new BitSet();
     for (String range : text.isEmpty() ? new String[0] : text.split(",", -1)) {
       int dash = range.indexOf('-');

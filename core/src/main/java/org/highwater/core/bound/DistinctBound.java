@@ -1,6 +1,6 @@
 package org.highwater.core.bound;
 
-import java.util.function.DoublePredicate;
+import java.util.function.DoubleUnaryOperator;
 import org.highwater.core.query.Query;
 
 /**
@@ -39,7 +39,11 @@ public final class DistinctBound implements Bound {
   /** About epsilon squared, times the sampled pairs of a key at the threshold. Only for speed. */
   private static final double TYPICAL_EXPONENT = 50;
 
-  private record Bracket(double fails, double passes) {}
+  /**
+   * A search bisects after so many steps, so that no shape of function takes much longer than that
+   * would.
+   */
+  private static final int SECANTS = 8;
 
   private final PairSampling sampling;
   private final boolean lossy;
@@ -57,6 +61,11 @@ public final class DistinctBound implements Bound {
 
   private final double logUnion;
   private final long slack;
+  private final long dropped;
+  private final int level;
+  private final int startLevel;
+  private final double reports;
+  private final double delta;
 
   /** NaN if there is none, and both tails have the same part. */
   private final double threshold;
@@ -76,7 +85,29 @@ public final class DistinctBound implements Bound {
       double slack,
       double delta,
       double threshold) {
+    this(sampling, level, startLevel, reports, slack, 0, delta, threshold);
+  }
+
+  /**
+   * The same for a window.
+   *
+   * @param dropped how many of a key's coupons its panes may have left out
+   */
+  public DistinctBound(
+      PairSampling sampling,
+      int level,
+      int startLevel,
+      double reports,
+      double slack,
+      double dropped,
+      double delta,
+      double threshold) {
+    this.dropped = (long) Math.min(MAX_PAIRS, dropped);
     this.threshold = threshold;
+    this.level = level;
+    this.startLevel = startLevel;
+    this.reports = reports;
+    this.delta = delta;
     this.sampling = sampling;
     this.slack = (long) Math.min(MAX_PAIRS, Math.ceil(slack));
     lossy = sampling == PairSampling.LOSSY;
@@ -108,6 +139,23 @@ public final class DistinctBound implements Bound {
     this(sampling, level, startLevel, reports, 0, delta, Double.NaN);
   }
 
+  /**
+   * For a key that is counted at a higher level. The reports are scaled down with the sample, which
+   * allows for no fewer pairs than this bound does.
+   */
+  public DistinctBound thinnedTo(int higher) {
+    double kept = sampling.reportedPart(higher) / sampling.reportedPart(level);
+    return new DistinctBound(
+        sampling,
+        higher,
+        startLevel,
+        kept * reports,
+        (double) slack,
+        (double) dropped,
+        delta,
+        threshold);
+  }
+
   /** The most different pairs that the contributors can have seen, over all keys. */
   public double mostPairs() {
     return lossy ? MAX_PAIRS : totalWeight;
@@ -137,10 +185,12 @@ public final class DistinctBound implements Bound {
   /** The epsilon that an answer would achieve, predicted before any data. */
   public static double epsilonAt(
       Query query, PairSampling sampling, int level, double pairs, int slack) {
-    double reports = pairs * sampling.reportedPart(level);
+    double reports = pairs * query.windowEpochs() * sampling.reportedPart(level);
+    double dropped = (double) query.windowEpochs() * PaneFloor.ofDistinctCount(query);
     double threshold = query.threshold().value();
     DistinctBound bound =
-        new DistinctBound(sampling, level, level, reports, slack, query.delta(), threshold);
+        new DistinctBound(
+            sampling, level, level, reports, slack, dropped, query.delta(), threshold);
     ListingCutoff listing = ListingCutoff.best(bound, threshold);
     long typical = Math.max(listing.cutoff(), (long) Math.ceil(bound.most.expected(threshold)));
     double width = bound.upper(typical) - bound.lower(typical);
@@ -154,29 +204,32 @@ public final class DistinctBound implements Bound {
     double possible = Math.max(observed, itemsShowing(fewest)) + 1;
     for (int round = 0; round < 2 && fewest > 0; round++) {
       double allowed = allowedExponent(lower);
-      double ruledOut = lower - 1;
-      DoublePredicate isPossible =
-          items -> tooMany(fewest, items) <= allowed - Math.log(partForTooMany(items));
-      lower = bracket(isPossible, ruledOut, possible).fails + 1;
+      DoubleUnaryOperator excess =
+          items ->
+              Math.sqrt(tooMany(fewest, items))
+                  - Math.sqrt(allowed - Math.log(partForTooMany(items)));
+      lower = nearestRuledOut(excess, possible, -Math.sqrt(allowed), lower - 1) + 1;
     }
     return lower;
   }
 
   @Override
   public double upper(long observed) {
-    long mostCoupons = observed + slack;
+    long mostCoupons = observed + slack + dropped;
     double possible = itemsShowing(mostCoupons);
     double allowed = allowedExponent(possible);
-    DoublePredicate isRuledOut =
-        items -> tooFew(mostCoupons, items) > allowed - Math.log(1 - partForTooMany(items));
+    DoubleUnaryOperator excess =
+        items ->
+            Math.sqrt(tooFew(mostCoupons, items))
+                - Math.sqrt(allowed - Math.log(1 - partForTooMany(items)));
     double beyond = 2 * possible + 1;
-    while (!isRuledOut.test(beyond)) {
+    while (!(excess.applyAsDouble(beyond) > 0)) {
       beyond *= 2;
       if (beyond > 0x1p63) {
         return 0x1p63;
       }
     }
-    return bracket(isRuledOut, possible, beyond).passes - 1;
+    return nearestRuledOut(excess, possible, -Math.sqrt(allowed), beyond) - 1;
   }
 
   /**
@@ -192,19 +245,38 @@ public final class DistinctBound implements Bound {
   }
 
   /**
-   * Closes in on where a test turns true, taking it to fail at {@code from} and pass at {@code to}.
+   * Closes in on the end of an interval, and returns a number of items that is ruled out: the one
+   * given, or one that it has tested. The root of a tail's exponent is nearly straight, so secants
+   * take a third of the steps of bisection.
+   *
+   * @param excess positive for items that are ruled out
+   * @param excessAtPossible a guess, which only decides the speed
    */
-  private Bracket bracket(DoublePredicate test, double from, double to) {
+  private double nearestRuledOut(
+      DoubleUnaryOperator excess, double possible, double excessAtPossible, double ruledOut) {
     double precision = sampling == PairSampling.EXACT ? 0x1p-50 : 0x1p-12;
-    while (to - from > Math.max(1, to * precision)) {
-      double middle = Math.floor((from + to) / 2);
-      if (test.test(middle)) {
-        to = middle;
-      } else {
-        from = middle;
+    double last = possible;
+    double lastExcess = excessAtPossible;
+    double root = Double.NaN;
+    for (int step = 0; ; step++) {
+      double low = Math.min(possible, ruledOut);
+      double high = Math.max(possible, ruledOut);
+      double tolerance = Math.max(1, Math.floor(high * precision));
+      if (!(high - low > tolerance)) {
+        return ruledOut;
       }
+      // Keeping away from both ends makes a search that converges from one side step across.
+      double items =
+          step < SECANTS && Double.isFinite(root) && high - low > 2 * tolerance
+              ? Math.clamp(Math.rint(root), low + tolerance, high - tolerance)
+              : Math.floor((low + high) / 2);
+      double value = excess.applyAsDouble(items);
+      ruledOut = value > 0 ? items : ruledOut;
+      possible = value > 0 ? possible : items;
+      root = items - value * (items - last) / (value - lastExcess);
+      last = items;
+      lastExcess = value;
     }
-    return new Bracket(from, to);
   }
 
   /** The exponent of the chance that so many items show this many coupons or more. */

@@ -94,8 +94,15 @@ public class ErrorBudgetAllocator {
   private final double budgetPart;
 
   public ErrorBudgetAllocator(Query query, Envelope envelope) {
-    threshold = query.threshold();
-    epsilon = Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON) * envelope.epsilonPart();
+    // Each epoch of a window keeps to its own part of the threshold, and leaves room for a floor.
+    threshold =
+        query.threshold().isShare()
+            ? query.threshold()
+            : Threshold.absolute(query.threshold().value() / query.windowEpochs());
+    epsilon =
+        Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON)
+            * envelope.epsilonPart()
+            * (query.hasWindow() ? 1 - PaneFloor.SUM_PART : 1);
     this.envelope = envelope;
     double keysAtThreshold =
         threshold.isShare()
@@ -113,7 +120,9 @@ public class ErrorBudgetAllocator {
     budgetPart = 1 - SPARE_PART - samplingPart - tail;
   }
 
-  /** The threshold, from lower bounds on the network's matching and whole traffic so far. */
+  /**
+   * One epoch's threshold, from lower bounds on the network's matching and whole traffic so far.
+   */
   public double thresholdAtLeast(double matched, double whole) {
     return switch (threshold.basis()) {
       case ABSOLUTE -> threshold.value();
@@ -157,9 +166,9 @@ public class ErrorBudgetAllocator {
         slackFor(budgetPart * epsilon * threshold), 0, recordThreshold(threshold), 0);
   }
 
-  /** What a switch may have in advance, beside an error budget of this size. */
-  public double headStartBeside(double errorBudget) {
-    return errorBudget * HEAD_START_PART / budgetPart;
+  /** What all switches together may have in advance of their traffic, at this threshold. */
+  public double headStart(double threshold) {
+    return HEAD_START_PART * epsilon * threshold;
   }
 
   /** The matching traffic that admission assumed. */

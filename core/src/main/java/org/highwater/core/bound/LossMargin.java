@@ -74,7 +74,8 @@ public record LossMargin(
     return widen(threshold).epsilonAt(new Widened(read, this), cutoff);
   }
 
-  private ThresholdRange widen(ThresholdRange read) {
+  /** Where the true threshold lies, given that of the records. */
+  public ThresholdRange widen(ThresholdRange read) {
     return new ThresholdRange(
         Math.max(0, read.least() - thresholdFall), read.stated(), read.most() + thresholdRise);
   }

@@ -17,16 +17,28 @@ import org.highwater.core.query.Query;
 /**
  * Chooses the sampling level of distinct counts. The more pairs an epoch has, the more keys can lie
  * near the threshold, and the finer the sample must be. So a query gets a level that is
- * <em>ample</em> for any traffic while uplinks have room, and one that is <em>thrifty</em>, and
- * covers its envelope twice over, once they are nearly full. Admission reserves the thrifty one.
- * Safe for any thread.
+ * <em>ample</em> for any traffic while uplinks have room, and coarser ones as they fill. The last
+ * is <em>thrifty</em>, and covers little more than its envelope. Admission reserves the thrifty
+ * one. Safe for any thread.
  */
 public final class PairLevels {
   /** An ample level is good for at least so many pairs in the network. */
   public static final double AMPLE_PAIRS = 0x1p30;
 
-  /** Resent pairs count towards what the bound takes for the traffic, and storms pass envelopes. */
-  private static final double ENVELOPE_MARGIN = 2;
+  /** Resent pairs count towards what the bound takes for the traffic. */
+  private static final double RESEND_MARGIN = 1.15;
+
+  /**
+   * A level that covers so many times its envelope lasts through a storm of three times the
+   * traffic.
+   */
+  private static final double STORM_MARGIN = 2;
+
+  /** Beyond so many reports from one switch, such a storm would overflow its uplink anyway. */
+  private static final double ROOM_FOR_STORMS = 160_000;
+
+  /** It would then thin the counts with more reports than this, so those do without that margin. */
+  private static final double THINNED_FIRST_REPORTS = 4_000;
 
   /**
    * A query that costs its busiest switch no more reports than this always gets an ample level,
@@ -56,6 +68,7 @@ public final class PairLevels {
       double threshold,
       double epsilon,
       double delta,
+      int windowEpochs,
       PairSampling sampling,
       double pairs,
       int slack) {}
@@ -85,14 +98,18 @@ public final class PairLevels {
     if (reports(active, ample) <= MANY_REPORTS) {
       return ample;
     }
-    ToIntFunction<PlannedQuery> thrifty = each -> thrifty(countOf.apply(each), each.envelope());
+    ToIntFunction<PlannedQuery> forStorms = each -> forStorms(countOf.apply(each), each.envelope());
     ToIntFunction<PlannedQuery> forSurges =
         each -> {
-          double pairs = SURGE_MARGIN / ENVELOPE_MARGIN * covering(each.envelope());
-          int level = level(countOf.apply(each), pairs);
-          return Math.min(level, thrifty.applyAsInt(each));
+          int level = level(countOf.apply(each), covering(SURGE_MARGIN, each.envelope()));
+          return Math.min(level, forStorms.applyAsInt(each));
         };
-    return reports(active, forSurges) <= ROOM_FOR_SURGES ? forSurges : thrifty;
+    if (reports(active, forSurges) <= ROOM_FOR_SURGES) {
+      return forSurges;
+    }
+    return reports(active, forStorms) <= ROOM_FOR_STORMS
+        ? forStorms
+        : each -> thrifty(countOf.apply(each), each.envelope());
   }
 
   /** What the distinct counts would cost the busiest switch at their envelopes. */
@@ -120,19 +137,27 @@ public final class PairLevels {
   }
 
   private int ample(Count count, Envelope envelope) {
-    return level(count, Math.max(AMPLE_PAIRS, covering(envelope)));
+    return level(count, Math.max(AMPLE_PAIRS, covering(STORM_MARGIN, envelope)));
   }
 
   private int thrifty(Count count, Envelope envelope) {
+    int forStorms = forStorms(count, envelope);
+    return count.sampling.reportedPart(forStorms) * envelope.usualBusiestSwitch()
+            <= THINNED_FIRST_REPORTS
+        ? forStorms
+        : level(count, RESEND_MARGIN * envelope.total());
+  }
+
+  private int forStorms(Count count, Envelope envelope) {
     int ample = ample(count, envelope);
     return count.sampling.reportedPart(ample) * envelope.usualBusiestSwitch() <= FEW_REPORTS
         ? ample
-        : level(count, covering(envelope));
+        : level(count, covering(STORM_MARGIN, envelope));
   }
 
   /** Rounded up to half an octave, so that like envelopes share a level that is known already. */
-  private static double covering(Envelope envelope) {
-    double octaves = Math.log(Math.max(1, ENVELOPE_MARGIN * envelope.total())) / Math.log(2);
+  private static double covering(double margin, Envelope envelope) {
+    double octaves = Math.log(Math.max(1, margin * envelope.total())) / Math.log(2);
     return Math.pow(2, Math.ceil(2 * octaves) / 2);
   }
 
@@ -143,6 +168,7 @@ public final class PairLevels {
             query.threshold().value(),
             query.epsilon(),
             query.delta(),
+            query.windowEpochs(),
             count.sampling,
             pairs,
             count.slack);

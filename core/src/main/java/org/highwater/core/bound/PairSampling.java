@@ -74,13 +74,21 @@ public enum PairSampling {
 
   /** The cheapest whose lost pairs leave the query enough of the error that it allows. */
   public static PairSampling neededBy(Query query) {
-    return suitsLossy(query) ? LOSSY : losslessFor(query);
+    // In a window, a lossy filter would make the floors of panes cost twice as much.
+    return suitsLossy(query) && !query.hasWindow() ? LOSSY : losslessFor(query);
   }
 
-  /** Compact, unless its rare lost pairs would use up much of the error that the query allows. */
+  /**
+   * Compact, unless its rare lost pairs would use up much of the error that the query allows. A
+   * threshold by label may fall at any time, and the sampling cannot change, so it is exact.
+   */
   public static PairSampling losslessFor(Query query) {
-    double allowed = query.epsilon() * query.threshold().value();
-    return of(query.epsilon() < 0.06 || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
+    double epsilon = query.epsilon() * (query.hasWindow() ? 1 - PaneFloor.SUM_PART : 1);
+    double allowed = epsilon * query.threshold().value();
+    return of(
+        query.threshold().byLabel() != null
+            || epsilon < 0.06
+            || allowed < 4 - 0.5 * StrictMath.log(query.delta()));
   }
 
   /**
@@ -89,7 +97,8 @@ public enum PairSampling {
    */
   static boolean suitsLossy(Query query) {
     double items = Math.min(3_000, query.threshold().value());
-    return query.epsilon() * query.epsilon() * items >= 13 - StrictMath.log(query.delta());
+    return query.threshold().byLabel() == null
+        && query.epsilon() * query.epsilon() * items >= 13 - StrictMath.log(query.delta());
   }
 
   /** The part of the sampled pairs that is left after raising a level by so many. */
@@ -145,9 +154,9 @@ public enum PairSampling {
     return pairsACounter;
   }
 
-  /** What a sampled pair takes of the filter, with its key's share if keys are remembered too. */
-  public double countersAPair(boolean withholding) {
-    return 1 / pairsACounter / (withholding ? 1 - SingletonSuppression.KEYS_PART : 1);
+  /** What a sampled pair takes of the filter, if that part of it remembers keys. */
+  public double countersAPair(double keysPart) {
+    return 1 / pairsACounter / (1 - keysPart);
   }
 
   /** Coupons below this are reported. The same on every machine. */

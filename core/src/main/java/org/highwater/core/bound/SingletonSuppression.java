@@ -19,10 +19,16 @@ public final class SingletonSuppression {
    */
   private static final double MAX_SWITCHES_TIMES_EPSILON = 4;
 
-  /** The part of the lossy filter's counters that then remembers keys instead of coupons. */
-  public static final double KEYS_PART = 0.25;
-
   private SingletonSuppression() {}
+
+  /**
+   * The part of the lossy filter's counters that then remembers keys instead of coupons. It is less
+   * where pairs repeat so often that the filter must hold them all, since counters are scarcest
+   * there.
+   */
+  public static double keysPart(FilterEvictionCost eviction) {
+    return eviction.equals(FilterEvictionCost.NONE) ? 0.125 : 0.25;
+  }
 
   /**
    * The slack to plan a measurement's sample for; 0 if nothing is to be withheld. It must pay for

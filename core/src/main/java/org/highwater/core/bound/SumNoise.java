@@ -13,6 +13,12 @@ public record SumNoise(
     double slack, double variance, double recordThreshold, double evictionThreshold) {
   public static final SumNoise NONE = new SumNoise(0, 0, 0, 0);
 
+  /** Of so many epochs like this one, each with this floor. */
+  public SumNoise overWindow(int epochs, long floor) {
+    return new SumNoise(
+        epochs * (slack + floor), epochs * variance, recordThreshold, evictionThreshold);
+  }
+
   public boolean isRandom() {
     return variance > 0 || recordThreshold > 1;
   }

@@ -15,11 +15,18 @@ public enum Budget {
   PLAN_ENTRIES("entries in the plan"),
   /** A switch measures on one core. Costed with headroom, up to a full link. */
   PROCESSOR("microseconds an epoch on one switch's core"),
+  WINDOW_MEMORY("bytes of each coordinator's memory for windows"),
   /** No budget could buy what is asked: the switches' input or the method rules it out. */
   ACCURACY("epsilon");
 
   /** Those that a {@link Cost} has an amount of. */
   public static final List<Budget> COSTED = List.of(values()).subList(0, ACCURACY.ordinal());
+
+  /** In a set of reserves, this bit stands for every budget's. Disk format 2 has no other. */
+  private static final int EVERY_RESERVE = 1;
+
+  /** In a set of reserves, this bit says that they were taken during a storm. */
+  public static final int TAKEN_IN_STORM = 1 << 20;
 
   private final String unit;
 
@@ -33,6 +40,15 @@ public enum Budget {
 
   public boolean isPerSwitch() {
     return this == COUNTERS || this == UPLINK || this == CLOSING_BURST || this == PROCESSOR;
+  }
+
+  /** Its bit in a set of reserves. Such sets are stored, so the budgets' order must not change. */
+  public int reserveBit() {
+    return 2 << ordinal();
+  }
+
+  public boolean isAmong(int reserves) {
+    return (reserves & (EVERY_RESERVE | reserveBit())) != 0;
   }
 
   /** The name in JSON and in metrics. */

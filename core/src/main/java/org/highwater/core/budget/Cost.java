@@ -1,5 +1,6 @@
 package org.highwater.core.budget;
 
+import java.util.Arrays;
 import java.util.function.ToLongFunction;
 
 /**
@@ -14,19 +15,34 @@ public record Cost(
     long mergeReports,
     long answerKeys,
     long planEntries,
-    long processorMicros) {
-  public static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0, 0);
+    long processorMicros,
+    long windowBytes) {
+  public static final Cost NONE = new Cost(0, 0, 0, 0, 0, 0, 0, 0);
 
   /** The reverse of {@link #toArray}. */
   public static Cost of(long[] amounts) {
     return new Cost(
-        amounts[0], amounts[1], amounts[2], amounts[3], amounts[4], amounts[5], amounts[6]);
+        amounts[0],
+        amounts[1],
+        amounts[2],
+        amounts[3],
+        amounts[4],
+        amounts[5],
+        amounts[6],
+        amounts[7]);
   }
 
   /** In the order of {@link Budget}. */
   public long[] toArray() {
     return new long[] {
-      counters, uplinkBytes, closingBytes, mergeReports, answerKeys, planEntries, processorMicros
+      counters,
+      uplinkBytes,
+      closingBytes,
+      mergeReports,
+      answerKeys,
+      planEntries,
+      processorMicros,
+      windowBytes
     };
   }
 
@@ -38,7 +54,15 @@ public record Cost(
         mergeReports + other.mergeReports,
         answerKeys + other.answerKeys,
         planEntries + other.planEntries,
-        processorMicros + other.processorMicros);
+        processorMicros + other.processorMicros,
+        windowBytes + other.windowBytes);
+  }
+
+  public Cost max(Cost other) {
+    long[] amounts = toArray();
+    long[] others = other.toArray();
+    Arrays.setAll(amounts, budget -> Math.max(amounts[budget], others[budget]));
+    return of(amounts);
   }
 
   /** Its largest part of any budget, which is what counts against a quota. */
@@ -56,6 +80,7 @@ public record Cost(
         && mergeReports <= room.mergeReports
         && answerKeys <= room.answerKeys
         && planEntries <= room.planEntries
-        && processorMicros <= room.processorMicros;
+        && processorMicros <= room.processorMicros
+        && windowBytes <= room.windowBytes;
   }
 }

@@ -3,11 +3,14 @@ package org.highwater.core.budget;
 import java.util.Optional;
 
 /**
- * What admission makes of new entries for a prefix list.
+ * What admission makes of a new version of a prefix list.
  *
- * @param objection why the standing queries would not fit with them; empty if they would
- * @param roomLeft with those entries; empty if they add so little that they need no room
+ * @param objection why the standing queries would not fit with it; empty if they would
+ * @param roomLeft with that version; empty if it adds so little that it needs no room
  */
-public record ListVerdict(Optional<String> objection, Optional<Cost> roomLeft) {
+public record ListVerdict(Optional<Objection> objection, Optional<Cost> roomLeft) {
   public static final ListVerdict CHEAP = new ListVerdict(Optional.empty(), Optional.empty());
+
+  /** The number of a query that the version would break, and a sentence that says how. */
+  public record Objection(long query, String detail) {}
 }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * propose more. Safe for any thread; reads are from memory and cheap.
  */
 public interface AnswerLog {
-  /** The newest revision of one answer. */
+  /** The newest revision of one answer. Of a window, the contributors are its last epoch's. */
   record Published(int revision, DeviceSet contributors) {}
 
   /** Its voters are those that the log has now, which an administrator may have asked to change. */
@@ -33,6 +33,11 @@ public interface AnswerLog {
    * in the last minute, and for every epoch from {@link #firstUnpublishedEpoch} on.
    */
   @Nullable Published latest(long query, long epoch);
+
+  /** The pane that was saved with one revision of a window's answer, or null. Reads the disk. */
+  default byte @Nullable [] pane(long query, long epoch, int revision) {
+    return null;
+  }
 
   /**
    * Offers answers to the log, which keeps revision 0 only if there is none, revision n only if its
@@ -60,6 +65,11 @@ public interface AnswerLog {
   /** The ids of the sealed clusters that this one carries on from. */
   default List<String> predecessors() {
     return List.of();
+  }
+
+  /** The wire version that the cluster's nodes write; 0 if the log asks for none. */
+  default int wireVersion() {
+    return 0;
   }
 
   /** How many keys an epoch the log has room to keep. It binds only while a disk is filling. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.plan.Plan;
 
 /**
@@ -12,7 +13,7 @@ import org.highwater.core.plan.Plan;
  *
  * @param members sorted by name
  * @param revokedSerials certificates that are no longer accepted
- * @param reservedKeys by query number, the listed keys an epoch that admission set aside for it
+ * @param reserved by query number, what admission set aside for it
  */
 public record Catalog(
     Plan plan,
@@ -20,7 +21,7 @@ public record Catalog(
     List<Member> members,
     Set<BigInteger> revokedSerials,
     FleetChanges fleetChanges,
-    Map<Long, Long> reservedKeys) {
+    Map<Long, Cost> reserved) {
   /** Before the cluster is formed, or before this node has read that from the log. */
   public static final Catalog EMPTY = new Catalog(Plan.NONE, DeviceSet.EMPTY, List.of(), Set.of());
 
@@ -40,11 +41,15 @@ public record Catalog(
     return members.stream().filter(Member::aggregator).toList();
   }
 
+  public Cost reservedFor(long query) {
+    return reserved.getOrDefault(query, Cost.NONE);
+  }
+
   public Catalog withPlan(Plan other) {
-    return new Catalog(other, enrolled, members, revokedSerials, fleetChanges, reservedKeys);
+    return new Catalog(other, enrolled, members, revokedSerials, fleetChanges, reserved);
   }
 
   public Catalog withMembers(List<Member> others) {
-    return new Catalog(plan, enrolled, others, revokedSerials, fleetChanges, reservedKeys);
+    return new Catalog(plan, enrolled, others, revokedSerials, fleetChanges, reserved);
   }
 }

@@ -2,6 +2,9 @@ package org.highwater.core.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +53,16 @@ public interface Fleet {
   Delivery delivered();
 
   List<Peer> peers();
+
+  /** What the switch ran when it was last heard. */
+  default Optional<NodeVersion> versionOfSwitch(int id) {
+    return Optional.empty();
+  }
+
+  /** What the coordinator ran when it last connected. */
+  default Optional<NodeVersion> versionOfCoordinator(String name) {
+    return Optional.empty();
+  }
 
   /** For each switch whose progress through the epoch is not believed, a sentence that says why. */
   default Map<Integer, String> implausible() {
@@ -105,4 +118,7 @@ public interface Fleet {
   default boolean awaitsReports() {
     return false;
   }
+
+  /** The listener is called on the report path's thread, and must not block. */
+  default void onEarlyNotice(Consumer<EarlyNotice> listener) {}
 }

@@ -28,7 +28,7 @@ public final class Premises {
       digest = Hashing.draw(digest, query.queryVersion());
     }
     long lists = 0;
-    for (String name : query.measurement().filter().listNames()) {
+    for (String name : query.listNames()) {
       lists += Hashing.scramble(plan.list(name, epoch).map(ListVersion::id).orElse(-1L));
     }
     return Hashing.draw(digest, lists) | 1;

@@ -1,5 +1,9 @@
 package org.highwater.core.flow;
 
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+
 /**
  * Keyed hashes. What traffic chooses goes through {@link #term} wherever a collision would change
  * an answer, as its chance is then proven. The folded products, as in wyhash, are for table indexes
@@ -60,5 +64,14 @@ public final class Hashing {
   /** An index in {@code [0, size)} from the hash's upper half. */
   public static int index(long hash, int size) {
     return (int) (((hash >>> 32) * size) >>> 32);
+  }
+
+  /** The first 64 bits of SHA-256. Unlike the others here it is cryptographic, and slow. */
+  public static long digest(byte[] input) {
+    try {
+      return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(input)).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
   }
 }

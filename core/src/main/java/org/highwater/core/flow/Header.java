@@ -1,5 +1,7 @@
 package org.highwater.core.flow;
 
+import org.highwater.core.query.Field;
+
 /**
  * Packs a record's ports, protocol, TCP flags and address family into one word, so that one mask
  * selects a key's fields.
@@ -26,6 +28,17 @@ public final class Header {
   private static final int UDP = 17;
 
   private Header() {}
+
+  /** The bits of a field, or 0 if it has none here. An address has its family's. */
+  public static long maskOf(Field field) {
+    return switch (field) {
+      case SRC_IP, DST_IP -> V6;
+      case SRC_PORT -> field.max() << SRC_PORT_SHIFT;
+      case DST_PORT -> field.max() << DST_PORT_SHIFT;
+      case PROTO -> field.max() << PROTO_SHIFT;
+      default -> 0;
+    };
+  }
 
   public static boolean hasPorts(int proto) {
     return proto == TCP || proto == UDP || proto == SCTP;

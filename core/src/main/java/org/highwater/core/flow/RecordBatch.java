@@ -1,6 +1,7 @@
 package org.highwater.core.flow;
 
 import java.util.Arrays;
+import org.highwater.core.query.Field;
 
 /**
  * A small fixed input buffer of traffic records, a column for each field. An IPv4 address is the
@@ -9,6 +10,8 @@ import java.util.Arrays;
 public final class RecordBatch {
   /** The switch keeps a row's number in one byte, so this cannot be larger. */
   public static final int CAPACITY = 256;
+
+  private static final byte[] NO_ROUTING = new byte[CAPACITY];
 
   public final long[] timeMs = new long[CAPACITY];
   public final long[] srcHigh = new long[CAPACITY];
@@ -28,13 +31,44 @@ public final class RecordBatch {
   /** The input interface's index, unsigned; 0 where the source does not say. */
   public final int[] inIf = new int[CAPACITY];
 
+  /** Which routing fields each record has, as bits of {@link UnknownFields}. */
+  public final byte[] routingShown = new byte[CAPACITY];
+
+  // Unsigned. Where a record lacks one, its place holds whatever was there before, so that a source
+  // without them writes none.
+  public final int[] srcAs = new int[CAPACITY];
+  public final int[] dstAs = new int[CAPACITY];
+  public final int[] outIf = new int[CAPACITY];
+
   public int size;
+
+  /** One of the {@link Field#COLUMNS}. */
+  public int[] column(Field field) {
+    return switch (field) {
+      case IN_IF -> inIf;
+      case SRC_AS -> srcAs;
+      case DST_AS -> dstAs;
+      case OUT_IF -> outIf;
+      default -> throw new IllegalArgumentException(field + " has no column of 32 bits");
+    };
+  }
+
+  /** Whether a record has a value for this field. */
+  public boolean shows(Field field, int row) {
+    return !field.isRouting() || (routingShown[row] & UnknownFields.bitOf(field)) != 0;
+  }
+
+  /** Gives the record that was added last a routing field. */
+  public void setLast(Field routing, long value) {
+    column(routing)[size - 1] = (int) value;
+    routingShown[size - 1] |= (byte) UnknownFields.bitOf(routing);
+  }
 
   public boolean isFull() {
     return size == CAPACITY;
   }
 
-  /** Appends a record with the input interface 0. */
+  /** Appends a record with the input interface 0, and no routing field. */
   public void add(
       long timeMs,
       long srcHigh,
@@ -54,6 +88,7 @@ public final class RecordBatch {
     this.packets[row] = packets;
     this.bytes[row] = bytes;
     inIf[row] = 0;
+    routingShown[row] = 0;
   }
 
   /** Whether the record's source is 127.0.0.0/8 or ::1, where packets really have up to 64 kB. */
@@ -89,6 +124,16 @@ public final class RecordBatch {
     if (!Arrays.equals(other.inIf, 0, size, inIf, 0, size)) {
       System.arraycopy(other.inIf, 0, inIf, 0, size);
     }
+    if (showsRouting() || other.showsRouting()) {
+      System.arraycopy(other.routingShown, 0, routingShown, 0, size);
+      for (Field field : Field.ROUTING) {
+        System.arraycopy(other.column(field), 0, column(field), 0, size);
+      }
+    }
+  }
+
+  private boolean showsRouting() {
+    return !Arrays.equals(routingShown, 0, size, NO_ROUTING, 0, size);
   }
 
   /** Appends a copy of another batch's record. */
@@ -103,5 +148,11 @@ public final class RecordBatch {
         from.packets[row],
         from.bytes[row]);
     setLastInIf(from.inIf[row]);
+    if (from.routingShown[row] != 0) {
+      routingShown[size - 1] = from.routingShown[row];
+      for (Field field : Field.ROUTING) {
+        column(field)[size - 1] = from.column(field)[row];
+      }
+    }
   }
 }

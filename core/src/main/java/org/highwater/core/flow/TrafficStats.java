@@ -9,6 +9,8 @@ import org.highwater.core.time.Epochs;
  *
  * @param sample drawn uniformly from the epoch's records; busy switches send more
  * @param flowSample drawn uniformly from its different flows, with no packets or bytes
+ * @param pairSample drawn uniformly from its different address pairs, if it has many. A row has
+ *     only a header, and the code of its {@link HeaderVariety} in place of packets
  * @param flows about how many different combinations of addresses, ports and flags it saw
  * @param addressPairs about how many different pairs of addresses
  * @param countersPeak the most counters that it held at once
@@ -29,6 +31,7 @@ public record TrafficStats(
     long bytes,
     List<SampledRecord> sample,
     List<SampledRecord> flowSample,
+    List<SampledRecord> pairSample,
     long flows,
     long addressPairs,
     int countersPeak,
@@ -87,6 +90,13 @@ public record TrafficStats(
 
   /** Five minutes, which is long enough for a switch to be restarted. */
   public static final int SILENT_EPOCHS = 60;
+
+  /**
+   * Whether a switch's records are packets and not flows. A few trains among them change nothing.
+   */
+  public static boolean areSinglePackets(double records, double packets) {
+    return packets < 2 * records;
+  }
 
   /** Whether it still stands for a switch that has gone silent, whose traffic may well return. */
   public boolean isRecentIn(long currentEpoch) {

@@ -11,6 +11,9 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +22,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.QueryIds;
+import org.jspecify.annotations.Nullable;
 
 /** An answer in JSON, on one line. The same answer gives the same bytes on every JDK. */
 public final class AnswerJson {
@@ -29,6 +33,69 @@ public final class AnswerJson {
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .build();
 
+  /** Compression finds the repeats of shorter lists of switches. */
+  private static final int SHARED_FROM_BYTES = 1_000;
+
+  /** The fields that name switches, and the one that lies between them. */
+  private record SwitchLists(
+      DeviceSet contributors,
+      DeviceSet missing,
+      long windowStartEpoch,
+      Map<Long, DeviceSet> gaps,
+      DeviceSet sampled) {
+    static SwitchLists of(Answer answer) {
+      return new SwitchLists(
+          answer.contributors(),
+          answer.missing(),
+          answer.windowStartEpoch(),
+          answer.gaps(),
+          answer.sampled());
+    }
+  }
+
+  /**
+   * Writes some answers, and renders the lists of switches that they share once. For one thread.
+   */
+  public static final class BatchWriter {
+    private final String cluster;
+    private final Map<SwitchLists, byte[]> rendered = new HashMap<>();
+
+    /**
+     * @param cluster its id is in each answer, unless it is empty
+     */
+    public BatchWriter(String cluster) {
+      this.cluster = cluster;
+    }
+
+    public SplitAnswer write(Answer answer) {
+      byte[] lists = rendered.computeIfAbsent(SwitchLists.of(answer), AnswerJson::writeLists);
+      SplitAnswer split = writeAround(lists, answer, cluster);
+      return lists.length < SHARED_FROM_BYTES ? SplitAnswer.whole(split.join()) : split;
+    }
+  }
+
+  /**
+   * Does {@link #parseHead} for some answers, and parses the lists that they share once. For one
+   * thread.
+   */
+  public static final class HeadReader {
+    private final IdentityHashMap<byte[], ObjectNode> parsed = new IdentityHashMap<>();
+
+    public Answer read(SplitAnswer answer) {
+      ObjectNode head = headOf(answer.rest());
+      if (!answer.isWhole()) {
+        ObjectNode lists =
+            parsed.computeIfAbsent(
+                answer.lists(),
+                _ ->
+                    headOf(answer.join())
+                        .remove(head.propertyStream().map(Map.Entry::getKey).toList()));
+        head.setAll(lists);
+      }
+      return parse(head);
+    }
+  }
+
   private AnswerJson() {}
 
   /** {@code reason} appears only if there is one, and {@code late} only if true. */
@@ -38,6 +105,36 @@ public final class AnswerJson {
 
   /** As a cluster publishes it, with its id unless that is empty. */
   public static byte[] write(Answer answer, String cluster) {
+    return new BatchWriter(cluster).write(answer).join();
+  }
+
+  private static byte[] writeLists(SwitchLists lists) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(128);
+    try (JsonGenerator json = JSON.getFactory().createGenerator(bytes)) {
+      json.writeStartObject();
+      json.writeStringField("contributors", lists.contributors().toString());
+      json.writeStringField("missing", lists.missing().toString());
+      json.writeNumberField("window_start_epoch", lists.windowStartEpoch());
+      json.writeObjectFieldStart("gaps");
+      for (var gap : new TreeMap<>(lists.gaps()).entrySet()) {
+        json.writeStringField(gap.getKey().toString(), gap.getValue().toString());
+      }
+      json.writeEndObject();
+      if (!lists.sampled().isEmpty()) {
+        json.writeStringField("sampled", lists.sampled().toString());
+      }
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    // The opening brace goes, and the closing one becomes a comma.
+    byte[] fields = Arrays.copyOfRange(bytes.toByteArray(), 1, bytes.size());
+    fields[fields.length - 1] = ',';
+    return fields;
+  }
+
+  private static SplitAnswer writeAround(byte[] lists, Answer answer, String cluster) {
+    int listsAt;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(320 + 96 * answer.keys().size());
     try (JsonGenerator json = JSON.getFactory().createGenerator(bytes)) {
       json.writeStartObject();
@@ -56,11 +153,9 @@ public final class AnswerJson {
       if (answer.late()) {
         json.writeBooleanField("late", true);
       }
-      json.writeStringField("contributors", answer.contributors().toString());
-      json.writeStringField("missing", answer.missing().toString());
-      if (!answer.sampled().isEmpty()) {
-        json.writeStringField("sampled", answer.sampled().toString());
-      }
+      json.flush();
+      // After the comma that the next field begins with.
+      listsAt = bytes.size() + 1;
       if (answer.total() == null) {
         json.writeNullField("total");
       } else {
@@ -69,6 +164,9 @@ public final class AnswerJson {
       writeNumber(json, "threshold", answer.threshold());
       writeNumber(json, "epsilon", answer.epsilon());
       writeNumber(json, "delta", answer.delta());
+      if (answer.unlistedUpper() != null) {
+        writeNumber(json, "unlisted_upper", answer.unlistedUpper());
+      }
       if (answer.traffic() != null) {
         json.writeObjectFieldStart("traffic");
         json.writeNumberField("total", answer.traffic().total());
@@ -91,13 +189,13 @@ public final class AnswerJson {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
+    return new SplitAnswer(bytes.toByteArray(), listsAt, lists);
   }
 
-  private static void writeKey(JsonGenerator json, ListedKey key) throws IOException {
-    json.writeStartObject();
+  /** Writes the field {@code key}. */
+  public static void writeKeyParts(JsonGenerator json, List<Object> parts) throws IOException {
     json.writeArrayFieldStart("key");
-    for (Object part : key.key()) {
+    for (Object part : parts) {
       if (part instanceof Number number) {
         json.writeNumber(number.longValue());
       } else {
@@ -105,9 +203,17 @@ public final class AnswerJson {
       }
     }
     json.writeEndArray();
+  }
+
+  private static void writeKey(JsonGenerator json, ListedKey key) throws IOException {
+    json.writeStartObject();
+    writeKeyParts(json, key.key());
     writeNumber(json, "estimate", key.estimate());
     writeNumber(json, "lower", key.lower());
     writeNumber(json, "upper", key.upper());
+    if (key.threshold() != null) {
+      writeNumber(json, "threshold", key.threshold());
+    }
     json.writeEndObject();
   }
 
@@ -143,6 +249,10 @@ public final class AnswerJson {
 
   /** An answer that {@link #write} wrote, without its keys, which come last and are not read. */
   public static Answer parseHead(byte[] json) {
+    return parse(headOf(json));
+  }
+
+  private static ObjectNode headOf(byte[] json) {
     ObjectNode head = JSON.createObjectNode();
     try (JsonParser parser = JSON.createParser(json)) {
       parser.nextToken();
@@ -154,7 +264,7 @@ public final class AnswerJson {
       throw new IllegalArgumentException("an answer is not valid JSON", e);
     }
     head.putArray("keys");
-    return parse(head);
+    return head;
   }
 
   public static Answer parse(JsonNode json) {
@@ -169,12 +279,17 @@ public final class AnswerJson {
               List.copyOf(key),
               listed.required("estimate").doubleValue(),
               listed.required("lower").doubleValue(),
-              listed.required("upper").doubleValue()));
+              listed.required("upper").doubleValue(),
+              optionalNumber(listed, "threshold")));
     }
     Map<String, Integer> lists = new TreeMap<>();
     json.path("lists")
         .properties()
         .forEach(list -> lists.put(list.getKey(), list.getValue().intValue()));
+    Map<Long, DeviceSet> gaps = new TreeMap<>();
+    for (var gap : json.path("gaps").properties()) {
+      gaps.put(Long.parseLong(gap.getKey()), DeviceSet.parse(gap.getValue().asText()));
+    }
     String id = json.required("query").asText();
     return new Answer(
         QueryIds.number(id).orElseThrow(() -> new IllegalArgumentException("not an id: " + id)),
@@ -195,11 +310,18 @@ public final class AnswerJson {
         lists,
         DeviceSet.parse(json.path("sampled").asText()),
         // Stored answers never change, and those from before queries had versions state none.
-        json.path("version").asInt(1));
+        json.path("version").asInt(1),
+        json.path("window_start_epoch").asLong(json.required("epoch").longValue()),
+        gaps,
+        optionalNumber(json, "unlisted_upper"));
   }
 
   private static Answer.Traffic traffic(JsonNode json) {
     return new Answer.Traffic(
         json.required("total").longValue(), json.required("busiest_switch").longValue());
+  }
+
+  private static @Nullable Double optionalNumber(JsonNode json, String field) {
+    return json.hasNonNull(field) ? json.get(field).doubleValue() : null;
   }
 }

@@ -78,10 +78,14 @@ final class Checks {
   }
 
   static long whole(JsonNode node, String path, long max) {
+    return whole(node, path, 0, max);
+  }
+
+  static long whole(JsonNode node, String path, long min, long max) {
     double value = required(node, path).isNumber() ? node.doubleValue() : -1;
-    if (value != Math.rint(value) || value < 0 || value > max) {
+    if (value != Math.rint(value) || value < min || value > max) {
       throw new InvalidQueryException(
-          path, "must be a whole number from 0 to " + max + ", not " + quote(node));
+          path, "must be a whole number from " + min + " to " + max + ", not " + quote(node));
     }
     return (long) value;
   }

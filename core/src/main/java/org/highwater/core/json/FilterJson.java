@@ -7,234 +7,321 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.LongNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.highwater.core.answer.DeviceSet;
+import java.util.stream.Stream;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.InterfaceRange;
 import org.highwater.core.query.ListCondition;
+import org.highwater.core.query.Negations;
+import org.highwater.core.query.NumberSet;
 import org.highwater.core.query.Prefix;
-import org.highwater.core.query.Range;
+import org.highwater.core.query.WideRange;
 
 /**
  * A query's filter in JSON. Values are sorted and merged as they are read, so that two spellings of
- * one filter are equal objects and their queries can share a measurement.
+ * one filter are equal objects and their queries can share a measurement. For the same reason,
+ * numbers under {@code not} are taken out of their field's ranges.
  */
 public final class FilterJson {
   /** Every switch holds every filter, so a filter's size is bounded. Chosen by judgement. */
   private static final int MAX_VALUES = 4096;
 
-  private static final int MAX_PORT = 65_535;
-  private static final int MAX_PROTO = 255;
-  private static final int MAX_FLAGS = 65_535;
-  private static final List<String> FIELDS =
-      List.of("src_ip", "dst_ip", "src_port", "dst_port", "proto", "tcp_flags", "device", "in_if");
+  public static final int MAX_FLAGS = 65_535;
+
+  /** What a filter can test, besides labels. */
+  public static final List<String> FIELDS =
+      Stream.concat(Field.labels().stream(), Stream.of("tcp_flags")).toList();
+
+  private static final List<Field> ADDRESSES = List.of(Field.SRC_IP, Field.DST_IP);
   private static final Pattern LABELLED =
       Pattern.compile("(src_ip|dst_ip)@(" + PrefixList.NAME + ")");
 
-  private record Ends(long low, long high) {}
+  private record Flags(int mask, int value) {
+    static final Flags ANY = new Flags(0, 0);
 
-  private FilterJson() {}
+    /** No record has them. An empty list of values cannot say that, as it leaves its field free. */
+    static final Flags IMPOSSIBLE = new Flags(0, 1);
+  }
+
+  /** The filter itself, or what it has under {@code not}. */
+  private final JsonNode fields;
+
+  private final String path;
+  private final DeviceNames names;
+
+  private FilterJson(JsonNode fields, String path, DeviceNames names, String... moreFields) {
+    this.fields = fields;
+    this.path = path;
+    this.names = names;
+    if (!Checks.isAbsent(fields)) {
+      List<String> known = new ArrayList<>(FIELDS);
+      known.addAll(List.of(moreFields));
+      fields.properties().stream()
+          .map(Map.Entry::getKey)
+          .filter(LABELLED.asMatchPredicate())
+          .forEach(known::add);
+      Checks.object(fields, path, known);
+    }
+  }
 
   public static Filter parse(JsonNode filter, DeviceNames names) {
     if (Checks.isAbsent(filter)) {
       return Filter.ALL;
     }
-    List<String> known = new ArrayList<>(FIELDS);
-    filter.properties().stream()
-        .map(Map.Entry::getKey)
-        .filter(LABELLED.asMatchPredicate())
-        .forEach(known::add);
-    Checks.object(filter, "filter", known);
-    int mask = 0;
-    int value = 0;
-    JsonNode flags = filter.get("tcp_flags");
-    if (!Checks.isAbsent(flags)) {
-      Checks.object(flags, "filter.tcp_flags", List.of("mask", "value"));
-      mask = (int) Checks.whole(flags.get("mask"), "filter.tcp_flags.mask", MAX_FLAGS);
-      value = (int) Checks.whole(flags.get("value"), "filter.tcp_flags.value", MAX_FLAGS);
-    }
-    return new Filter(
-        prefixes(filter, "src_ip"),
-        prefixes(filter, "dst_ip"),
-        ranges(filter, "src_port", MAX_PORT),
-        ranges(filter, "dst_port", MAX_PORT),
-        ranges(filter, "proto", MAX_PROTO),
-        mask,
-        value,
-        ranges(withDeviceIds(filter, names), "device", DeviceSet.ID_LIMIT - 1),
-        merged(filter, "in_if", InterfaceRange.MAX_INDEX).stream()
-            .map(ends -> new InterfaceRange(ends.low, ends.high))
-            .toList(),
-        lists(filter));
+    return new FilterJson(filter, "filter", names, "not")
+        .less(new FilterJson(filter.path("not"), "filter.not", names));
   }
 
-  private static JsonNode withDeviceIds(JsonNode filter, DeviceNames names) {
-    if (!filter.path("device").isArray()) {
-      return filter;
-    }
-    ObjectNode resolved = JsonNodeFactory.instance.objectNode();
-    ArrayNode ids = resolved.putArray("device");
-    for (JsonNode value : filter.get("device")) {
-      String path = "filter.device[" + ids.size() + "]";
-      ids.add(
-          value.isTextual()
-              ? number(
-                  names
-                      .idOf(value.textValue())
-                      .orElseThrow(
-                          () ->
-                              new InvalidQueryException(
-                                  path, "no switch is known by the name " + Checks.quote(value))))
-              : value);
-    }
-    return resolved;
-  }
-
-  private static List<Prefix> prefixes(JsonNode filter, String field) {
-    if (Checks.isAbsent(filter.get(field)) || listNamedBy(filter, field).isPresent()) {
-      return List.of();
-    }
-    return Prefixes.canonical(
-        Checks.list(filter.get(field), "filter." + field, MAX_VALUES, FilterJson::prefix));
-  }
-
-  private static Prefix prefix(JsonNode node, String path) {
-    if (Checks.text(node, path).matches("@" + PrefixList.NAME)) {
-      throw new InvalidQueryException(path, "a prefix list must be the field's only value");
-    }
-    return Prefixes.parse(Checks.text(node, path))
-        .orElseThrow(
-            () ->
-                new InvalidQueryException(
-                    path,
-                    Checks.quote(node)
-                        + " is not an address or prefix such as 192.0.2.0/24 or 2001:db8::/32"));
-  }
-
-  private static List<Range> ranges(JsonNode filter, String field, int max) {
-    return merged(filter, field, max).stream()
-        .map(ends -> new Range((int) ends.low, (int) ends.high))
-        .toList();
-  }
-
-  private static List<Ends> merged(JsonNode filter, String field, long max) {
-    if (Checks.isAbsent(filter.get(field))) {
-      return List.of();
-    }
-    List<Ends> ranges =
-        Checks.list(
-            filter.get(field), "filter." + field, MAX_VALUES, (n, path) -> range(n, path, max));
-    ranges.sort(Comparator.comparingLong(Ends::low));
-    List<Ends> merged = new ArrayList<>();
-    for (Ends next : ranges) {
-      int last = merged.size() - 1;
-      if (last >= 0 && next.low <= merged.get(last).high + 1) {
-        Ends before = merged.get(last);
-        merged.set(last, new Ends(before.low, Math.max(before.high, next.high)));
-      } else {
-        merged.add(next);
+  private Filter less(FilterJson not) {
+    Flags flags = flags();
+    boolean passesNothing = not.has("tcp_flags") && not.flags().equals(Flags.ANY);
+    Map<Field, List<WideRange>> numbers = new EnumMap<>(Field.class);
+    for (Field field : Field.NUMBERS) {
+      if (has(field.label()) || not.has(field.label())) {
+        List<WideRange> left = numbersLess(not, field);
+        passesNothing |= left.isEmpty();
+        // To name a routing field asks that records have it, even if every value passes.
+        if (field.isRouting() || !left.equals(List.of(new WideRange(0, field.max())))) {
+          numbers.put(field, left);
+        }
       }
     }
-    return merged.get(0).equals(new Ends(0, max)) ? List.of() : merged;
+    ADDRESSES.forEach(this::requireListAlone);
+    flags = passesNothing ? Flags.IMPOSSIBLE : flags;
+    return Filter.of(
+        wantedPrefixes(Field.SRC_IP),
+        wantedPrefixes(Field.DST_IP),
+        field -> numbers.getOrDefault(field, List.of()),
+        flags.mask,
+        flags.value,
+        joined(labelConditions(), wholeLists()),
+        not.asNegations());
   }
 
-  private static Ends range(JsonNode node, String path, long max) {
+  private Negations asNegations() {
+    Flags flags = flags();
+    return new Negations(
+        prefixes(Field.SRC_IP),
+        prefixes(Field.DST_IP),
+        flags.mask,
+        flags.mask == 0 ? 0 : flags.value,
+        joined(wholeLists(), labelConditions()));
+  }
+
+  private boolean has(String field) {
+    return fields.hasNonNull(field);
+  }
+
+  private <T> List<T> values(String field, BiFunction<JsonNode, String, T> value) {
+    return has(field)
+        ? Checks.list(fields.get(field), path + "." + field, MAX_VALUES, value)
+        : List.of();
+  }
+
+  private Flags flags() {
+    if (!has("tcp_flags")) {
+      return Flags.ANY;
+    }
+    JsonNode flags = fields.get("tcp_flags");
+    Checks.object(flags, path + ".tcp_flags", List.of("mask", "value"));
+    return new Flags(
+        (int) Checks.whole(flags.get("mask"), path + ".tcp_flags.mask", MAX_FLAGS),
+        (int) Checks.whole(flags.get("value"), path + ".tcp_flags.value", MAX_FLAGS));
+  }
+
+  private List<WideRange> numbersLess(FilterJson not, Field field) {
+    NumberSet allowed = not.numbers(field).complement(field.max());
+    List<WideRange> left =
+        (has(field.label()) ? allowed.intersection(numbers(field), field.max()) : allowed).ranges();
+    if (left.size() > MAX_VALUES) {
+      throw new InvalidQueryException(
+          not.path + "." + field.label(),
+          "leaves " + left.size() + " ranges, and may leave " + MAX_VALUES);
+    }
+    return left;
+  }
+
+  private NumberSet numbers(Field field) {
+    return NumberSet.of(values(field.label(), (node, at) -> range(node, at, field)));
+  }
+
+  private WideRange range(JsonNode node, String at, Field field) {
     if (!node.isArray()) {
-      long value = Checks.whole(node, path, max);
-      return new Ends(value, value);
+      long value =
+          field == Field.DEVICE && node.isTextual()
+              ? deviceId(node, at)
+              : Checks.whole(node, at, field.max());
+      return new WideRange(value, value);
     }
     if (node.size() != 2) {
-      throw new InvalidQueryException(path, "a range is [low, high], not " + Checks.quote(node));
+      throw new InvalidQueryException(at, "a range is [low, high], not " + Checks.quote(node));
     }
-    Ends range =
-        new Ends(Checks.whole(node.get(0), path, max), Checks.whole(node.get(1), path, max));
-    if (range.low > range.high) {
+    WideRange range =
+        new WideRange(
+            Checks.whole(node.get(0), at, field.max()), Checks.whole(node.get(1), at, field.max()));
+    if (range.low() > range.high()) {
       throw new InvalidQueryException(
-          path, "a range runs from low to high, not from " + range.low + " to " + range.high);
+          at, "a range runs from low to high, not from " + range.low() + " to " + range.high());
     }
     return range;
   }
 
-  /** From {@code "dst_ip": ["@customers"]} and from {@code "dst_ip@customers": ["acme"]}. */
-  private static List<ListCondition> lists(JsonNode filter) {
-    Set<ListCondition> conditions = new TreeSet<>(ListCondition.ORDER);
-    for (var property : filter.properties()) {
+  private int deviceId(JsonNode name, String at) {
+    return names
+        .idOf(name.textValue())
+        .orElseThrow(
+            () ->
+                new InvalidQueryException(
+                    at, "no switch is known by the name " + Checks.quote(name)));
+  }
+
+  /** Prefixes, and names of lists with their {@code @}. One name needs no brackets. */
+  private List<String> addressTexts(Field address) {
+    JsonNode values = fields.path(address.label());
+    return values.isTextual() && namesList(values.textValue())
+        ? List.of(values.textValue())
+        : values(address.label(), Checks::text);
+  }
+
+  private static boolean namesList(String text) {
+    return text.startsWith("@") && text.substring(1).matches(PrefixList.NAME);
+  }
+
+  /** Only under {@code not} may a list stand beside other values, since each then counts alone. */
+  private void requireListAlone(Field address) {
+    List<String> texts = addressTexts(address);
+    for (int i = 0; texts.size() > 1 && i < texts.size(); i++) {
+      if (namesList(texts.get(i))) {
+        throw new InvalidQueryException(
+            pathOf(address, i), "a prefix list must be the field's only value");
+      }
+    }
+  }
+
+  private String pathOf(Field field, int place) {
+    return path + "." + field.label() + "[" + place + "]";
+  }
+
+  private List<Prefix> wantedPrefixes(Field address) {
+    List<Prefix> prefixes = prefixes(address);
+    return Prefixes.coverAll(prefixes) ? List.of() : prefixes;
+  }
+
+  private List<Prefix> prefixes(Field address) {
+    List<String> texts = addressTexts(address);
+    List<Prefix> prefixes = new ArrayList<>();
+    for (int i = 0; i < texts.size(); i++) {
+      if (!namesList(texts.get(i))) {
+        prefixes.add(prefix(fields.get(address.label()).get(i), pathOf(address, i)));
+      }
+    }
+    return Prefixes.canonical(prefixes);
+  }
+
+  private static Prefix prefix(JsonNode node, String at) {
+    return Prefixes.parse(node.textValue())
+        .orElseThrow(
+            () ->
+                new InvalidQueryException(
+                    at,
+                    Checks.quote(node)
+                        + " is not an address or prefix such as 192.0.2.0/24 or 2001:db8::/32"));
+  }
+
+  /** From {@code "dst_ip@customers": ["acme"]}. */
+  private List<ListCondition> labelConditions() {
+    List<ListCondition> conditions = new ArrayList<>();
+    for (var property : fields.properties()) {
       Matcher labelled = LABELLED.matcher(property.getKey());
-      if (labelled.matches() && !Checks.isAbsent(property.getValue())) {
-        List<String> labels =
-            Checks.list(
-                property.getValue(), "filter." + property.getKey(), MAX_VALUES, FilterJson::label);
+      if (labelled.matches() && has(property.getKey())) {
+        List<String> labels = values(property.getKey(), FilterJson::label);
         conditions.add(
             new ListCondition(
-                Field.valueOf(labelled.group(1).toUpperCase(Locale.ROOT)),
+                Field.labelled(labelled.group(1)),
                 labelled.group(2),
                 labels.stream().distinct().sorted().toList()));
       }
     }
-    // A condition on labels implies this one, and stays.
-    for (Field field : List.of(Field.SRC_IP, Field.DST_IP)) {
-      listNamedBy(filter, field.label())
-          .ifPresent(list -> conditions.add(new ListCondition(field, list, List.of())));
-    }
+    return conditions;
+  }
+
+  /** From {@code "dst_ip": ["@customers"]}. */
+  private List<ListCondition> wholeLists() {
+    return ADDRESSES.stream()
+        .flatMap(
+            address ->
+                addressTexts(address).stream()
+                    .filter(FilterJson::namesList)
+                    .map(text -> new ListCondition(address, text.substring(1), List.of())))
+        .toList();
+  }
+
+  /** One for each address and list. Where both have one, the first's is kept, as it passes less. */
+  private static List<ListCondition> joined(List<ListCondition> first, List<ListCondition> second) {
+    Set<ListCondition> conditions = new TreeSet<>(ListCondition.ORDER);
+    conditions.addAll(first);
+    conditions.addAll(second);
     return List.copyOf(conditions);
   }
 
-  private static Optional<String> listNamedBy(JsonNode filter, String field) {
-    JsonNode values = filter.path(field);
-    JsonNode only = values.isArray() && values.size() == 1 ? values.get(0) : values;
-    return Optional.ofNullable(only.textValue())
-        .filter(text -> text.matches("@" + PrefixList.NAME))
-        .map(text -> text.substring(1));
-  }
-
-  private static String label(JsonNode node, String path) {
-    if (!PrefixList.isLabel(Checks.text(node, path))) {
-      throw new InvalidQueryException(path, Checks.quote(node) + " cannot be a label");
+  private static String label(JsonNode node, String at) {
+    if (!PrefixList.isLabel(Checks.text(node, at))) {
+      throw new InvalidQueryException(at, Checks.quote(node) + " cannot be a label");
     }
     return node.textValue();
   }
 
   public static ObjectNode write(Filter filter) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
-    filter.srcIp().forEach(prefix -> json.withArrayProperty("src_ip").add(prefix.toString()));
-    filter.dstIp().forEach(prefix -> json.withArrayProperty("dst_ip").add(prefix.toString()));
-    filter.srcPort().forEach(range -> add(json.withArrayProperty("src_port"), range));
-    filter.dstPort().forEach(range -> add(json.withArrayProperty("dst_port"), range));
-    filter.proto().forEach(range -> add(json.withArrayProperty("proto"), range));
-    filter.device().forEach(range -> add(json.withArrayProperty("device"), range));
-    filter.inIf().forEach(range -> add(json.withArrayProperty("in_if"), range.low(), range.high()));
-    for (ListCondition condition : filter.lists()) {
-      if (condition.labels().isEmpty()) {
-        json.putArray(condition.field().label()).add("@" + condition.list());
-      } else {
-        condition.labels().forEach(json.putArray(condition.part().toString())::add);
-      }
+    addPrefixes(json, filter::prefixes);
+    for (Field field : Field.NUMBERS) {
+      filter.numbers(field).forEach(range -> add(json.withArrayProperty(field.label()), range));
     }
-    if (filter.flagMask() != 0 || filter.flagValue() != 0) {
-      json.putObject("tcp_flags").put("mask", filter.flagMask()).put("value", filter.flagValue());
+    addListsAndFlags(json, filter.lists(), new Flags(filter.flagMask(), filter.flagValue()));
+    Negations not = filter.not();
+    if (!not.equals(Negations.NONE)) {
+      ObjectNode negated = json.putObject("not");
+      addPrefixes(negated, not::prefixes);
+      addListsAndFlags(negated, not.lists(), new Flags(not.flagMask(), not.flagValue()));
     }
     return json;
   }
 
-  private static void add(ArrayNode values, Range range) {
-    add(values, range.low(), range.high());
+  private static void addPrefixes(ObjectNode json, Function<Field, List<Prefix>> prefixes) {
+    for (Field address : ADDRESSES) {
+      prefixes
+          .apply(address)
+          .forEach(prefix -> json.withArrayProperty(address.label()).add(prefix.toString()));
+    }
   }
 
-  private static void add(ArrayNode values, long low, long high) {
-    if (low == high) {
-      values.add(number(low));
+  private static void addListsAndFlags(ObjectNode json, List<ListCondition> lists, Flags flags) {
+    for (ListCondition condition : lists) {
+      if (condition.labels().isEmpty()) {
+        json.withArrayProperty(condition.field().label()).add("@" + condition.list());
+      } else {
+        condition.labels().forEach(json.putArray(condition.part().toString())::add);
+      }
+    }
+    if (!flags.equals(Flags.ANY)) {
+      json.putObject("tcp_flags").put("mask", flags.mask).put("value", flags.value);
+    }
+  }
+
+  private static void add(ArrayNode values, WideRange range) {
+    if (range.low() == range.high()) {
+      values.add(number(range.low()));
     } else {
-      values.addArray().add(number(low)).add(number(high));
+      values.addArray().add(number(range.low())).add(number(range.high()));
     }
   }
 

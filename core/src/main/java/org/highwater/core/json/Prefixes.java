@@ -41,7 +41,7 @@ public final class Prefixes {
             : new Prefix(false, 0, Integer.toUnsignedLong(bytes.getInt()), length));
   }
 
-  /** The fewest prefixes that cover the same addresses, in order; none if they cover all. */
+  /** The fewest prefixes that cover the same addresses, in order. */
   static List<Prefix> canonical(List<Prefix> prefixes) {
     List<Prefix> fewest = new ArrayList<>();
     for (Prefix next : prefixes.stream().sorted(Prefix.WIDEST_FIRST_BY_ADDRESS).toList()) {
@@ -53,8 +53,12 @@ public final class Prefixes {
       }
       fewest.add(next);
     }
-    boolean all = fewest.size() == 2 && fewest.get(0).length() + fewest.get(1).length() == 0;
-    return all ? List.of() : fewest;
+    return fewest;
+  }
+
+  /** Whether {@link #canonical} prefixes cover every address of both families. */
+  static boolean coverAll(List<Prefix> fewest) {
+    return fewest.size() == 2 && fewest.get(0).length() + fewest.get(1).length() == 0;
   }
 
   private static Prefix last(List<Prefix> prefixes) {

@@ -22,9 +22,12 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 
 /** A query in JSON. Every rule about what makes a query well formed is enforced here. */
 public final class QueryJson {
@@ -41,11 +44,21 @@ public final class QueryJson {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .build();
   private static final List<String> FIELDS =
-      List.of("name", "key", "measure", "filter", "threshold", "epsilon", "delta");
+      List.of(
+          "name",
+          "key",
+          "measure",
+          "filter",
+          "threshold",
+          "window_seconds",
+          "epsilon",
+          "delta",
+          "limit",
+          "early");
 
   /** The fields that an edit may replace. The others say what a query's history is a history of. */
   public static final List<String> EDITABLE =
-      List.of("name", "threshold", "epsilon", "delta", "filter");
+      List.of("name", "threshold", "epsilon", "delta", "filter", "limit");
 
   private static final Pattern KEY_PART =
       Pattern.compile(
@@ -54,6 +67,9 @@ public final class QueryJson {
               + ")(?:/([0-9]{1,3})(?:/([0-9]{1,3}))?|@("
               + PrefixList.NAME
               + "))?");
+
+  private static final Pattern COLUMN =
+      Pattern.compile("(src_ip|dst_ip)@(" + PrefixList.NAME + ")\\.(" + ListColumn.NAME + ")");
 
   private QueryJson() {}
 
@@ -103,16 +119,60 @@ public final class QueryJson {
     String name = name(json.get("name"));
     List<KeyPart> key = keyParts(json.get("key"), "key");
     Measure measure = measure(json.get("measure"));
+    Filter filter = FilterJson.parse(json.get("filter"), names);
+    Threshold threshold = threshold(json.get("threshold"), key, measure);
     return new Query(
         name,
         key,
         measure,
-        FilterJson.parse(json.get("filter"), names),
-        threshold(json.get("threshold"), measure),
+        filter,
+        threshold,
         Checks.fraction(json.get("epsilon"), "epsilon"),
         Checks.isAbsent(json.get("delta"))
             ? Query.DEFAULT_DELTA
-            : Checks.fraction(json.get("delta"), "delta"));
+            : Checks.fraction(json.get("delta"), "delta"),
+        windowEpochs(json.get("window_seconds")),
+        limit(json.get("limit"), threshold),
+        early(json.get("early"), measure, threshold));
+  }
+
+  private static int windowEpochs(JsonNode node) {
+    if (Checks.isAbsent(node)) {
+      return 1;
+    }
+    double epochs = node.doubleValue() * 1000 / Epochs.LENGTH_MS;
+    if (epochs != Math.rint(epochs) || epochs < 1 || epochs > Query.MAX_WINDOW_EPOCHS) {
+      throw new InvalidQueryException(
+          "window_seconds", "must be a multiple of 5 from 5 to 300, not " + Checks.quote(node));
+    }
+    return (int) epochs;
+  }
+
+  private static int limit(JsonNode node, Threshold threshold) {
+    if (Checks.isAbsent(node)) {
+      return Query.NO_LIMIT;
+    }
+    int limit = (int) Checks.whole(node, "limit", 1, Query.MAX_LIMIT);
+    if (threshold.byLabel() != null) {
+      throw new InvalidQueryException(
+          "limit",
+          "cannot go with threshold.by_label, since keys with different thresholds have no common floor");
+    }
+    return limit;
+  }
+
+  private static boolean early(JsonNode node, Measure measure, Threshold threshold) {
+    if (Checks.isAbsent(node)) {
+      return false;
+    }
+    if (!node.isBoolean()) {
+      throw new InvalidQueryException("early", "must be true or false, not " + Checks.quote(node));
+    }
+    if (node.booleanValue() && (measure.isDistinct() || threshold.isShare())) {
+      throw new InvalidQueryException(
+          "early", "goes only with a sum of bytes or packets that has an absolute threshold");
+    }
+    return node.booleanValue();
   }
 
   /**
@@ -150,7 +210,7 @@ public final class QueryJson {
         .anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
       throw new InvalidQueryException("name", "must be text without control characters");
     }
-    return name;
+    return name.isBlank() ? "" : name;
   }
 
   private static List<KeyPart> keyParts(JsonNode node, String path) {
@@ -182,7 +242,7 @@ public final class QueryJson {
               + String.join(", ", Field.labels())
               + ", a prefix such as dst_ip/24 or a label such as dst_ip@customers");
     }
-    Field field = Field.valueOf(part.group(1).toUpperCase(Locale.ROOT));
+    Field field = Field.labelled(part.group(1));
     if (part.group(4) != null) {
       if (!field.isAddress()) {
         throw new InvalidQueryException(path, "only an address has a label in a prefix list");
@@ -223,9 +283,11 @@ public final class QueryJson {
     };
   }
 
-  private static Threshold threshold(JsonNode node, Measure measure) {
+  private static Threshold threshold(JsonNode node, List<KeyPart> key, Measure measure) {
     Checks.object(
-        Checks.required(node, "threshold"), "threshold", List.of("absolute", "share", "of"));
+        Checks.required(node, "threshold"),
+        "threshold",
+        List.of("absolute", "by_label", "share", "of"));
     JsonNode of = node.get("of");
     if (node.hasNonNull("absolute") == node.hasNonNull("share")) {
       throw new InvalidQueryException("threshold", "must have either absolute or share");
@@ -238,7 +300,10 @@ public final class QueryJson {
       if (value <= 0) {
         throw new InvalidQueryException("threshold.absolute", "must be positive");
       }
-      return Threshold.absolute(value);
+      return new Threshold(Threshold.Basis.ABSOLUTE, value, column(node.get("by_label"), key));
+    }
+    if (node.hasNonNull("by_label")) {
+      throw new InvalidQueryException("threshold.by_label", "goes only with an absolute threshold");
     }
     if (measure.isDistinct()) {
       throw new InvalidQueryException(
@@ -252,6 +317,28 @@ public final class QueryJson {
           throw new InvalidQueryException(
               "threshold.of", "must be \"total\" or \"matched\", not " + Checks.quote(of));
     };
+  }
+
+  private static @Nullable ListColumn column(JsonNode node, List<KeyPart> key) {
+    if (Checks.isAbsent(node)) {
+      return null;
+    }
+    String path = "threshold.by_label";
+    Matcher parts = COLUMN.matcher(Checks.text(node, path));
+    if (!parts.matches()) {
+      throw new InvalidQueryException(
+          path,
+          Checks.quote(node)
+              + " is not an address, a list and a column, as in dst_ip@customers.limit");
+    }
+    ListColumn column =
+        new ListColumn(Field.labelled(parts.group(1)), parts.group(2), parts.group(3));
+    if (column.positionIn(key) < 0) {
+      throw new InvalidQueryException(
+          path,
+          "needs " + column.part() + " or the whole " + column.field().label() + " in the key");
+    }
+    return column;
   }
 
   /** The form that {@link #parse} reads back to an equal query. */
@@ -270,7 +357,7 @@ public final class QueryJson {
       json.set("filter", FilterJson.write(query.filter()));
     }
     ObjectNode threshold = json.putObject("threshold");
-    double value = query.threshold().value();
+    double value = query.threshold().stated();
     if (query.threshold().isShare()) {
       threshold.put("share", value);
       threshold.put("of", query.threshold().basis().name().toLowerCase(Locale.ROOT));
@@ -279,7 +366,20 @@ public final class QueryJson {
     } else {
       threshold.put("absolute", value);
     }
-    return json.put("epsilon", query.epsilon()).put("delta", query.delta());
+    if (query.threshold().byLabel() != null) {
+      threshold.put("by_label", query.threshold().byLabel().toString());
+    }
+    if (query.hasWindow()) {
+      json.put("window_seconds", query.windowSeconds());
+    }
+    json.put("epsilon", query.epsilon()).put("delta", query.delta());
+    if (query.hasLimit()) {
+      json.put("limit", query.limit());
+    }
+    if (query.early()) {
+      json.put("early", true);
+    }
+    return json;
   }
 
   private static void add(ArrayNode list, List<KeyPart> parts) {

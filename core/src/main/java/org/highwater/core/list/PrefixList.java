@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -17,18 +18,23 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.query.Prefix;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prefixes with labels. An address has the label of the longest prefix that contains it. Labels are
  * numbered from 1 in their sorted order, and switches count and report those numbers. Immutable.
  *
  * <p>A list is held in the compressed form that is saved in the log and sent to switches, and this
- * class owns that layout. It has four columns, each a 4-byte length and a zlib stream, over the
+ * class owns that layout. It has four sections, each a 4-byte length and a zlib stream, over the
  * prefixes in {@link Prefix#WIDEST_FIRST_BY_ADDRESS} order:
  *
  * <pre>
@@ -38,10 +44,16 @@ import org.highwater.core.query.Prefix;
  * numbers    each prefix's label number: all lowest bytes, then all middle bytes, then all highest
  * labels     for each, the bytes of UTF-8 that it shares with the one before, how many follow, and those
  * </pre>
+ *
+ * <p>A list may also have <em>columns</em>, which give labels their thresholds. Each adds two
+ * sections, in the order of their names: its name in UTF-8, and its {@link ColumnValues}.
  */
 public final class PrefixList {
   /** Chosen by judgement. journal/prefix-lists.md has what such a list costs a switch. */
   public static final int MAX_PREFIXES = 100_000;
+
+  /** Chosen by judgement. */
+  public static final int MAX_COLUMNS = 16;
 
   /** In UTF-8. */
   public static final int MAX_LABEL_BYTES = 128;
@@ -57,7 +69,7 @@ public final class PrefixList {
   private static final int HEAD_BYTES = 3 * Integer.BYTES;
   private static final int ADDRESS_BYTES = 16;
 
-  private enum Column {
+  private enum Section {
     SHAPES,
     ADDRESSES,
     NUMBERS,
@@ -74,6 +86,13 @@ public final class PrefixList {
 
   /** Labels can be a hundred times its size, and a version is kept for a minute after its end. */
   private WeakReference<List<String>> labels = new WeakReference<>(null);
+
+  private volatile long @Nullable [] labelDigests;
+
+  /** By column, the least value in each unit. Null until it is first needed. */
+  private @Nullable NavigableMap<String, List<ColumnValue>> leastValues;
+
+  private double @Nullable [] addresses;
 
   private PrefixList(byte[] encoded) {
     require(encoded.length >= HEAD_BYTES);
@@ -96,10 +115,17 @@ public final class PrefixList {
     return new PrefixList(encoded);
   }
 
+  /** Without columns. */
+  public static PrefixList of(Map<Prefix, String> entries) {
+    return of(entries, Map.of());
+  }
+
   /**
    * @param entries at most {@link #MAX_PREFIXES}, whose labels pass {@link #isLabel}
+   * @param columns by name and label. A value whose label no entry has is left out
    */
-  public static PrefixList of(Map<Prefix, String> entries) {
+  public static PrefixList of(
+      Map<Prefix, String> entries, Map<String, Map<String, ColumnValue>> columns) {
     List<Prefix> prefixes =
         entries.keySet().stream().sorted(Prefix.WIDEST_FIRST_BY_ADDRESS).toList();
     List<String> labels = entries.values().stream().distinct().sorted().toList();
@@ -128,9 +154,15 @@ public final class PrefixList {
             .putInt(v6)
             .putInt(labels.size())
             .array());
-    for (byte[] column :
-        List.of(shapes.toByteArray(), addresses.toByteArray(), numbers, frontCoded(labels))) {
-      byte[] packed = deflate(column);
+    List<byte[]> sections =
+        new ArrayList<>(
+            List.of(shapes.toByteArray(), addresses.toByteArray(), numbers, frontCoded(labels)));
+    for (var column : new TreeMap<>(columns).entrySet()) {
+      sections.add(column.getKey().getBytes(UTF_8));
+      sections.add(ColumnValues.encode(labels, column.getValue()));
+    }
+    for (byte[] section : sections) {
+      byte[] packed = deflate(section);
       all.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(packed.length).array());
       all.writeBytes(packed);
     }
@@ -158,23 +190,23 @@ public final class PrefixList {
   }
 
   private static byte[] frontCoded(List<String> labels) {
-    ByteArrayOutputStream column = new ByteArrayOutputStream();
+    ByteArrayOutputStream section = new ByteArrayOutputStream();
     byte[] last = {};
     for (String label : labels) {
       byte[] text = label.getBytes(UTF_8);
       int shared = sharedBytes(last, text);
-      column.write(shared);
-      column.write(text.length - shared);
-      column.write(text, shared, text.length - shared);
+      section.write(shared);
+      section.write(text.length - shared);
+      section.write(text, shared, text.length - shared);
       last = text;
     }
-    return column.toByteArray();
+    return section.toByteArray();
   }
 
-  private static byte[] deflate(byte[] column) {
+  private static byte[] deflate(byte[] section) {
     ByteArrayOutputStream packed = new ByteArrayOutputStream();
     try (DeflaterOutputStream stream = new DeflaterOutputStream(packed)) {
-      stream.write(column);
+      stream.write(section);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -229,6 +261,59 @@ public final class PrefixList {
     return numbers;
   }
 
+  /** How many addresses of one family have a label, or more if prefixes nest. */
+  public synchronized double addresses(boolean v6) {
+    if (addresses == null) {
+      double[] byFamily = new double[2];
+      forEachPrefix(
+          (prefix, number) ->
+              byFamily[prefix.v6() ? 1 : 0] +=
+                  Math.scalb(1.0, (prefix.v6() ? 128 : 32) - prefix.length()));
+      addresses = byFamily;
+    }
+    return addresses[v6 ? 1 : 0];
+  }
+
+  /** In order. */
+  public Set<String> columnNames() {
+    return Collections.unmodifiableSet(leastValues().keySet());
+  }
+
+  /** The least value in each unit that a column has; none if there is no such column. */
+  public List<ColumnValue> leastValues(String column) {
+    return leastValues().getOrDefault(column, List.of());
+  }
+
+  private synchronized NavigableMap<String, List<ColumnValue>> leastValues() {
+    if (leastValues == null) {
+      NavigableMap<String, List<ColumnValue>> least = new TreeMap<>();
+      for (int section = Section.values().length;
+          sectionsFrom(section).hasRemaining();
+          section += 2) {
+        require(least.size() < MAX_COLUMNS);
+        String name = new String(read(section, MAX_LABEL_BYTES), UTF_8);
+        require(least.ceilingKey(name) == null);
+        least.put(name, columnAt(least.size()).least());
+      }
+      leastValues = least;
+    }
+    return leastValues;
+  }
+
+  /** Decoded at each call. */
+  public Optional<ColumnValues> column(String name) {
+    return leastValues().containsKey(name)
+        ? Optional.of(columnAt(leastValues().headMap(name).size()))
+        : Optional.empty();
+  }
+
+  private ColumnValues columnAt(int place) {
+    byte[] values =
+        read(Section.values().length + 2 * place + 1, ColumnValues.bytesFor(labelCount));
+    require(values.length == ColumnValues.bytesFor(labelCount));
+    return new ColumnValues(values);
+  }
+
   /** Built at the first call, and shared for as long as any caller holds it. */
   public synchronized LabelTable table() {
     LabelTable built = table.get();
@@ -242,11 +327,11 @@ public final class PrefixList {
   }
 
   private void forEachPrefix(ObjIntConsumer<Prefix> action) {
-    try (DataInputStream shapes = open(Column.SHAPES);
-        DataInputStream addresses = open(Column.ADDRESSES);
-        DataInputStream numberColumn = open(Column.NUMBERS)) {
+    try (DataInputStream shapes = open(Section.SHAPES);
+        DataInputStream addresses = open(Section.ADDRESSES);
+        DataInputStream numberSection = open(Section.NUMBERS)) {
       byte[] numbers = new byte[NUMBER_BYTES * size()];
-      numberColumn.readFully(numbers);
+      numberSection.readFully(numbers);
       ByteBuffer address = ByteBuffer.allocate(ADDRESS_BYTES);
       Prefix last = null;
       for (int i = 0; i < size(); i++) {
@@ -274,13 +359,13 @@ public final class PrefixList {
   }
 
   private void forEachLabel(ObjIntConsumer<String> action) {
-    try (DataInputStream column = open(Column.LABELS)) {
+    try (DataInputStream section = open(Section.LABELS)) {
       byte[] text = new byte[MAX_LABEL_BYTES];
       for (int number = 1; number <= labelCount; number++) {
-        int shared = column.readUnsignedByte();
-        int rest = column.readUnsignedByte();
+        int shared = section.readUnsignedByte();
+        int rest = section.readUnsignedByte();
         require(shared + rest <= text.length);
-        column.readFully(text, shared, rest);
+        section.readFully(text, shared, rest);
         action.accept(new String(text, 0, shared + rest, UTF_8), number);
       }
     } catch (IOException e) {
@@ -288,24 +373,57 @@ public final class PrefixList {
     }
   }
 
-  private DataInputStream open(Column column) {
-    ByteBuffer rest = ByteBuffer.wrap(encoded).position(HEAD_BYTES);
-    for (int at = 0; ; at++) {
-      int length = rest.remaining() < Integer.BYTES ? -1 : rest.getInt();
-      require(length >= 0 && length <= rest.remaining());
-      if (at == column.ordinal()) {
-        return new DataInputStream(
-            new BufferedInputStream(
-                new InflaterInputStream(
-                    new ByteArrayInputStream(encoded, rest.position(), length))));
-      }
-      rest.position(rest.position() + length);
+  private byte[] read(int section, int mostBytes) {
+    try (DataInputStream stream = open(section)) {
+      return stream.readNBytes(mostBytes);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("a prefix list is damaged", e);
     }
   }
 
-  private static void require(boolean sound) {
+  private DataInputStream open(Section section) {
+    return open(section.ordinal());
+  }
+
+  private DataInputStream open(int section) {
+    ByteBuffer rest = sectionsFrom(section);
+    int length = takeLength(rest);
+    return new DataInputStream(
+        new BufferedInputStream(
+            new InflaterInputStream(new ByteArrayInputStream(encoded, rest.position(), length))));
+  }
+
+  private ByteBuffer sectionsFrom(int section) {
+    ByteBuffer rest = ByteBuffer.wrap(encoded).position(HEAD_BYTES);
+    for (int skipped = 0; skipped < section; skipped++) {
+      int length = takeLength(rest);
+      rest.position(rest.position() + length);
+    }
+    return rest;
+  }
+
+  private static int takeLength(ByteBuffer rest) {
+    int length = rest.remaining() < Integer.BYTES ? -1 : rest.getInt();
+    require(length >= 0 && length <= rest.remaining());
+    return length;
+  }
+
+  static void require(boolean sound) {
     if (!sound) {
       throw new IllegalArgumentException("a prefix list is damaged");
     }
+  }
+
+  /** 64 bits that depend only on the text of the label with this number, from 1. */
+  public long labelDigest(int number) {
+    long[] digests = labelDigests;
+    if (digests == null) {
+      digests =
+          labels().stream()
+              .mapToLong(label -> Hashing.digest(label.getBytes(StandardCharsets.UTF_8)))
+              .toArray();
+      labelDigests = digests;
+    }
+    return number == 0 ? 0 : digests[number - 1];
   }
 }

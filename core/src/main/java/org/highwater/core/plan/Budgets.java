@@ -87,6 +87,12 @@ public final class Budgets {
    */
   public static final int PLANNED_WORDS = 900_000;
 
+  /** With so many address pairs an epoch, a switch's counters go to its duplicate filters. */
+  private static final long MANY_ADDRESS_PAIRS = 500_000;
+
+  /** A larger fleet pools enough flows to estimate a rare filter from. */
+  private static final int MAX_FLEET_SAMPLING_PAIRS = 100;
+
   private Budgets() {}
 
   /**
@@ -109,7 +115,12 @@ public final class Budgets {
    */
   public static int sampleSize(long records, int switches) {
     long ofBusy = Math.min(256, records / 4_000);
-    long ofFleet = Math.min(512, 32_768 / Math.max(1, switches));
+    long ofFleet = Math.min(400, 32_768 / Math.max(1, switches));
     return (int) Math.max(4, Math.max(ofBusy, ofFleet));
+  }
+
+  /** Returns how many address pairs a switch samples for admission, after an epoch with so many. */
+  public static int pairSampleSize(long addressPairs, int switches) {
+    return addressPairs >= MANY_ADDRESS_PAIRS && switches <= MAX_FLEET_SAMPLING_PAIRS ? 1_024 : 0;
   }
 }

@@ -14,6 +14,8 @@ import org.highwater.core.query.Query;
  * @param samplesCoarsely whether a sum spends more of its error on sampling records, which saves a
  *     fast link's processor and costs counters. Admission decides it once, for all switches.
  * @param reserved what that traffic was expected to cost a switch
+ * @param earlyForAlerts whether that includes early notices, which admission has turned on for an
+ *     alert rule
  */
 public record Envelope(
     double total,
@@ -21,7 +23,8 @@ public record Envelope(
     double spread,
     double epsilonPart,
     boolean samplesCoarsely,
-    Reservation reserved) {
+    Reservation reserved,
+    boolean earlyForAlerts) {
   /** For traffic whose usual shape is that of the two limits. Switches see every packet. */
   public Envelope(double total, double busiestSwitch) {
     this(
@@ -30,33 +33,53 @@ public record Envelope(
         busiestSwitch > 0 ? total / busiestSwitch : 1,
         1,
         false,
-        Reservation.UNKNOWN);
+        Reservation.UNKNOWN,
+        false);
   }
 
   /** 0 leaves it as it is, as in a message that does not have the field. */
   public Envelope withSpread(double other) {
     return new Envelope(
-        total, busiestSwitch, other == 0 ? spread : other, epsilonPart, samplesCoarsely, reserved);
+        total,
+        busiestSwitch,
+        other == 0 ? spread : other,
+        epsilonPart,
+        samplesCoarsely,
+        reserved,
+        earlyForAlerts);
   }
 
   /** 0 stands for 1, as in a message that does not have the field. */
   public Envelope withEpsilonPart(double part) {
     return new Envelope(
-        total, busiestSwitch, spread, part == 0 ? 1 : part, samplesCoarsely, reserved);
+        total,
+        busiestSwitch,
+        spread,
+        part == 0 ? 1 : part,
+        samplesCoarsely,
+        reserved,
+        earlyForAlerts);
   }
 
   public Envelope withCoarseSampling(boolean coarse) {
-    return new Envelope(total, busiestSwitch, spread, epsilonPart, coarse, reserved);
+    return new Envelope(
+        total, busiestSwitch, spread, epsilonPart, coarse, reserved, earlyForAlerts);
   }
 
-  public Envelope withReservation(long counters, long uplinkBytes, boolean fromReserve) {
+  public Envelope withEarlyForAlerts(boolean early) {
+    return new Envelope(
+        total, busiestSwitch, spread, epsilonPart, samplesCoarsely, reserved, early);
+  }
+
+  public Envelope withReservation(long counters, long uplinkBytes, int reserves) {
     return new Envelope(
         total,
         busiestSwitch,
         spread,
         epsilonPart,
         samplesCoarsely,
-        new Reservation(counters, uplinkBytes, fromReserve));
+        new Reservation(counters, uplinkBytes, reserves),
+        earlyForAlerts);
   }
 
   /**
@@ -73,7 +96,8 @@ public record Envelope(
         other.reserved.equals(Reservation.UNKNOWN)
             ? reserved.times(Math.max(1, other.total / Math.max(1, total)))
             : new Reservation(
-                other.reserved.counters(), other.reserved.uplinkBytes(), reserved.fromReserve()));
+                other.reserved.counters(), other.reserved.uplinkBytes(), reserved.reserves()),
+        earlyForAlerts);
   }
 
   /** With the lower of each limit. */
@@ -84,7 +108,8 @@ public record Envelope(
         spread,
         epsilonPart,
         samplesCoarsely,
-        reserved);
+        reserved,
+        earlyForAlerts);
   }
 
   public boolean leavesRoomForSampling() {
@@ -104,7 +129,9 @@ public record Envelope(
   /** The most keys that traffic inside it can have an {@code ok} answer of that query list. */
   public double mostKeys(Query query) {
     double leastListed = (1 - query.epsilon()) * query.threshold().value();
-    double packets = total / smallestPacket(query);
-    return Math.min(packets, (query.threshold().isShare() ? 1 : total) / leastListed);
+    double inWindow = total * query.windowEpochs();
+    double packets = inWindow / smallestPacket(query);
+    return query.listedOf(
+        Math.min(packets, (query.threshold().isShare() ? 1 : inWindow) / leastListed));
   }
 }

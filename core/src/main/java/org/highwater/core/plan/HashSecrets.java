@@ -1,10 +1,9 @@
 package org.highwater.core.plan;
 
 import java.nio.ByteBuffer;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.core.flow.Hashing;
 import org.highwater.core.time.Epochs;
 
 /**
@@ -21,23 +20,31 @@ public record HashSecrets(List<Secret> schedule) {
    * One secret.
    *
    * @param version of the plan that first had it, which names it without giving it away
+   * @param inherited the {@link #valueForWindows} that it has taken over; 0 if it has its own
    */
-  public record Secret(long version, long firstEpoch, long value) {
+  public record Secret(long version, long firstEpoch, long value, long inherited) {
+    public Secret(long version, long firstEpoch, long value) {
+      this(version, firstEpoch, value, 0);
+    }
+
+    /**
+     * What the pairs of windows are sampled by. A pair counts once in a window only if its hash
+     * stays the same, so this changes only when a node that knew it is dismissed.
+     */
+    public long valueForWindows() {
+      return inherited != 0 ? inherited : derived(-1);
+    }
+
     /**
      * What pairs are sampled by in an epoch. It changes every minute, and whoever works one out
      * from the answers learns nothing of the next. A cluster's first secret is used as it is.
      */
     public long valueIn(long epoch) {
-      if (version == 0) {
-        return value;
-      }
-      byte[] input =
-          ByteBuffer.allocate(16).putLong(value).putLong(epoch / EPOCHS_PER_MINUTE).array();
-      try {
-        return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(input)).getLong();
-      } catch (NoSuchAlgorithmException e) {
-        throw new AssertionError("every JDK has SHA-256", e);
-      }
+      return version == 0 ? value : derived(epoch / EPOCHS_PER_MINUTE);
+    }
+
+    private long derived(long purpose) {
+      return Hashing.digest(ByteBuffer.allocate(16).putLong(value).putLong(purpose).array());
     }
 
     @Override

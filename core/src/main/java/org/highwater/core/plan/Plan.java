@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.highwater.core.query.ListColumn;
+import org.highwater.core.query.Query;
 
 /**
  * Everything that switches must measure, for every epoch from {@code validFromEpoch} on.
@@ -73,18 +75,51 @@ public record Plan(
     return lists.stream().filter(list -> list.name().equals(name)).reduce((older, newer) -> newer);
   }
 
+  /** Each {@linkplain #atLeastThreshold at its least threshold} in that epoch. */
   public List<PlannedQuery> activeIn(long epoch) {
-    return queries.stream().filter(query -> query.isActiveIn(epoch)).toList();
+    return queries.stream()
+        .filter(query -> query.isActiveIn(epoch))
+        .map(query -> atLeastThreshold(query, epoch))
+        .toList();
   }
 
-  /** The newest version of each query that is not cancelled. These hold the reservations. */
+  /** The entry with its query at its least threshold. */
+  public PlannedQuery atLeastThreshold(PlannedQuery entry, long epoch) {
+    return entry.query().threshold().byLabel() == null
+        ? entry
+        : entry.withQuery(atLeastThreshold(entry.query(), epoch));
+  }
+
+  /**
+   * The query as it is counted in an epoch: a threshold by label is lowered to the least that any
+   * key has then. The epoch {@link PlannedQuery#STANDING} stands for the lists' newest versions.
+   */
+  public Query atLeastThreshold(Query query, long epoch) {
+    ListColumn column = query.threshold().byLabel();
+    if (column == null) {
+      return query;
+    }
+    double least =
+        list(column.list(), epoch).map(ListVersion::content).stream()
+            .flatMap(list -> list.leastValues(column.column()).stream())
+            .filter(value -> value.suits(query.measure().kind()))
+            .mapToDouble(value -> value.thresholdOf(query))
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    return query.withThreshold(query.threshold().loweredTo(least));
+  }
+
+  /**
+   * The newest version of each query that is not cancelled, at its least threshold. These hold the
+   * reservations.
+   */
   public List<PlannedQuery> standing() {
     List<PlannedQuery> standing = new ArrayList<>(queries.size());
     for (int i = 0; i < queries.size(); i++) {
       PlannedQuery entry = queries.get(i);
       boolean isNewest = i + 1 == queries.size() || queries.get(i + 1).number() != entry.number();
       if (isNewest && entry.lastEpoch() == PlannedQuery.STANDING) {
-        standing.add(entry);
+        standing.add(atLeastThreshold(entry, PlannedQuery.STANDING));
       }
     }
     return standing;
@@ -107,16 +142,15 @@ public record Plan(
     return new Plan(version, baseVersion, validFromEpoch, secrets, switches, others, lists);
   }
 
-  /** The same plan with one more version of a prefix list, which is then its newest. */
+  /** The same plan with this in place of the newest version of a prefix list. */
   public Plan withList(ListVersion list) {
-    return new Plan(
-        version,
-        baseVersion,
-        validFromEpoch,
-        secrets,
-        switches,
-        queries,
-        Stream.concat(lists.stream(), Stream.of(list)).toList());
+    Stream<ListVersion> older =
+        lists.stream().filter(each -> !(each.isStanding() && each.name().equals(list.name())));
+    return withLists(Stream.concat(older, Stream.of(list)).toList());
+  }
+
+  public Plan withLists(List<ListVersion> others) {
+    return new Plan(version, baseVersion, validFromEpoch, secrets, switches, queries, others);
   }
 
   /** The size of the lists' versions that were added after this version of the plan. */

@@ -1,5 +1,6 @@
 package org.highwater.core.plan;
 
+import java.util.List;
 import org.highwater.core.query.Query;
 
 /**
@@ -56,9 +57,20 @@ public record PlannedQuery(
     return !isPendingEdit && firstEpoch <= epoch && epoch <= lastEpoch;
   }
 
-  /** Whether its key, its items or its filter name this prefix list. */
+  public boolean givesNotices() {
+    return query.early() || envelope.earlyForAlerts();
+  }
+
+  /** As {@link Query#listNames}, but usually without any work. */
+  public List<String> listNames() {
+    return query.threshold().byLabel() == null
+        ? measurement.filter().listNames()
+        : query.listNames();
+  }
+
+  /** Whether it needs this prefix list. */
   public boolean uses(String list) {
-    return measurement.filter().listNames().contains(list);
+    return listNames().contains(list);
   }
 
   /** The same entry with another envelope, as changed in that version of the plan. */

@@ -43,7 +43,8 @@ public final class Planner {
       if (shared.key().equals(query.key())
           && shared.measure().equals(query.measure())
           && shared.filter().equals(filter)
-          && PairSampling.of(shared) == sampling) {
+          && PairSampling.of(shared) == sampling
+          && other.query().countsPairsAcrossEpochs() == query.countsPairsAcrossEpochs()) {
         return shared;
       }
     }

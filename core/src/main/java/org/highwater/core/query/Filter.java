@@ -2,8 +2,12 @@ package org.highwater.core.query;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 
 /**
@@ -11,6 +15,7 @@ import org.highwater.core.answer.DeviceSet;
  * with a value of 0.
  *
  * @param device the ids of the switches where the traffic entered
+ * @param columns the values of those {@link Field#COLUMNS} that it names
  * @param lists all of which must hold; at most one for each address and list, in {@link
  *     ListCondition#ORDER}
  */
@@ -23,8 +28,9 @@ public record Filter(
     int flagMask,
     int flagValue,
     List<Range> device,
-    List<InterfaceRange> inIf,
-    List<ListCondition> lists) {
+    Map<Field, List<WideRange>> columns,
+    List<ListCondition> lists,
+    Negations not) {
   public static final Filter ALL =
       new Filter(List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0);
 
@@ -35,7 +41,7 @@ public record Filter(
     dstPort = List.copyOf(dstPort);
     proto = List.copyOf(proto);
     device = List.copyOf(device);
-    inIf = List.copyOf(inIf);
+    columns = Map.copyOf(columns);
     lists = List.copyOf(lists);
   }
 
@@ -49,8 +55,94 @@ public record Filter(
       int flagMask,
       int flagValue) {
     this(
-        srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, List.of(), List.of(),
-        List.of());
+        srcIp,
+        dstIp,
+        srcPort,
+        dstPort,
+        proto,
+        flagMask,
+        flagValue,
+        List.of(),
+        Map.of(),
+        List.of(),
+        Negations.NONE);
+  }
+
+  /**
+   * @param numbers gives the values of each of the {@link Field#NUMBERS}
+   */
+  public static Filter of(
+      List<Prefix> srcIp,
+      List<Prefix> dstIp,
+      Function<Field, List<WideRange>> numbers,
+      int flagMask,
+      int flagValue,
+      List<ListCondition> lists,
+      Negations not) {
+    Function<Field, List<Range>> narrow =
+        field -> numbers.apply(field).stream().map(WideRange::narrow).toList();
+    Map<Field, List<WideRange>> columns = new EnumMap<>(Field.class);
+    Field.COLUMNS.forEach(field -> columns.put(field, List.copyOf(numbers.apply(field))));
+    columns.values().removeIf(List::isEmpty);
+    return new Filter(
+        srcIp,
+        dstIp,
+        narrow.apply(Field.SRC_PORT),
+        narrow.apply(Field.DST_PORT),
+        narrow.apply(Field.PROTO),
+        flagMask,
+        flagValue,
+        narrow.apply(Field.DEVICE),
+        columns,
+        lists,
+        not);
+  }
+
+  public List<Prefix> prefixes(Field address) {
+    return address == Field.SRC_IP ? srcIp : dstIp;
+  }
+
+  /** The values of one of the {@link Field#NUMBERS}, sorted and apart. */
+  public List<WideRange> numbers(Field field) {
+    return switch (field) {
+      case SRC_PORT -> wide(srcPort);
+      case DST_PORT -> wide(dstPort);
+      case PROTO -> wide(proto);
+      case DEVICE -> wide(device);
+      default -> columns.getOrDefault(field, List.of());
+    };
+  }
+
+  private static List<WideRange> wide(List<Range> ranges) {
+    return ranges.isEmpty() ? List.of() : ranges.stream().map(WideRange::of).toList();
+  }
+
+  /** How many prefixes and ranges it has. */
+  public int values() {
+    int values =
+        srcIp.size()
+            + dstIp.size()
+            + not.srcIp().size()
+            + not.dstIp().size()
+            + srcPort.size()
+            + dstPort.size()
+            + proto.size()
+            + device.size();
+    for (List<WideRange> ranges : columns.values()) {
+      values += ranges.size();
+    }
+    return values;
+  }
+
+  public boolean readsFlags() {
+    return flagMask != 0 || not.flagMask() != 0;
+  }
+
+  /** Its conditions on prefix lists, the negated ones too. */
+  public List<ListCondition> listsRead() {
+    return not.lists().isEmpty()
+        ? lists
+        : Stream.concat(lists.stream(), not.lists().stream()).toList();
   }
 
   /** Whether any traffic of this switch can pass. */
@@ -65,7 +157,8 @@ public record Filter(
 
   /** The same filter at other switches, or at all of them if the list is empty. */
   public Filter withDevice(List<Range> ids) {
-    return new Filter(srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, ids, inIf, lists);
+    return new Filter(
+        srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, ids, columns, lists, not);
   }
 
   /** What is left to test at a switch that the filter includes. */
@@ -101,13 +194,15 @@ public record Filter(
     all.sort(ListCondition.ORDER);
     return all.size() == lists.size()
         ? this
-        : new Filter(srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, device, inIf, all);
+        : new Filter(
+            srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, device, columns, all, not);
   }
 
   /** The prefix lists that it needs, each once. */
   public List<String> listNames() {
-    return lists.isEmpty()
+    List<ListCondition> read = listsRead();
+    return read.isEmpty()
         ? List.of()
-        : lists.stream().map(ListCondition::list).distinct().sorted().toList();
+        : read.stream().map(ListCondition::list).distinct().sorted().toList();
   }
 }

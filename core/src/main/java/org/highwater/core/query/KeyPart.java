@@ -34,9 +34,9 @@ public record KeyPart(Field field, int v4Length, int v6Length, boolean asPrefix,
     return field.label() + (isLabel() ? "_label" : "");
   }
 
-  /** Whether it is bits of the packet's own header, as opposed to a label or a place of entry. */
+  /** Whether it is bits of the packet's own header, as opposed to a label, a place or a route. */
   public boolean isInHeader() {
-    return !isLabel() && field != Field.DEVICE && field != Field.IN_IF;
+    return !isLabel() && field.isInPacket();
   }
 
   /**

@@ -1,13 +1,18 @@
 package org.highwater.core.query;
 
 import java.util.List;
+import java.util.Objects;
+import org.highwater.core.time.Epochs;
 
 /**
- * A heavy-hitter query: which keys have a measure above the threshold in an epoch, among the
+ * A heavy-hitter query: which keys have a measure above the threshold in a window, among the
  * traffic that passes the filter? {@code name} may be empty.
  *
  * @param epsilon the accuracy asked for, relative to the threshold
  * @param delta the chance allowed that anything in one answer is wrong
+ * @param windowEpochs how many epochs an answer covers, up to {@link #MAX_WINDOW_EPOCHS}
+ * @param limit how many keys an answer lists at most, or {@link #NO_LIMIT}
+ * @param early whether a key that has passed the threshold is announced before its epoch closes
  */
 public record Query(
     String name,
@@ -16,20 +21,60 @@ public record Query(
     Filter filter,
     Threshold threshold,
     double epsilon,
-    double delta) {
+    double delta,
+    int windowEpochs,
+    int limit,
+    boolean early) {
   public static final double DEFAULT_DELTA = 1e-6;
+  public static final int MAX_WINDOW_EPOCHS = 60;
+  public static final int NO_LIMIT = 0;
+  public static final int MAX_LIMIT = 1000;
 
   public Query {
     key = List.copyOf(key);
   }
 
-  public Query withName(String other) {
-    return new Query(other, key, measure, filter, threshold, epsilon, delta);
+  /** Over one epoch, with no limit and no early notices. */
+  public Query(
+      String name,
+      List<KeyPart> key,
+      Measure measure,
+      Filter filter,
+      Threshold threshold,
+      double epsilon,
+      double delta) {
+    this(name, key, measure, filter, threshold, epsilon, delta, 1, NO_LIMIT, false);
   }
 
-  /** Whether the other has the same key and measure, which no edit changes. */
+  /** Whether an answer covers more than one epoch. */
+  public boolean hasWindow() {
+    return windowEpochs > 1;
+  }
+
+  /** Whether a pair must then have the same hash from one epoch to the next. */
+  public boolean countsPairsAcrossEpochs() {
+    return hasWindow() && measure.isDistinct();
+  }
+
+  public int windowSeconds() {
+    return windowEpochs * Epochs.LENGTH_MS / 1000;
+  }
+
+  public boolean hasLimit() {
+    return limit != NO_LIMIT;
+  }
+
+  public Query withName(String other) {
+    return new Query(
+        other, key, measure, filter, threshold, epsilon, delta, windowEpochs, limit, early);
+  }
+
+  /** Whether the other has the same key, measure, window and notices, which no edit changes. */
   public boolean canBeEditedTo(Query other) {
-    return key.equals(other.key) && measure.equals(other.measure);
+    return key.equals(other.key)
+        && measure.equals(other.measure)
+        && windowEpochs == other.windowEpochs
+        && early == other.early;
   }
 
   /** Whether it counts the same as the other, with no lower threshold and no tighter bound. */
@@ -37,22 +82,43 @@ public record Query(
     return canBeEditedTo(other)
         && filter.equals(other.filter)
         && threshold.basis() == other.threshold.basis()
-        && threshold.value() >= other.threshold.value()
+        && Objects.equals(threshold.byLabel(), other.threshold.byLabel())
+        && (!other.hasLimit() || (hasLimit() && limit <= other.limit))
+        && threshold.stated() >= other.threshold.stated()
         && epsilon >= other.epsilon
         && delta >= other.delta;
   }
 
   public Query withEpsilon(double other) {
-    return new Query(name, key, measure, filter, threshold, other, delta);
+    return new Query(
+        name, key, measure, filter, threshold, other, delta, windowEpochs, limit, early);
   }
 
   public Query withFilter(Filter other) {
-    return new Query(name, key, measure, other, threshold, epsilon, delta);
+    return new Query(
+        name, key, measure, other, threshold, epsilon, delta, windowEpochs, limit, early);
   }
 
   public Query withThreshold(double value) {
+    return withThreshold(new Threshold(threshold.basis(), value, threshold.byLabel()));
+  }
+
+  public Query withThreshold(Threshold other) {
+    return new Query(name, key, measure, filter, other, epsilon, delta, windowEpochs, limit, early);
+  }
+
+  public Query withWindowEpochs(int other) {
+    return new Query(name, key, measure, filter, threshold, epsilon, delta, other, limit, early);
+  }
+
+  public Query withLimit(int other) {
     return new Query(
-        name, key, measure, filter, new Threshold(threshold.basis(), value), epsilon, delta);
+        name, key, measure, filter, threshold, epsilon, delta, windowEpochs, other, early);
+  }
+
+  public Query withEarly(boolean other) {
+    return new Query(
+        name, key, measure, filter, threshold, epsilon, delta, windowEpochs, limit, other);
   }
 
   /** The traffic that it counts: a key or an item that is a label leaves out what has none. */
@@ -60,7 +126,20 @@ public record Query(
     return filter.withLabelsOf(key).withLabelsOf(measure.items());
   }
 
+  /** The prefix lists that its key, items, filter or threshold name, each once. */
+  public List<String> listNames() {
+    Filter counted = effectiveFilter();
+    ListColumn column = threshold.byLabel();
+    return (column == null ? counted : counted.withLabelsOf(List.of(column.part()))).listNames();
+  }
+
+  /** How many keys an answer lists if so many reach the threshold. */
+  public double listedOf(double keys) {
+    return hasLimit() ? Math.min(limit, keys) : keys;
+  }
+
   public Query withDelta(double other) {
-    return new Query(name, key, measure, filter, threshold, epsilon, other);
+    return new Query(
+        name, key, measure, filter, threshold, epsilon, other, windowEpochs, limit, early);
   }
 }

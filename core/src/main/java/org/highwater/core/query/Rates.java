@@ -13,6 +13,7 @@ public final class Rates {
   private static final String[] PREFIXES = {"", "k", "M", "G", "T", "P", "E"};
   private static final MathContext DIGITS = new MathContext(3);
   private static final double EPOCH_SECONDS = Epochs.LENGTH_MS / 1000.0;
+  private static final double UNBOUNDED = 1e19;
 
   private Rates() {}
 
@@ -28,6 +29,13 @@ public final class Rates {
     return perEpoch / perEpoch(measure, 1);
   }
 
+  /** The rate of a value that is counted over the query's whole window. */
+  public static double perSecond(Query query, double perWindow) {
+    return query.measure().isDistinct()
+        ? perWindow
+        : perSecond(query.measure().kind(), perWindow / query.windowEpochs());
+  }
+
   /** {@code bps}, {@code pps}, or nothing. */
   public static String unit(Measure.Kind measure) {
     return switch (measure) {
@@ -37,9 +45,15 @@ public final class Rates {
     };
   }
 
+  /** A value of the query for a person, as a rate over its whole window unless it is distinct. */
+  public static String format(Query query, double perWindow) {
+    boolean isCount = query.measure().isDistinct() || perWindow >= UNBOUNDED;
+    return format(query.measure().kind(), isCount ? perWindow : perWindow / query.windowEpochs());
+  }
+
   /** An epoch's value for a person: {@code 12.3 Gbps}, {@code 100 kpps} or {@code 2,150}. */
   public static String format(Measure.Kind measure, double perEpoch) {
-    if (perEpoch >= 1e19) {
+    if (perEpoch >= UNBOUNDED) {
       return "unbounded";
     }
     if (measure == Measure.Kind.DISTINCT) {

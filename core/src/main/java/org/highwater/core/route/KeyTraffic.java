@@ -37,9 +37,23 @@ public final class KeyTraffic {
         shared.withArrayProperty(condition.part().toString());
       }
     }
+    dropImpliedNegations();
     query.key().stream()
         .filter(part -> !isImplied(part))
         .forEach(part -> shared.putArray(fieldOf(part)));
+  }
+
+  /** A key with a whole address was listed only if that address is not left out. */
+  private void dropImpliedNegations() {
+    if (shared.get("not") instanceof ObjectNode not) {
+      for (Field address : List.of(Field.SRC_IP, Field.DST_IP)) {
+        not.properties()
+            .removeIf(each -> isWhole(address) && each.getKey().startsWith(address.label()));
+      }
+      if (not.isEmpty()) {
+        shared.remove("not");
+      }
+    }
   }
 
   /** What all keys have in common. The key's own fields are there, without values. */
@@ -80,13 +94,13 @@ public final class KeyTraffic {
 
   /** A key with a whole address has one label, and was listed only if that label passes. */
   private boolean isImplied(KeyPart label) {
-    return label.isLabel()
-        && query.key().stream()
-            .anyMatch(
-                part ->
-                    part.field() == label.field()
-                        && part.v4Length() == 32
-                        && part.v6Length() == 128);
+    return label.isLabel() && isWhole(label.field());
+  }
+
+  private boolean isWhole(Field address) {
+    return query.key().stream()
+        .anyMatch(
+            part -> part.field() == address && part.v4Length() == 32 && part.v6Length() == 128);
   }
 
   private static String fieldOf(KeyPart part) {

@@ -14,7 +14,7 @@ public final class Epochs {
   public static final int LATE_EXPORT_MS = 90_000;
 
   /** A late report is in a revision within this long. */
-  private static final int REVISION_MS = 10_000;
+  public static final int REVISION_MS = 10_000;
 
   /** A forecast from less of an epoch than this would be mostly noise. Chosen by judgement. */
   public static final int MIN_FORECAST_MS = 250;

@@ -169,6 +169,14 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
     return quietDeliveryMs() + UPLINK_WINDOW_MS;
   }
 
+  /**
+   * From the close: an epoch that is still unanswered is copied whole to its standbys. After a
+   * failure much later than this, switches could not send it again by the cutoff.
+   */
+  public int copyAllMs() {
+    return cutoffMs() - SILENCE_MS;
+  }
+
   /** On paced links a merge and a commit are slow, so both begin sooner. */
   public int pacedCutoffMs() {
     return Math.min(
@@ -208,11 +216,6 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   public static long soloMergeBytes(int cores) {
     double workMs = SOLO_MERGE_MS / 3.0;
     return (long) (workMs * 1e6 * cores / LOADED_MERGE_NANOS_PER_BYTE);
-  }
-
-  /** How many reports so many cores can scan in that time. */
-  public static long reportsScannedIn(long ms, int cores) {
-    return (long) (ms * 1e6 * cores / SCAN_NANOS);
   }
 
   /**

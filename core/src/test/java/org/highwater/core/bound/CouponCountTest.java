@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.highwater.core.bound.PairSampling.LOSSY;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -42,22 +41,24 @@ class CouponCountTest {
       for (int coupon = 0; coupon < coupons; coupon++) {
         int sends = random.nextDouble() < PASS ? random.nextInt(1, 4) : 0;
         for (; sends > 0; sends--) {
-          tagged[size++] = CouponCount.tagged(LOSSY, coupon, device);
+          tagged[size++] = CouponCount.report(coupon, device);
         }
       }
     }
-    Arrays.sort(tagged, 0, size);
-    size = CouponCount.oncePerSwitch(LOSSY, tagged, size);
+    CouponCount count = new CouponCount();
+    count.setReports(LOSSY, tagged, size, 1);
 
     double deviation = Math.sqrt(coupons * PASS * (1 - PASS));
-    assertThat((double) CouponCount.count(LOSSY, tagged, size, coupons, random.nextLong()))
+    assertThat((double) count.observation(LOSSY, coupons, random.nextLong()))
         .isCloseTo(PASS * coupons, within(4 * deviation));
   }
 
   @Test
   void otherCouponsCountOnceEachBelowTheCut() {
-    long[] coupons = {3, 3, 3, 5, 1L << 60, 1L << 60, 1L << 61};
-    assertThat(CouponCount.count(PairSampling.EXACT, coupons, 7, 1L << 61, 0)).isEqualTo(3);
+    CouponCount count = new CouponCount();
+    count.setReports(
+        PairSampling.COMPACT, new long[] {3, 3, 3, 5, 1 << 18, 1 << 18, 1 << 19}, 7, 1);
+    assertThat(count.observation(PairSampling.COMPACT, 1 << 19, 0)).isEqualTo(3);
   }
 
   @Property(tries = 300)
@@ -73,7 +74,7 @@ class CouponCountTest {
       long coupon = random.nextInt(range);
       int device = random.nextInt(switches);
       senders.computeIfAbsent(coupon, unused -> new HashSet<>()).add(device);
-      tagged[i] = CouponCount.tagged(sampling, coupon, device);
+      tagged[i] = CouponCount.report(coupon, device);
     }
     senders.entrySet().removeIf(sent -> sent.getKey() >= cut);
     senders
@@ -81,8 +82,8 @@ class CouponCountTest {
         .removeIf(
             sent -> !CouponCount.counts(sampling, sent.getKey(), sent.getValue().size(), seed));
 
-    Arrays.sort(tagged);
-    int size = CouponCount.oncePerSwitch(sampling, tagged, tagged.length);
-    assertThat(CouponCount.count(sampling, tagged, size, cut, seed)).isEqualTo(senders.size());
+    CouponCount count = new CouponCount();
+    count.setReports(sampling, tagged, tagged.length, seed);
+    assertThat(count.observation(sampling, cut, seed)).isEqualTo(senders.size());
   }
 }

@@ -34,7 +34,7 @@ class AnswerJsonTest {
         .isEqualTo(
             """
             {"query":"q-81","epoch":359812345,"revision":0,"version":1,"status":"ok",\
-            "published_at_ms":1799061730412,"contributors":"0-1711,1713-3999","missing":"1712",\
+            "published_at_ms":1799061730412,"contributors":"0-1711,1713-3999","missing":"1712","window_start_epoch":359812345,"gaps":{},\
             "total":91234567890123,"threshold":12.5,"epsilon":0.083,"delta":1.0E-6,\
             "keys":[{"key":["203.0.113.0/24",53],"estimate":1310000000000,\
             "lower":1240000000000,"upper":1380000000000}]}""");

@@ -35,6 +35,11 @@ class QueryJsonTest {
   }
 
   @Test
+  void aNameOfOnlySpacesIsNoName() {
+    assertThat(with("'name':'  '").name()).isEmpty();
+  }
+
+  @Test
   void fillsInDefaults() {
     Query query = with("");
     assertThat(query.key()).containsExactly(KeyPart.prefix(Field.DST_IP, 24, 48));

@@ -229,4 +229,40 @@ class RouteActionTest {
             () -> FLOWSPEC.matches("{\"dst_ip\": [\"10.0.0.1\"], \"not\": {\"proto\": [6]}}"))
         .hasMessageContaining("cannot match not");
   }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+    dst_ip         | 'not': {'src_ip': ['10.0.0.0/8']}              | 192.0.2.1
+    dst_ip         | 'not': {'src_ip': ['@trusted']}                | 192.0.2.1
+    dst_ip/24      | 'not': {'dst_ip': ['192.0.2.7']}               | 192.0.2.0/24
+    dst_ip/24      | 'not': {'dst_ip@customers': ['acme']}          | 192.0.2.0/24
+    dst_ip         | 'not': {'tcp_flags': {'mask': 2, 'value': 2}}  | 192.0.2.1
+    dst_ip         | 'not': {'src_as': [64500]}                     | 192.0.2.1
+    dst_ip         | 'out_if': [3]                                  | 192.0.2.1
+    dst_ip src_as  |                                                | 192.0.2.1 64500
+    """)
+  void noRouteIgnoresANegationOrARoutingField(String key, String filter, String values) {
+    Query query = query(key, filter);
+    for (RouteAction action : RouteAction.values()) {
+      assertThatThrownBy(() -> action.check(query)).isInstanceOf(RouteRefusedException.class);
+      assertThatThrownBy(() -> matches(action, query, values))
+          .isInstanceOf(RouteRefusedException.class);
+    }
+  }
+
+  @Test
+  void aNegationThatTheKeyOrTheRangesExpressGetsItsRoute() throws RouteRefusedException {
+    Query negated =
+        query(
+            "dst_ip",
+            "'proto': [17], 'not': {'dst_ip': ['@own', '10.0.0.0/8'], 'src_port': [0, 53]}");
+    Query plain = query("dst_ip", "'proto': [17], 'src_port': [[1, 52], [54, 65535]]");
+    RouteAction.FLOWSPEC.check(negated);
+    assertThat(matches(RouteAction.FLOWSPEC, negated, "192.0.2.1"))
+        .isEqualTo(matches(RouteAction.FLOWSPEC, plain, "192.0.2.1"));
+  }
 }

@@ -30,7 +30,7 @@ public final class HostileSwitch implements AutoCloseable {
   private final SSLSocket socket;
 
   public HostileSwitch(Credentials credentials, InetSocketAddress port) throws IOException {
-    this(credentials, port, WireVersion.NAME);
+    this(credentials, port, WireVersion.names().getFirst());
   }
 
   /**
@@ -80,7 +80,10 @@ public final class HostileSwitch implements AutoCloseable {
     DataInputStream in = new DataInputStream(socket.getInputStream());
     byte[] message = new byte[in.readInt()];
     in.readFully(message);
-    return Messages.parseControl(message, Downstream.parser());
+    // Only the hang-up that follows a refusal shows that the switch is not served.
+    return message[0] == Messages.REFUSAL
+        ? receive()
+        : Messages.parseControl(message, Downstream.parser());
   }
 
   /** Asks for the whole plan, as a switch that has just started does. */

@@ -27,6 +27,7 @@ import org.highwater.lab.bench.score.Scorecard;
 import org.highwater.lab.bench.score.Transcript;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.mix.WindowMix;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,7 @@ public final class Bench {
   private int streamMoves;
 
   /**
+   * @param windows how many queries of the {@link WindowMix} stand beside the mix
    * @param epochs how many are measured, at the least
    * @param dead switches that are not expected to contribute
    * @param oracleTime no further sample of answers is begun after this long
@@ -73,6 +75,7 @@ public final class Bench {
   public record Settings(
       String scenario,
       int queries,
+      int windows,
       int warmUpEpochs,
       int epochs,
       boolean churn,
@@ -192,6 +195,14 @@ public final class Bench {
     List<Submission> seated = operators.submitAll(Submission.Purpose.MIX, entries);
     admitMs = (System.nanoTime() - startNanos) / 1e6;
     operators.follow(seated);
+    if (settings.windows() > 0) {
+      operators.follow(
+          operators.submitAll(
+              Submission.Purpose.MIX,
+              WindowMix.queries(workload, settings.windows()).stream()
+                  .map(query -> new StandardMix.Entry(entries.size(), 0, query))
+                  .toList()));
+    }
     workload = onceSeated.get();
     List<Submission> admitted = seated.stream().filter(Submission::isAdmitted).toList();
     long allStand =

@@ -5,16 +5,13 @@ import static org.highwater.lab.chaos.ProcessFaults.names;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Fault.Forgetful;
-import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.history.SavedLists;
 
 /** Faults that are aimed at a change of a prefix list, or of a switch's name. */
@@ -114,6 +111,15 @@ final class ChangeFaults {
     }
   }
 
+  /** Adds the {@link WindowQueries}, which stand until the end. */
+  void useWindows() throws InterruptedException {
+    replaceList(stage.coordinators());
+    for (ObjectNode query : WindowQueries.all()) {
+      stage.clients.operators().submitExtra(query);
+    }
+    Thread.sleep(3 * Epochs.LENGTH_MS);
+  }
+
   /** Only these faults add the list and its queries, so the others' runs stay as they are. */
   private void useTheList() throws InterruptedException {
     Operators operators = stage.clients.operators();
@@ -126,16 +132,9 @@ final class ChangeFaults {
     }
   }
 
-  /** Each version has new labels in a new order, so a mix of two shows. Returns its first epoch. */
+  /** Returns the new version's first epoch. */
   private long replaceList(List<String> order) throws InterruptedException {
-    List<Integer> labels = new ArrayList<>(IntStream.range(0, 32).boxed().toList());
-    Collections.shuffle(labels, stage.random);
-    int version = stage.random.nextInt(1_000_000);
-    ObjectNode body = RecordFiles.JSON.createObjectNode();
-    ObjectNode entries = body.putObject("entries").put("::/0", "v6-" + version);
-    for (int i = 0; i < labels.size(); i++) {
-      entries.put(8 * i + ".0.0.0/5", labels.get(i) + "-" + version);
-    }
+    ObjectNode body = WindowQueries.nextList(stage.random);
     String key = UUID.randomUUID().toString();
     Call saved = untilDefinite(order, coordinator -> api.putList(coordinator, key, body));
     return saved.requiredReply().required("first_epoch").asLong();

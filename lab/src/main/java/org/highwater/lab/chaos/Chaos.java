@@ -26,6 +26,7 @@ import org.highwater.lab.traffic.Workload;
  * @param kinds dealt like a deck of cards, so that each comes once before any comes twice
  * @param live whether traffic reaches the switches through pipes and sockets, some of them flawed
  * @param attack whether an attacker floods the API and misuses a switch's key all the while
+ * @param windows whether windows, limits and thresholds by label stand beside the mix
  */
 public record Chaos(
     Path directory,
@@ -38,7 +39,8 @@ public record Chaos(
     int faults,
     boolean isolate,
     boolean live,
-    boolean attack) {
+    boolean attack,
+    boolean windows) {
 
   /** A storm a minute. With the next constant, a third of the epochs are storms. */
   private static final int STORM_EVERY_EPOCHS = 12;
@@ -69,6 +71,34 @@ public record Chaos(
         throw new IllegalArgumentException(kind + " needs --isolate, as root");
       }
     }
+  }
+
+  /** With the standard mix alone. */
+  public Chaos(
+      Path directory,
+      long seed,
+      int coordinators,
+      Workload traffic,
+      int switchesPerProcess,
+      int queries,
+      List<FaultKind> kinds,
+      int faults,
+      boolean isolate,
+      boolean live,
+      boolean attack) {
+    this(
+        directory,
+        seed,
+        coordinators,
+        traffic,
+        switchesPerProcess,
+        queries,
+        kinds,
+        faults,
+        isolate,
+        live,
+        attack,
+        false);
   }
 
   /** Leaves nothing running. The logs stay in the directory, beside the record. */
@@ -127,6 +157,9 @@ public record Chaos(
       progress.accept("%s fault %d of %d: %s".formatted(Instant.now(), number, faults, kind));
       FaultContext stage =
           new FaultContext(cluster, disks, clients, files, number, kind, random.nextLong());
+      if (windows && number == 1) {
+        new ChangeFaults(stage).useWindows();
+      }
       kind.inject(stage);
       if (!stage.awaitRecovery()) {
         progress.accept("the cluster did not recover; no more faults");

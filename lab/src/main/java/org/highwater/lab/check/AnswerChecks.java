@@ -74,7 +74,7 @@ final class AnswerChecks {
       PublishedAnswer before = history.answer(name.withRevision(name.revision() - 1));
       findings.check(
           Promise.REVISIONS,
-          before != null && answer.contributors.isStrictSupersetOf(before.contributors),
+          before != null && answer.reports.isStrictSupersetOf(before.reports),
           "%s has %s, after %s",
           name,
           answer.contributors,

@@ -22,7 +22,9 @@ final class ChangeChecks {
     check(
         Ask.PUT_LIST,
         Ask.SHOW_LIST,
-        (sent, shown) -> sent.path("entries").equals(shown.path("entries")));
+        (sent, shown) ->
+            sent.path("entries").equals(shown.path("entries"))
+                && sent.at("/columns/limit").equals(shown.at("/columns/limit")));
     check(
         Ask.NAME_SWITCH,
         Ask.SHOW_NAME,

@@ -74,7 +74,7 @@ final class EnvelopeChecks {
       Envelope envelope = inForce(query, epoch);
       findings.check(
           Promise.ENVELOPE,
-          demand == null || !demand.isInside(envelope),
+          demand == null || !demand.isInside(envelope) || wasOutside(traffic, query, answer),
           "%s: %s (%s, from %s) had %s of %s: %s",
           when,
           answer.name,
@@ -84,6 +84,14 @@ final class EnvelopeChecks {
           describe(envelope),
           answer.reason);
     }
+  }
+
+  /** A window is inside the envelope only if its earlier epochs are too. */
+  private boolean wasOutside(Replay traffic, AcknowledgedQuery query, PublishedAnswer answer) {
+    return answer.reports.byEpoch().headMap(answer.name.epoch()).keySet().stream()
+        .anyMatch(
+            epoch ->
+                !demands(traffic, epoch, List.of(query)).get(0).isInside(inForce(query, epoch)));
   }
 
   private void checkLists() {
@@ -155,7 +163,7 @@ final class EnvelopeChecks {
   private List<Demand> demands(Replay traffic, long epoch, List<AcknowledgedQuery> queries) {
     return Demand.of(
         traffic,
-        new SavedLists(history)::entries,
+        new SavedLists(history).contents(),
         epoch,
         history.run.honest(),
         queries.stream().map(AcknowledgedQuery::query).toList());

@@ -81,7 +81,11 @@ final class EpochChecks {
       if (!conditions.isStormy(epoch) && !healthy.isEmpty()) {
         checkNone(
             single ? Promise.OK : Promise.OK_TWO_DOWN,
-            notOk,
+            notOk.stream()
+                .filter(
+                    answer ->
+                        answer.reports.byEpoch().keySet().stream().noneMatch(conditions::isStormy))
+                .toList(),
             when,
             answer -> "is " + answer.status + ": " + answer.reason);
       }

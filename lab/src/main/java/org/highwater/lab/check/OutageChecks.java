@@ -97,7 +97,7 @@ final class OutageChecks {
         answers.stream()
             .collect(
                 Collectors.partitioningBy(
-                    answer -> !queryOf(answer).query().effectiveFilter().listNames().isEmpty()));
+                    answer -> !queryOf(answer).query().listNames().isEmpty()));
     DeviceSet owed =
         requireNonNull(byUse.get(false)).stream()
             .map(this::lastContributors)

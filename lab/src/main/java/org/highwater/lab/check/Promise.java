@@ -33,6 +33,7 @@ public enum Promise {
   LIST_EPOCH(3, "an answer is by the version of its list that the replies named for its epoch"),
   BOUND(3, "every key and interval is true to the stated bound, by the exact oracle"),
   FORM(3, "status, missing, threshold, order, widths and times agree with each other"),
+  WINDOWS(4, "a window covers all of its epochs, with every report that an earlier answer counted"),
   EXACT_TOTAL(4, "total is the exact sum over exactly the contributors"),
   WHOLE_EPOCHS(4, "a restarted switch is no contributor to an epoch that it saw in part"),
   IDEMPOTENT(4, "a retried submission gets the same 201, and makes one query"),

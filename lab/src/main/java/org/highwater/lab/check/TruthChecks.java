@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
+import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
 import org.highwater.lab.history.SavedLists;
 import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Replay;
+import org.highwater.lab.oracle.WindowRules;
 import org.highwater.lab.traffic.Workload;
 
 /** Checks every revision against the exact oracle, over exactly the contributors that it lists. */
@@ -59,8 +61,9 @@ final class TruthChecks {
             .limit(mostEpochs)
             .collect(Collectors.toSet());
 
+    checkWindows();
     Workload workload = Workload.parse(history.run.workload());
-    Oracle oracle = new Oracle(Replay.of(workload), lists::entries, workload.nominalRecords());
+    Oracle oracle = new Oracle(Replay.of(workload), lists.contents(), workload.nominalRecords());
     byEpoch.forEach(
         (epoch, answers) -> {
           List<Oracle.Claim> claims = checkForms(answers);
@@ -68,6 +71,38 @@ final class TruthChecks {
             checkTruth(claims, oracle.check(claims), conditions.describe(epoch));
           }
         });
+  }
+
+  /** A forced start makes a new cluster, whose windows owe nothing to the answers that it lost. */
+  private void checkWindows() {
+    for (AcknowledgedQuery query : history.queries.values()) {
+      if (query.query().hasWindow()) {
+        history
+            .answers()
+            .filter(answer -> answer.name.query().equals(query.id()))
+            .collect(
+                Collectors.groupingBy(
+                    answer -> answer.cluster,
+                    Collectors.mapping(
+                        answer -> new WindowRules.Published(answer.parse(), answer.firstReadMs),
+                        Collectors.toList())))
+            .values()
+            .forEach(revisions -> checkWindows(query, revisions));
+      }
+    }
+  }
+
+  private void checkWindows(AcknowledgedQuery query, List<WindowRules.Published> revisions) {
+    Set<Long> restarts =
+        query.query().threshold().byLabel() == null ? Set.of() : lists.firstEpochs();
+    List<String> faults =
+        WindowRules.faults(query.query(), query.firstEpoch(), restarts, revisions);
+    findings.check(
+        Promise.WINDOWS,
+        faults.isEmpty(),
+        "%d answers: %s",
+        faults.size(),
+        faults.stream().limit(3).toList());
   }
 
   private List<Oracle.Claim> checkForms(List<PublishedAnswer> answers) {
@@ -84,7 +119,7 @@ final class TruthChecks {
         if (!answer.sampled().isEmpty()) {
           faults.add("it calls " + answer.sampled() + " sampled");
         }
-        if (!query.effectiveFilter().listNames().isEmpty()) {
+        if (!query.listNames().isEmpty()) {
           int version = lists.versionIn(answer.epoch());
           findings.check(
               Promise.LIST_EPOCH,

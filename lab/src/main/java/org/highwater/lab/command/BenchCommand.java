@@ -87,6 +87,11 @@ final class BenchCommand implements Callable<Integer> {
   @Option(names = "--queries", paramLabel = "N", description = "Default: 500, or 2,000 on growth.")
   Integer queries;
 
+  // On, a run shows what sliding windows cost. It is off because the standard mix is fixed. Turn it
+  // on after a change to aggregation.window; see journal/sliding-windows.md.
+  @Option(names = "--windows", paramLabel = "N", description = "Add so many queries with windows.")
+  int windows;
+
   @Option(names = "--epochs", paramLabel = "N", description = "Default: the scenario's own.")
   Integer epochs;
 
@@ -285,6 +290,7 @@ final class BenchCommand implements Callable<Integer> {
     return new Bench.Settings(
         scenarioName,
         or(queries, usual),
+        windows,
         warmUpEpochs,
         or(epochs, scenario.defaults().epochs()),
         !noChurn,

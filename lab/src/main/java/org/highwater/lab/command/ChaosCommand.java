@@ -83,6 +83,15 @@ final class ChaosCommand implements Callable<Integer> {
               + " flows back.")
   boolean attack;
 
+  // On, WINDOWS is checked too, a gain that has no figure. It is off because the oracle then
+  // replays
+  // each epoch for every window that it is in. Turn it on after a change to merges, revisions or
+  // lists. See journal/thresholds-by-label.md.
+  @Option(
+      names = "--windows",
+      description = "Add queries with windows, limits and thresholds by label.")
+  boolean windows;
+
   @Option(names = "--workload", paramLabel = "SPEC", description = "Default: " + TRAFFIC + ".")
   String workload;
 
@@ -135,7 +144,8 @@ final class ChaosCommand implements Callable<Integer> {
             faults == null ? chosen.size() : faults,
             isolate,
             live,
-            attack);
+            attack,
+            windows);
     return CheckCommand.check(chaos.run(System.err::println), oracle);
   }
 

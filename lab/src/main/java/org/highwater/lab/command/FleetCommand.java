@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.FleetDirectory;
 import org.highwater.lab.launch.FleetMachine;
@@ -66,6 +67,12 @@ final class FleetCommand {
         description = "As --non-voters, but the voters then take no reports.")
     List<String> aggregators = new ArrayList<>();
 
+    @Option(
+        names = "--round-trip-ms",
+        paramLabel = "MS",
+        description = "The longest round trip between two machines. Default: ${DEFAULT-VALUE}.")
+    int roundTripMs = TimeBudget.DEFAULT.roundTripMs();
+
     @Mixin GeneratedTrafficOptions traffic;
     @Mixin CoordinatorOptions options;
 
@@ -78,7 +85,8 @@ final class FleetCommand {
           Roles.of(voters.size(), nonVoters.size(), aggregators.size()),
           workload,
           options.headroom,
-          options.retentionSeconds);
+          options.retentionSeconds,
+          roundTripMs);
       System.out.println("Prepared " + directory.path + " for " + workload + ".");
       return 0;
     }

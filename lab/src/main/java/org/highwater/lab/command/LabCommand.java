@@ -1,5 +1,6 @@
 package org.highwater.lab.command;
 
+import org.highwater.lab.flood.FloodCommand;
 import picocli.CommandLine.Command;
 
 /** The {@code lab} command. Start, break and measure test clusters. */
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
       GenerateCommand.class,
       SflowCommand.class,
       ChaosCommand.class,
+      FloodCommand.class,
       CheckCommand.class,
       SimCommand.class,
       StudyCommand.class,

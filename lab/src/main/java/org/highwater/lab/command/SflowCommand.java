@@ -3,6 +3,7 @@ package org.highwater.lab.command;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import org.highwater.lab.live.SflowFleet;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
@@ -27,7 +28,7 @@ final class SflowCommand implements Callable<Integer> {
   Path mix;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException, InterruptedException, ExecutionException {
     Workload workload = traffic.workload();
     GenerateCommand.writeMix(workload, 500, mix);
     SflowFleet.send(workload, port);

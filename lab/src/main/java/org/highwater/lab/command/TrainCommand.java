@@ -46,6 +46,7 @@ final class TrainCommand implements Callable<Integer> {
             "standard",
             QUERIES,
             0,
+            0,
             EPOCHS,
             true,
             DeviceSet.EMPTY,

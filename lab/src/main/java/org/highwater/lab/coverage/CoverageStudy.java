@@ -131,7 +131,7 @@ public final class CoverageStudy {
 
     TrafficStats run(Workload traffic, long epoch) {
       sample.open(records, traffic.switches());
-      flows.open(sample.capacity() / 2);
+      flows.open(traffic.switches());
       forecast.open(epoch, epoch > 0);
       records = packets = bytes = 0;
       told = null;

@@ -11,13 +11,18 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Body;
+import org.highwater.lab.oracle.CountedReports;
 
 /** One text of one revision, with when it was read. Its keys are parsed only when wanted. */
 public final class PublishedAnswer {
   public final AnswerName name;
   public final String cluster;
   public final long digest;
+  public final CountedReports reports;
+
+  /** Those that count in its own epoch, whatever the rest of its window has. */
   public final DeviceSet contributors;
+
   public final String status;
   public final String reason;
   public final long publishedAtMs;
@@ -37,7 +42,13 @@ public final class PublishedAnswer {
     name = AnswerName.of(json);
     cluster = json.path("cluster").asText().intern();
     digest = body.digest();
-    contributors = DeviceSet.parse(json.path("contributors").asText());
+    reports =
+        CountedReports.of(
+            json.path("window_start_epoch").asLong(name.epoch()),
+            name.epoch(),
+            DeviceSet.parse(json.path("contributors").asText()),
+            epoch -> DeviceSet.parse(json.path("gaps").path(Long.toString(epoch)).asText()));
+    contributors = reports.in(name.epoch());
     status = json.path("status").asText().intern();
     reason = json.path("reason").asText("");
     publishedAtMs = json.path("published_at_ms").asLong();

@@ -1,15 +1,14 @@
 package org.highwater.lab.history;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import org.highwater.core.json.Prefixes;
-import org.highwater.core.query.Prefix;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.oracle.ListHistory;
 
 /** The versions of a record's one prefix list, by what its client sent and was told. */
 public final class SavedLists {
@@ -34,18 +33,18 @@ public final class SavedLists {
     return saved == null ? 0 : saved.getValue().requiredReply().path("version").asInt();
   }
 
+  public ListHistory contents() {
+    return new ListHistory.OfBodies(this::body);
+  }
+
   /** Before the first version it gives that one, by which admission judged earlier traffic. */
-  public Map<Prefix, String> entries(String name, long epoch) {
+  private JsonNode body(String name, long epoch) {
     Map.Entry<Long, Call> saved =
         Objects.requireNonNullElse(byFirstEpoch.floorEntry(epoch), byFirstEpoch.firstEntry());
-    JsonNode body = Objects.requireNonNull(saved.getValue().request(), name);
-    Map<Prefix, String> entries = new HashMap<>();
-    body.path("entries")
-        .properties()
-        .forEach(
-            entry ->
-                entries.put(
-                    Prefixes.parse(entry.getKey()).orElseThrow(), entry.getValue().asText()));
-    return entries;
+    return Objects.requireNonNull(saved.getValue().request(), name);
+  }
+
+  public Set<Long> firstEpochs() {
+    return byFirstEpoch.keySet();
   }
 }

@@ -2,6 +2,7 @@ package org.highwater.lab.launch;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ import org.highwater.lab.traffic.Workload;
  * processes outlive this JVM unless it is closed. They are addressed by name, such as {@code
  * coordinator-0}; a switch process is named after its lowest id. Thread-safe.
  */
-public final class Cluster implements AutoCloseable {
+public final class Cluster implements Closeable {
   private final LabDirectory directory;
   private final ProcessTable table;
   private final Set<Integer> throttled = ConcurrentHashMap.newKeySet();

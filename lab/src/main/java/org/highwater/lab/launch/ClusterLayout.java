@@ -21,7 +21,12 @@ import org.yaml.snakeyaml.Yaml;
 /** What all of a cluster's processes must agree on, and the files that follow from it. */
 @JsonNaming(PropertyNamingStrategies.SnakeCaseStrategy.class)
 record ClusterLayout(
-    List<Member> members, String switches, String token, double headroom, int retentionSeconds) {
+    List<Member> members,
+    String switches,
+    String token,
+    double headroom,
+    int retentionSeconds,
+    int roundTripMs) {
   static final int PORTS_PER_COORDINATOR = 4;
 
   static String coordinatorName(int index) {
@@ -88,6 +93,7 @@ record ClusterLayout(
     root.put("api", ordered("listen", api, "allow_plain_http", true));
     root.put("retention_seconds", retentionSeconds);
     root.put("admission", ordered("headroom", headroom));
+    root.put("network", ordered("round_trip_ms", roundTripMs));
 
     DumperOptions style = new DumperOptions();
     style.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);

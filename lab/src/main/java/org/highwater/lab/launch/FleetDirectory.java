@@ -39,7 +39,8 @@ public final class FleetDirectory {
       Roles roles,
       Workload workload,
       double headroom,
-      int retentionSeconds)
+      int retentionSeconds,
+      int roundTripMs)
       throws IOException {
     List<Member> members = new ArrayList<>();
     addresses.forEach(address -> members.add(member(members.size(), address, roles)));
@@ -50,7 +51,8 @@ public final class FleetDirectory {
             JvmCommands.deviceSet(ids).toString(),
             AdminToken.generate(),
             headroom,
-            retentionSeconds);
+            retentionSeconds,
+            roundTripMs);
 
     LabDirectory directory = LabDirectory.create(path);
     directory.clear();

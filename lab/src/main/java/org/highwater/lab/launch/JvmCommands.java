@@ -59,6 +59,8 @@ final class JvmCommands {
       command.add("-XX:+AlwaysPreTouch");
       // So growing takes seconds. Let it grow for want of room, not because the cores are busy.
       command.add("-XX:GCTimeRatio=2");
+      // G1 cannot meet its goal for pauses here, and would collect in nearly every close to try.
+      command.addAll(List.of("-XX:+UnlockExperimentalVMOptions", "-XX:G1NewSizePercent=40"));
     }
     command.add("-Xmx" + mostMb + "m");
     command.addAll(AotCache.optionsBeside(extraOptions, lib));
@@ -87,6 +89,10 @@ final class JvmCommands {
     while (threads % 2 == 0 || threads % 5 == 0) {
       threads++;
     }
+    if (traffic instanceof SwitchTraffic.Recorded) {
+      // Three for each core of the players' quarter. With fewer, two that share a core seal last.
+      threads = Math.ceilDiv(3 * cores, 4 * neighbours);
+    }
     threads = Math.min(ids.size(), threads);
     List<String> command = java(name, ids.size() == 1 ? "switch" : "packed-switches");
     if (ids.size() > 1) {
@@ -94,6 +100,10 @@ final class JvmCommands {
       if (traffic instanceof SwitchTraffic.Recorded) {
         // Players hold only frames. Coordinators may take half of the memory, and these a quarter.
         heapMb = Math.min(heapMb, memoryMb() / 4 / neighbours);
+        // A pause would hold up thousands of seals at once, which no real fleet's can.
+        command.addAll(List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-XX:+AlwaysPreTouch"));
+        long usualMb = Math.min(heapMb, 128L + ids.size());
+        command.addAll(List.of("-Xms" + usualMb + "m", "-XX:SoftMaxHeapSize=" + usualMb + "m"));
       }
       command.add("-Xmx" + heapMb + "m");
       command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads / THREADS_PER_CORE + 2));

@@ -8,6 +8,7 @@ import org.highwater.agent.warmup.WarmUp;
 import org.highwater.aggregation.report.MergeWarmUp;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.identity.AdminToken;
 import org.highwater.lab.switches.TraceFiles;
 
@@ -82,7 +83,8 @@ final class Launch {
         JvmCommands.deviceSet(ids).toString(),
         AdminToken.generate(),
         spec.headroom,
-        spec.retentionSeconds);
+        spec.retentionSeconds,
+        TimeBudget.DEFAULT.roundTripMs());
   }
 
   private List<LabProcess> planCoordinators(ClusterLayout blueprint, int switches)

@@ -80,6 +80,24 @@ public sealed interface SwitchTraffic {
     }
   }
 
+  /**
+   * Whatever somebody sends to switches 0 to {@code switches - 1}.
+   *
+   * @param from the source, in which {@code %d} stands for a switch's id. On an sFlow port, switch
+   *     n takes the datagrams from 127.1.0.0 plus n
+   */
+  record Live(String from, int switches) implements SwitchTraffic {
+    @Override
+    public List<Integer> switchIds() {
+      return IntStream.range(0, switches).boxed().toList();
+    }
+
+    @Override
+    public List<String> arguments() {
+      return List.of("--from", from);
+    }
+  }
+
   /** Generated traffic whose workload is in a file, and can be changed while the lab runs. */
   record Scripted(Path script, int switches) implements SwitchTraffic {
     /** A switch peeks into the next epoch, so a change is only sure to reach the one after. */

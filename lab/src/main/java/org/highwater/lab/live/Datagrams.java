@@ -19,4 +19,11 @@ public interface Datagrams {
             new DatagramPacket(
                 message.array(), message.arrayOffset(), message.position(), loopback, port));
   }
+
+  /** On loopback. */
+  static int freePort() throws IOException {
+    try (DatagramSocket probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      return probe.getLocalPort();
+    }
+  }
 }

@@ -44,6 +44,21 @@ public final class SflowAgent {
     }
   }
 
+  /** Adds one of the row's packets as the headers of its frame, which is what most routers send. */
+  public void addHeader(RecordBatch batch, int row) throws IOException {
+    int headerBytes = PcapWriter.headerBytes(batch, row);
+    int padding = -headerBytes & 3;
+    int recordBytes = 16 + headerBytes + padding;
+    putInts(1, 40 + recordBytes, ++allSamples, 1, rate, 0, 0, 1, 2, 1);
+    // The frame's length includes its checksum, which was stripped.
+    putInts(1, recordBytes, 1, PcapWriter.frameBytes(batch, row) + 4, 4, headerBytes);
+    PcapWriter.putHeaders(batch, row, datagram);
+    datagram.put(new byte[padding]);
+    if (++samples == SAMPLES_A_DATAGRAM) {
+      flush();
+    }
+  }
+
   /** Sends a datagram, even with no samples, as an agent's counter polling would. */
   public void flush() throws IOException {
     int end = datagram.position();

@@ -6,6 +6,12 @@ import java.net.InetSocketAddress;
 import java.nio.channels.DatagramChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Gatherers;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.traffic.Workload;
@@ -19,6 +25,9 @@ public final class SflowFleet {
   private static final int LOOP_MS = 1_000;
   private static final int STEP_MS = 5;
 
+  /** So many take about a third of a core. */
+  private static final int ROUTERS_A_THREAD = 500;
+
   private static final class Router {
     private final SflowAgent agent;
     private final List<RecordBatch> samples = new ArrayList<>();
@@ -27,9 +36,7 @@ public final class SflowFleet {
     private long loopStartMs;
 
     Router(Workload workload, int id, int port) throws IOException {
-      byte[] address = {127, 1, (byte) (id >> 8), (byte) id};
-      DatagramChannel socket =
-          DatagramChannel.open().bind(new InetSocketAddress(InetAddress.getByAddress(address), 0));
+      DatagramChannel socket = DatagramChannel.open().bind(new InetSocketAddress(addressOf(id), 0));
       InetSocketAddress listener = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
       agent =
           new SflowAgent(
@@ -67,12 +74,31 @@ public final class SflowFleet {
 
   private SflowFleet() {}
 
-  /** Runs until it is interrupted. */
-  public static void send(Workload workload, int port) throws IOException, InterruptedException {
+  public static String addressOf(int router) {
+    return "127.1." + (router >> 8) + "." + (router & 0xff);
+  }
+
+  /** Runs until it is interrupted, or a router cannot send. */
+  public static void send(Workload workload, int port)
+      throws IOException, InterruptedException, ExecutionException {
     List<Router> routers = new ArrayList<>();
     for (int id = 0; id < workload.switches(); id++) {
       routers.add(new Router(workload, id, port));
     }
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      CompletionService<Void> ended = new ExecutorCompletionService<>(threads);
+      for (List<Router> group :
+          routers.stream().gather(Gatherers.windowFixed(ROUTERS_A_THREAD)).toList()) {
+        var unused = ended.submit(() -> send(group));
+      }
+      ended.take().get();
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private static Void send(List<Router> routers) throws IOException, InterruptedException {
     long startMs = System.currentTimeMillis();
     while (true) {
       for (Router router : routers) {

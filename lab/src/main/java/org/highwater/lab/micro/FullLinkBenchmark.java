@@ -25,6 +25,9 @@ import picocli.CommandLine.Option;
 public final class FullLinkBenchmark implements Callable<Integer> {
   private static final long FIRST_EPOCH = 1;
 
+  /** Sampling thresholds are at their lowest for about so long. */
+  private static final int START_MS = 400;
+
   @Mixin LinkOptions options = new LinkOptions();
 
   @Option(names = "--threads", description = "The switch's own, and its helpers.")
@@ -48,6 +51,7 @@ public final class FullLinkBenchmark implements Callable<Integer> {
   private void run(StoredEpoch link, StandInCoordinator coordinator, int epochs) {
     long[] nowMs = {Epochs.startMs(FIRST_EPOCH) - 1_000};
     double[] busyMs = new double[epochs + 3];
+    double[] startBusyMs = new double[epochs + 3];
     double[] backlogMs = new double[epochs + 3];
     try (Switch node = coordinator.switchOn(link, Clock.of(() -> nowMs[0]))) {
       node.allowHelpers(threads - 1);
@@ -63,23 +67,36 @@ public final class FullLinkBenchmark implements Callable<Integer> {
         backlogMs[epoch] = Math.max(backlogMs[epoch], freeMs - lastPollMs);
         freeMs += tookMs;
         busyMs[(int) Epochs.at(nowMs[0] - 1)] += tookMs;
+        startBusyMs[epoch] += nowMs[0] % Epochs.LENGTH_MS < START_MS ? tookMs : 0;
         lastPollMs = pauseMs > 0 ? nowMs[0] : lastPollMs;
         nowMs[0] += pauseMs;
         if (coordinator.stats().getEpoch() > shown || Epochs.at(nowMs[0]) > shown + 2) {
           shown++;
-          print(shown, link.packets(), busyMs[shown], backlogMs[shown], coordinator.stats());
+          print(
+              shown,
+              link.packets(),
+              busyMs[shown],
+              startBusyMs[shown],
+              backlogMs[shown],
+              coordinator.stats());
         }
       }
     }
   }
 
   private static void print(
-      int epoch, long packets, double busyMs, double backlogMs, StatsMessage stats) {
+      int epoch,
+      long packets,
+      double busyMs,
+      double startBusyMs,
+      double backlogMs,
+      StatsMessage stats) {
     System.out.printf(
-        "epoch %d: %.1f million packets a second (%.1f ns); longest backlog %.0f ms (%.2f million); %s%n",
+        "epoch %d: %.1f million packets a second (%.0f ns, %.0f at the start); longest backlog %.0f ms (%.2f million); %s%n",
         epoch,
         packets / busyMs / 1e3,
         1e6 * busyMs / packets,
+        1e6 * startBusyMs * Epochs.LENGTH_MS / START_MS / packets,
         backlogMs,
         backlogMs * packets / Epochs.LENGTH_MS / 1e6,
         stats.getEpoch() != epoch

@@ -7,22 +7,27 @@ import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
 import org.highwater.agent.Switch;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.live.Datagrams;
 import org.highwater.lab.live.IpfixExporter;
 import org.highwater.lab.live.LiveFeed;
+import org.highwater.lab.live.PcapWriter;
 import org.highwater.lab.live.SflowAgent;
 import org.highwater.traffic.RecordSource;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.Sources;
 import org.highwater.traffic.Traces;
 import org.highwater.traffic.ipfix.IpfixWriter;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,7 +47,10 @@ public final class InputBenchmark implements Callable<Integer> {
     PCAP_FILE,
     IPFIX,
     SFLOW,
-    /** Needs root and tcpreplay, and an otherwise idle veth pair named "far" and "near". */
+    /**
+     * Needs root and tcpreplay, and an otherwise idle veth pair named "far" and "near". The packets
+     * are sent over and over, as fast as one core can.
+     */
     CAPTURE
   }
 
@@ -54,12 +62,21 @@ public final class InputBenchmark implements Callable<Integer> {
   @Option(names = "--load", description = "The part of a full link's packets.")
   double load = 0.05;
 
+  @Option(
+      names = "--rival",
+      description = "Time ${COMPLETION-CANDIDATES} on the live input instead.")
+  Rival.@Nullable Program rival;
+
   public static void main(String[] arguments) {
     System.exit(new CommandLine(new InputBenchmark()).execute(arguments));
   }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (rival != null) {
+      timeRival(rival);
+      return 0;
+    }
     StandInCoordinator coordinator = link.coordinator();
     Path file = Files.createTempFile("highwater-", ".trace");
     try (Switch node = coordinator.switchOn(open(file), Clock.SYSTEM)) {
@@ -87,6 +104,65 @@ public final class InputBenchmark implements Callable<Integer> {
     return 0;
   }
 
+  /** It is taken to have counted all that was sent. */
+  private void timeRival(Rival.Program program) throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("highwater-");
+    int port = Datagrams.freePort();
+    String where = input == Input.CAPTURE ? "near" : Integer.toString(port);
+    try (Rival other =
+        new Rival(program, input.name().toLowerCase(Locale.ROOT), where, directory)) {
+      Thread.sleep(Epochs.LENGTH_MS);
+      switch (input) {
+        case CAPTURE -> sendFrames(directory.resolve("frames.pcap"));
+        case IPFIX, SFLOW -> startExport(port);
+        default -> throw new IllegalArgumentException("--rival needs live input");
+      }
+      for (int epoch = 1; epoch <= link.epochs; epoch++) {
+        long beforeNs = other.processorNs();
+        long before = framesSoFar();
+        Thread.sleep(Epochs.LENGTH_MS);
+        long records =
+            input == Input.CAPTURE
+                ? framesSoFar() - before
+                : link.workload().withLoad(load).records(link.id(), 0);
+        System.out.printf(
+            "epoch %d: %d records, %d ns each%n",
+            epoch, records, (other.processorNs() - beforeNs) / records);
+      }
+    } finally {
+      ProcessHandle.current().children().forEach(ProcessHandle::destroy);
+      Cluster.erase(directory);
+    }
+  }
+
+  private static long framesSoFar() throws IOException {
+    return Files.readAllLines(Path.of("/proc/net/dev")).stream()
+        .map(line -> line.strip().split("[: ]+", -1))
+        .filter(fields -> fields[0].equals("near"))
+        .mapToLong(fields -> Long.parseLong(fields[2]))
+        .sum();
+  }
+
+  private void sendFrames(Path file) throws IOException {
+    PcapWriter.writeFile(packetsFrom(0), file);
+    new ProcessBuilder(
+            "tcpreplay",
+            "-q",
+            "--no-flow-stats",
+            "--preload-pcap",
+            "--topspeed",
+            "--loop=0",
+            "-i",
+            "far",
+            file.toString())
+        .inheritIO()
+        .start();
+  }
+
+  private void startExport(int port) {
+    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> export(port)));
+  }
+
   private static long processorNs() {
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     return threads.getCurrentThreadCpuTime()
@@ -103,17 +179,12 @@ public final class InputBenchmark implements Callable<Integer> {
         yield replay(file);
       }
       case PCAP_FILE -> {
-        PcapFile.write(packetsFrom(0), file);
+        PcapWriter.writeFile(packetsFrom(0), file);
         yield replay(file);
       }
       case CAPTURE -> {
-        PcapFile.write(packetsFrom(0), file);
-        RecordSource source =
-            new Sources(Clock.SYSTEM).open("capture://near", SourceOptions.DEFAULTS);
-        new ProcessBuilder(List.of("tcpreplay", "-q", "-i", "far", file.toString()))
-            .inheritIO()
-            .start();
-        yield source;
+        sendFrames(file);
+        yield new Sources(Clock.SYSTEM).open("capture://near", SourceOptions.DEFAULTS);
       }
       case IPFIX -> listen("ipfix", LiveFeed.unsampled(500));
       case SFLOW -> listen("sflow", SourceOptions.DEFAULTS);
@@ -121,7 +192,38 @@ public final class InputBenchmark implements Callable<Integer> {
   }
 
   private RecordSource packetsFrom(long epoch) {
-    return link.workload().withLoad(load).source(link.id(), epoch, epoch + link.epochs + 2);
+    return folded(link.workload().withLoad(load).source(link.id(), epoch, epoch + link.epochs + 2));
+  }
+
+  /**
+   * Unless the mix is run, IPv4 destinations are hashed into 198.18.0.0/15, the network whose hosts
+   * FastNetMon counts.
+   */
+  private RecordSource folded(RecordSource packets) {
+    if (rival == null && link.only.isEmpty()) {
+      return packets;
+    }
+    return new RecordSource() {
+      @Override
+      public void read(RecordBatch batch) {
+        packets.read(batch);
+        for (int row = 0; row < batch.size; row++) {
+          if (!Header.isV6(batch.header[row])) {
+            batch.dstLow[row] = 0xc612_0000L | Hashing.scramble(batch.dstLow[row]) >>> 47;
+          }
+        }
+      }
+
+      @Override
+      public void skipTo(long unixMs) {
+        packets.skipTo(unixMs);
+      }
+
+      @Override
+      public void close() {
+        packets.close();
+      }
+    };
   }
 
   private static RecordSource replay(Path file) throws IOException {
@@ -138,12 +240,9 @@ public final class InputBenchmark implements Callable<Integer> {
   }
 
   private RecordSource listen(String scheme, SourceOptions options) throws IOException {
-    int port;
-    try (DatagramSocket probe = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      port = probe.getLocalPort();
-    }
+    int port = Datagrams.freePort();
     RecordSource source = new Sources(Clock.SYSTEM).open(scheme + "://127.0.0.1:" + port, options);
-    Thread.ofPlatform().daemon().start(new FutureTask<>(() -> export(port)));
+    startExport(port);
     return source;
   }
 
@@ -151,7 +250,7 @@ public final class InputBenchmark implements Callable<Integer> {
   private long export(int port) throws IOException, InterruptedException {
     long sent = 0;
     try (DatagramSocket socket = new DatagramSocket(0, InetAddress.getLoopbackAddress());
-        RecordSource packets = link.workload().withLoad(load).source(link.id())) {
+        RecordSource packets = folded(link.workload().withLoad(load).source(link.id()))) {
       IpfixExporter flows = new IpfixExporter(Datagrams.over(socket, port));
       SflowAgent samples = new SflowAgent(Datagrams.over(socket, port), SFLOW_RATE);
       if (input == Input.IPFIX) {
@@ -165,7 +264,7 @@ public final class InputBenchmark implements Callable<Integer> {
           if (input == Input.IPFIX) {
             flows.add(batch, row, batch.timeMs[row]);
           } else {
-            samples.add(batch, row, (int) batch.bytes[row]);
+            samples.addHeader(batch, row);
           }
         }
       }

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.highwater.core.plan.Plan;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.language.QueryText;
 import picocli.CommandLine.Option;
 
 /** Which full link a benchmark measures, and with which queries. */
@@ -16,6 +17,9 @@ final class LinkOptions {
       names = "--force-all-but",
       description = "Run the mix less so many distinct counts, in place of what admission takes.")
   int leftOut = -1;
+
+  @Option(names = "--only", paramLabel = "QUERY", description = "Run this in place of the mix.")
+  String only = "";
 
   @Option(names = "--epochs", description = "The first ones include compiling the code.")
   int epochs = 5;
@@ -35,7 +39,10 @@ final class LinkOptions {
   StandInCoordinator coordinator() throws IOException {
     Workload workload = workload();
     LinkPlans plans = new LinkPlans(workload, cache);
-    Plan plan = leftOut < 0 ? plans.admitted() : plans.forced(leftOut);
+    Plan plan =
+        !only.isEmpty()
+            ? plans.only(QueryText.parse(only))
+            : leftOut < 0 ? plans.admitted() : plans.forced(leftOut);
     System.out.printf("%s: %d queries%n", workload, plan.queries().size());
     double fleetPackets =
         IntStream.range(0, workload.switches())

@@ -88,18 +88,21 @@ final class LinkPlans {
     return all.toByteArray();
   }
 
+  /** The second epoch's, since a switch samples few records until it knows that it is busy. */
   private StatsMessage measure(int id) {
     Plan empty = catalog(List.of()).plan();
     Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(id), false);
-    meter.open(0, empty, new PlanCompiler().compile(empty, 0));
     RecordBatch batch = new RecordBatch();
-    try (RecordSource source = workload.source(id, 0, 0)) {
-      for (source.read(batch); batch.size > 0; source.read(batch)) {
-        meter.measure(batch, 0, batch.size);
+    for (long epoch = 0; epoch < 2; epoch++) {
+      meter.open(epoch, empty, new PlanCompiler().compile(empty, epoch));
+      try (RecordSource source = workload.source(id, epoch, epoch)) {
+        for (source.read(batch); batch.size > 0; source.read(batch)) {
+          meter.measure(batch, 0, batch.size);
+        }
       }
+      meter.observe(Epochs.LENGTH_MS, 0);
+      meter.seal(InputQuality.EXACT);
     }
-    meter.observe(Epochs.LENGTH_MS, 0);
-    meter.seal(InputQuality.EXACT);
     return meter.stats().setSamplingRate(1).setHelpers(SwitchHost.MAX_HELPERS).build();
   }
 
@@ -128,6 +131,12 @@ final class LinkPlans {
         .forEach(alone::remove);
     List<PlannedQuery> planned = new ArrayList<>();
     alone.forEach((query, verdict) -> install(query, verdict, planned));
+    return catalog(planned).plan();
+  }
+
+  Plan only(Query query) {
+    List<PlannedQuery> planned = new ArrayList<>();
+    install(query, admission.assess(query, catalog(planned)), planned);
     return catalog(planned).plan();
   }
 

@@ -21,7 +21,8 @@ public record Attack(Query query, List<Object> culprit, List<List<Object>> decoy
           of(
               prefixes(form, new Threshold(Threshold.Basis.TOTAL, 0.00025), 0.25),
               i -> next(EventRecords.PROPORTIONAL_VICTIM, 2, i));
-      case SPREAD_SCAN -> of(Examples.SUPERSPREADERS, i -> next(EventRecords.SCANNER, 3, i));
+      case SPREAD_SCAN ->
+          of(Examples.superspreadersFor(workload), i -> next(EventRecords.SCANNER, 3, i));
       default -> throw new IllegalArgumentException(form + " is no spread attack");
     };
   }

@@ -130,10 +130,7 @@ final class Catalogue {
 
   Query distinct(long n) {
     if (n == 0) {
-      // At its usual epsilon this query does not fit a fleet with full links even alone.
-      return expected.workload().profile().hasFullLinks()
-          ? Examples.SUPERSPREADERS.withEpsilon(0.5)
-          : Examples.SUPERSPREADERS;
+      return Examples.superspreadersFor(expected.workload());
     }
     Shape shape = pick(SHAPES, n);
     Filter filter;

@@ -7,6 +7,7 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.highwater.lab.traffic.Workload;
 
 /** The two queries that every mix has. */
 public final class Examples {
@@ -33,4 +34,9 @@ public final class Examples {
           Query.DEFAULT_DELTA);
 
   private Examples() {}
+
+  /** At its usual epsilon it does not fit a large fleet with full links, even alone. */
+  public static Query superspreadersFor(Workload workload) {
+    return workload.profile().hasFullLinks() ? SUPERSPREADERS.withEpsilon(0.5) : SUPERSPREADERS;
+  }
 }

@@ -3,6 +3,7 @@ package org.highwater.lab.oracle;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
@@ -25,6 +26,8 @@ public final class AnswerForm {
     form.checkDevices(answer, enrolled);
     form.checkThreshold(query, answer);
     form.checkKeys(query, answer);
+    form.checkWindow(query, answer);
+    form.checkLimit(query, answer);
     form.checkTime(answer);
     return form.faults;
   }
@@ -53,7 +56,8 @@ public final class AnswerForm {
   private void checkThreshold(Query query, Answer answer) {
     boolean share = query.threshold().isShare();
     require(share == (answer.total() != null), "total is for shares, and only for them");
-    double due = query.threshold().value() * (share && answer.total() != null ? answer.total() : 1);
+    double due =
+        query.threshold().stated() * (share && answer.total() != null ? answer.total() : 1);
     require(Math.abs(answer.threshold() - due) <= due * ROUNDING, "the threshold is not as asked");
   }
 
@@ -66,11 +70,56 @@ public final class AnswerForm {
       require(
           key.lower() <= key.estimate() && key.estimate() <= key.upper(),
           "an estimate is outside its interval");
-      double widest = 3 * query.epsilon() * Math.max(answer.threshold(), key.estimate());
+      require(
+          (key.threshold() == null) == (query.threshold().byLabel() == null),
+          "a key's own threshold is for by_label, and only for that");
+      double threshold = Objects.requireNonNullElse(key.threshold(), answer.threshold());
+      double widest = 3 * query.epsilon() * Math.max(threshold, key.estimate());
       require(
           answer.status() != Status.OK || key.upper() - key.lower() <= widest * (1 + ROUNDING),
           "an interval is too wide for an ok answer");
       previous = key.estimate();
+    }
+  }
+
+  private void checkWindow(Query query, Answer answer) {
+    long start = answer.windowStartEpoch();
+    require(
+        start <= answer.epoch() && start > answer.epoch() - query.windowEpochs(),
+        "the window is empty, or longer than was asked");
+    answer
+        .gaps()
+        .forEach(
+            (epoch, lacking) ->
+                require(
+                    epoch >= start
+                        && epoch <= answer.epoch()
+                        && !lacking.isEmpty()
+                        && answer.contributors().containsAll(lacking),
+                    "a gap is empty, outside the window, or of no contributor"));
+    require(
+        CountedReports.of(answer).byEpoch().values().stream()
+            .reduce(DeviceSet.EMPTY, DeviceSet::plus)
+            .equals(answer.contributors()),
+        "a contributor counts in no epoch");
+  }
+
+  private void checkLimit(Query query, Answer answer) {
+    Double upper = answer.unlistedUpper();
+    require(query.hasLimit() == (upper != null), "unlisted_upper is for limits, and only for them");
+    if (upper == null || !query.hasLimit()) {
+      return;
+    }
+    require(answer.keys().size() <= query.limit(), "more keys are listed than the limit");
+    if (answer.keys().size() < query.limit()) {
+      require(
+          upper <= (1 + answer.epsilon()) * answer.threshold(),
+          "unlisted_upper is too high for a list with room");
+    } else if (answer.status() == Status.OK) {
+      double leastLower = answer.keys().stream().mapToDouble(ListedKey::lower).min().orElseThrow();
+      require(
+          upper <= (1 + 3 * query.epsilon()) * Math.max(answer.threshold(), leastLower),
+          "unlisted_upper is too high for an ok answer");
     }
   }
 

@@ -1,7 +1,5 @@
 package org.highwater.lab.oracle;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -30,11 +28,12 @@ public final class Clauses {
   /** For a truth that is known only for some keys. */
   static List<String> faultsAmong(Answer answer, Truth truth, Predicate<List<Object>> known) {
     List<String> faults = new ArrayList<>();
-    double threshold = truth.threshold();
+
     Set<List<Object>> listed = new HashSet<>();
     for (ListedKey entry : answer.keys()) {
       listed.add(entry.key());
       Long value = truth.values().get(entry.key());
+      double threshold = truth.thresholdOf(entry.key());
       if (!known.test(entry.key())) {
         continue;
       }
@@ -42,20 +41,33 @@ public final class Clauses {
         faults.add(entry.key() + " is not a key of this query as the contract writes it");
       } else if (value < (1 - answer.epsilon()) * threshold) {
         faults.add(entry.key() + " is listed at " + relative(value, answer, threshold));
+      } else if (entry.threshold() != null && Math.abs(entry.threshold() / threshold - 1) > 1e-9) {
+        faults.add(
+            "%s states the threshold %s, and has %s"
+                .formatted(entry.key(), entry.threshold(), threshold));
       } else if (value < entry.lower() || value > entry.upper()) {
         faults.add(
             "%s is %d, outside [%s, %s]"
                 .formatted(entry.key(), value, entry.lower(), entry.upper()));
       }
     }
-    for (List<Object> key : truth.keysAbove(1 + answer.epsilon())) {
-      if (known.test(key) && !listed.contains(key)) {
-        faults.add(
-            key
-                + " is left out at "
-                + relative(requireNonNull(truth.values().get(key)), answer, threshold));
-      }
-    }
+    Double unlistedUpper = answer.unlistedUpper();
+    truth
+        .values()
+        .forEach(
+            (key, value) -> {
+              double threshold = truth.thresholdOf(key);
+              double most =
+                  unlistedUpper == null ? (1 + answer.epsilon()) * threshold : unlistedUpper;
+              if (value > most && known.test(key) && !listed.contains(key)) {
+                faults.add(
+                    key
+                        + " is left out at "
+                        + (unlistedUpper == null
+                            ? relative(value, answer, threshold)
+                            : value + ", above an unlisted_upper of " + most));
+              }
+            });
     return faults;
   }
 

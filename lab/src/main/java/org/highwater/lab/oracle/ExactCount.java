@@ -27,9 +27,7 @@ final class ExactCount {
 
   private final Question question;
   private final Query query;
-  private final Matcher matcher;
-  private final Projection key;
-  private final @Nullable Projection item;
+  private final @Nullable OwnThresholds own;
   private final boolean inBytes;
   private final int bucketMask;
   private final long[][] sums;
@@ -38,13 +36,25 @@ final class ExactCount {
   /** A distinct count is at most its number of records. Shared, as it is large and saturates. */
   private final @Nullable AtomicIntegerArray recordsSeen;
 
+  // By the prefix lists of the epoch that is being played.
+  private Matcher matcher;
+  private Projection key;
+  private @Nullable Projection item;
+
   private boolean @Nullable [] wanted;
   private @Nullable Long total;
   private double threshold;
 
+  /** Keys from this value up are counted exactly. */
+  private double floor;
+
   private static final class Count {
     @SuppressWarnings("NullAway.Init")
     Flow example;
+
+    /** That of the example's epoch. */
+    @SuppressWarnings("NullAway.Init")
+    Projection key;
 
     long sum;
     @Nullable LongOpenHashSet items;
@@ -53,25 +63,41 @@ final class ExactCount {
   private static final class Counts extends Long2ObjectOpenHashMap<Count> {}
 
   ExactCount(
-      Question question, Function<String, Labels> lists, int threads, double expectedRecords) {
+      Question question,
+      Function<String, Labels> lists,
+      @Nullable OwnThresholds own,
+      int threads,
+      double expectedRecords) {
     this.question = question;
     query = question.query();
-    matcher = new Matcher(query, lists);
-    key = new Projection(query.key(), lists);
+    this.own = own;
+    use(lists);
     inBytes = query.measure().kind() == Measure.Kind.BYTES;
-    threshold = query.threshold().value();
+    threshold = query.threshold().stated();
+    floor = floor();
     sums = new long[threads][];
     counts = new Counts[threads];
     if (query.measure().isDistinct()) {
-      item = new Projection(query.measure().items(), lists);
-      double buckets = Math.min(MAX_DISTINCT_BUCKETS, 8 * expectedRecords / threshold);
+
+      double buckets = Math.min(MAX_DISTINCT_BUCKETS, 8 * expectedRecords / floor);
       bucketMask = Integer.highestOneBit(Math.max(SUM_BUCKETS, (int) buckets)) - 1;
       recordsSeen = new AtomicIntegerArray(bucketMask + 1);
     } else {
-      item = null;
+
       bucketMask = SUM_BUCKETS - 1;
       recordsSeen = null;
     }
+  }
+
+  /** For the records that follow. */
+  void use(Function<String, Labels> lists) {
+    matcher = new Matcher(query, lists);
+    key = new Projection(query.key(), lists);
+    item = query.measure().isDistinct() ? new Projection(query.measure().items(), lists) : null;
+  }
+
+  private double floor() {
+    return Math.min(question.floor(), own == null ? threshold : own.least());
   }
 
   void take(int thread, Flow flow) {
@@ -91,7 +117,7 @@ final class ExactCount {
         sums[thread] = new long[SUM_BUCKETS];
       }
       sums[thread][bucket] += inBytes ? flow.bytes : flow.packets;
-    } else if (requireNonNull(recordsSeen).get(bucket) < threshold) {
+    } else if (requireNonNull(recordsSeen).get(bucket) < floor) {
       recordsSeen.incrementAndGet(bucket);
     }
   }
@@ -100,21 +126,22 @@ final class ExactCount {
   void chooseBuckets(long allBytes, long allPackets) {
     long[] bounds = new long[bucketMask + 1];
     long matched = 0;
-    for (long[] own : sums) {
-      for (int bucket = 0; own != null && bucket < own.length; bucket++) {
-        bounds[bucket] += own[bucket];
-        matched += own[bucket];
+    for (long[] part : sums) {
+      for (int bucket = 0; part != null && bucket < part.length; bucket++) {
+        bounds[bucket] += part[bucket];
+        matched += part[bucket];
       }
     }
     if (query.threshold().isShare()) {
       boolean ofMatched = query.threshold().basis() == Threshold.Basis.MATCHED;
       total = ofMatched ? matched : inBytes ? allBytes : allPackets;
       threshold *= total;
+      floor = floor();
     }
     wanted = new boolean[bounds.length];
     for (int bucket = 0; bucket < bounds.length; bucket++) {
       wanted[bucket] =
-          (item == null ? bounds[bucket] : requireNonNull(recordsSeen).get(bucket)) >= threshold;
+          (item == null ? bounds[bucket] : requireNonNull(recordsSeen).get(bucket)) >= floor;
     }
     for (List<Object> asked : question.keys()) {
       key.fingerprint(asked)
@@ -130,6 +157,7 @@ final class ExactCount {
     if (count == null) {
       count = new Count();
       count.example = flow.keyFields();
+      count.key = key;
       count.items = item == null ? null : new LongOpenHashSet(2);
       counts[thread].put(print, count);
     }
@@ -151,15 +179,27 @@ final class ExactCount {
       }
     }
     Map<List<Object>, Long> values = new HashMap<>();
+    Map<List<Object>, Double> thresholds = new HashMap<>();
     for (Count count : all.values()) {
-      if (valueOf(count) >= threshold) {
-        values.put(key.key(count.example), valueOf(count));
+      if (valueOf(count) >= floor) {
+        note(count.key.key(count.example), count, values, thresholds);
       }
     }
     for (List<Object> asked : question.keys()) {
-      key.fingerprint(asked).ifPresent(print -> values.put(asked, valueOf(all.get(print))));
+      key.fingerprint(asked).ifPresent(print -> note(asked, all.get(print), values, thresholds));
     }
-    return new Truth(total, threshold, values);
+    return new Truth(total, threshold, values, thresholds);
+  }
+
+  private void note(
+      List<Object> shown,
+      @Nullable Count count,
+      Map<List<Object>, Long> values,
+      Map<List<Object>, Double> thresholds) {
+    values.put(shown, valueOf(count));
+    if (own != null && count != null) {
+      thresholds.put(shown, own.of(count.example));
+    }
   }
 
   private static Count merged(Count into, Count other) {
@@ -170,7 +210,7 @@ final class ExactCount {
     return into;
   }
 
-  private static long valueOf(Count count) {
+  private static long valueOf(@Nullable Count count) {
     return count == null ? 0 : count.items == null ? count.sum : count.items.size();
   }
 }

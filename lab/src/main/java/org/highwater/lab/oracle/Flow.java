@@ -2,6 +2,7 @@ package org.highwater.lab.oracle;
 
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
 
 /**
  * The record that the oracle is looking at. Unlike in the product, an IPv4 address is held in the
@@ -10,6 +11,12 @@ import org.highwater.core.flow.RecordBatch;
 final class Flow {
   int device;
   long inIf;
+
+  // Negative if the record lacks it.
+  long srcAs;
+  long dstAs;
+  long outIf;
+
   boolean v6;
   long srcHigh;
   long srcLow;
@@ -25,6 +32,9 @@ final class Flow {
   void load(int atDevice, RecordBatch batch, int row) {
     device = atDevice;
     inIf = Integer.toUnsignedLong(batch.inIf[row]);
+    srcAs = batch.shows(Field.SRC_AS, row) ? Integer.toUnsignedLong(batch.srcAs[row]) : -1;
+    dstAs = batch.shows(Field.DST_AS, row) ? Integer.toUnsignedLong(batch.dstAs[row]) : -1;
+    outIf = batch.shows(Field.OUT_IF, row) ? Integer.toUnsignedLong(batch.outIf[row]) : -1;
     long header = batch.header[row];
     v6 = Header.isV6(header);
     srcHigh = v6 ? batch.srcHigh[row] : batch.srcLow[row] << 32;
@@ -39,11 +49,28 @@ final class Flow {
     bytes = batch.bytes[row];
   }
 
+  long number(Field field) {
+    return switch (field) {
+      case SRC_PORT -> srcPort;
+      case DST_PORT -> dstPort;
+      case PROTO -> proto;
+      case DEVICE -> device;
+      case IN_IF -> inIf;
+      case SRC_AS -> srcAs;
+      case DST_AS -> dstAs;
+      case OUT_IF -> outIf;
+      case SRC_IP, DST_IP -> throw new IllegalArgumentException(field + " is not a number");
+    };
+  }
+
   /** A copy of the fields that a key can have. */
   Flow keyFields() {
     Flow copy = new Flow();
     copy.device = device;
     copy.inIf = inIf;
+    copy.srcAs = srcAs;
+    copy.dstAs = dstAs;
+    copy.outIf = outIf;
     copy.v6 = v6;
     copy.srcHigh = srcHigh;
     copy.srcLow = srcLow;

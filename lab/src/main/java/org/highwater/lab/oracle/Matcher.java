@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
@@ -27,19 +28,30 @@ final class Matcher {
 
   Matcher(Query query, Function<String, Labels> lists) {
     Filter filter = query.filter();
-    if (!filter.inIf().isEmpty()) {
+    filter
+        .columns()
+        .forEach(
+            (field, ranges) ->
+                others.add(
+                    flow ->
+                        ranges.stream()
+                            .anyMatch(
+                                r ->
+                                    r.low() <= flow.number(field)
+                                        && flow.number(field) <= r.high())));
+    filter.lists().forEach(condition -> others.add(holds(condition, lists)));
+    Negations not = filter.not();
+    not.lists().forEach(condition -> others.add(holds(condition, lists).negate()));
+    if (!not.equals(Negations.NONE)) {
+      Prefix[] sources = not.srcIp().toArray(Prefix[]::new);
+      Prefix[] destinations = not.dstIp().toArray(Prefix[]::new);
+      others.add(
+          flow -> sources.length == 0 || !within(sources, flow.v6, flow.srcHigh, flow.srcLow));
       others.add(
           flow ->
-              filter.inIf().stream().anyMatch(r -> r.low() <= flow.inIf && flow.inIf <= r.high()));
-    }
-    for (ListCondition condition : filter.lists()) {
-      Labels list = lists.apply(condition.list());
-      others.add(
-          flow -> {
-            String label = list.of(condition.field(), flow);
-            return label != null
-                && (condition.labels().isEmpty() || condition.labels().contains(label));
-          });
+              destinations.length == 0
+                  || !within(destinations, flow.v6, flow.dstHigh, flow.dstLow));
+      others.add(flow -> not.flagMask() == 0 || (flow.flags & not.flagMask()) != not.flagValue());
     }
     for (KeyPart part :
         Stream.concat(query.key().stream(), query.measure().items().stream()).toList()) {
@@ -56,6 +68,14 @@ final class Matcher {
     device = ends(filter.device());
     flagMask = filter.flagMask();
     flagValue = filter.flagValue();
+  }
+
+  private static Predicate<Flow> holds(ListCondition condition, Function<String, Labels> lists) {
+    Labels list = lists.apply(condition.list());
+    return flow -> {
+      String label = list.of(condition.field(), flow);
+      return label != null && (condition.labels().isEmpty() || condition.labels().contains(label));
+    };
   }
 
   boolean matches(Flow flow) {

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
 import org.highwater.lab.traffic.Workload;
 
@@ -45,9 +46,6 @@ public final class Oracle {
     }
   }
 
-  /** Answers that one replay can serve. */
-  public record Scope(long epoch, DeviceSet contributors) {}
-
   /**
    * @param expectedRecords roughly how many an epoch has; sizes tables, and never changes a result
    */
@@ -74,7 +72,7 @@ public final class Oracle {
             (scope, group) -> {
               List<Question> questions =
                   group.stream().map(c -> Question.about(c.query(), c.answer())).toList();
-              List<Truth> truths = truths(scope.epoch(), scope.contributors(), questions);
+              List<Truth> truths = truths(scope, questions);
               for (int i = 0; i < group.size(); i++) {
                 List<String> faults = Clauses.faults(group.get(i).answer(), truths.get(i));
                 if (!faults.isEmpty()) {
@@ -87,23 +85,35 @@ public final class Oracle {
 
   /** One truth for each question, from two passes over the contributors' records. */
   public List<Truth> truths(long epoch, DeviceSet contributors, List<Question> questions) {
-    Function<String, Labels> lists = Labels.inEpoch(history, epoch);
-    List<ExactCount> exactCounts =
-        questions.stream()
-            .map(question -> new ExactCount(question, lists, THREADS, expectedRecords))
-            .toList();
+    return truths(CountedReports.of(epoch, contributors), questions);
+  }
+
+  /**
+   * The same over a window. Records have their own epoch's labels, and keys the last one's limits.
+   */
+  public List<Truth> truths(CountedReports reports, List<Question> questions) {
+    long last = reports.lastEpoch();
+    Function<String, Labels> lists = Labels.inEpoch(history, last);
+    List<ExactCount> exactCounts = new ArrayList<>();
+    for (Question question : questions) {
+      ListColumn column = question.query().threshold().byLabel();
+      OwnThresholds own =
+          column == null ? null : new OwnThresholds(question.query(), column, history, last);
+      exactCounts.add(
+          new ExactCount(
+              question, lists, own, THREADS, expectedRecords * reports.byEpoch().size()));
+    }
     Pass pass = new Pass(exactCounts, questions);
-    pass.run(epoch, contributors, true);
+    reports.byEpoch().forEach((epoch, counted) -> pass.run(epoch, counted, true));
     exactCounts.parallelStream()
         .forEach(t -> t.chooseBuckets(pass.bytes.sum(), pass.packets.sum()));
-    pass.run(epoch, contributors, false);
+    reports.byEpoch().forEach((epoch, counted) -> pass.run(epoch, counted, false));
     return exactCounts.parallelStream().map(ExactCount::truth).toList();
   }
 
-  public static Map<Scope, List<Claim>> byScope(List<Claim> claims) {
-    return claims.stream()
-        .collect(
-            Collectors.groupingBy(c -> new Scope(c.answer().epoch(), c.answer().contributors())));
+  /** The groups of claims that one replay can serve. */
+  public static Map<CountedReports, List<Claim>> byScope(List<Claim> claims) {
+    return claims.stream().collect(Collectors.groupingBy(c -> CountedReports.of(c.answer())));
   }
 
   private record Job(int device, Replay.Piece piece) {}
@@ -120,6 +130,8 @@ public final class Oracle {
     }
 
     void run(long epoch, DeviceSet contributors, boolean first) {
+      Function<String, Labels> lists = Labels.inEpoch(history, epoch);
+      Arrays.stream(exactCounts).forEach(count -> count.use(lists));
       Queue<Job> jobs = new ConcurrentLinkedQueue<>();
       contributors.stream()
           .forEach(

@@ -24,7 +24,7 @@ public final class PlantedCheck {
         .forEach(
             (scope, group) -> {
               List<Question> questions = group.stream().map(PlantedCheck::question).toList();
-              List<Truth> truths = oracle.truths(scope.epoch(), scope.contributors(), questions);
+              List<Truth> truths = oracle.truths(scope, questions);
               for (int i = 0; i < group.size(); i++) {
                 Claim claim = group.get(i);
                 List<String> faults =
@@ -39,21 +39,14 @@ public final class PlantedCheck {
   }
 
   private static boolean applies(Claim claim) {
-    return claim.query().key().stream().anyMatch(PlantedCheck::keepsFirstOctet);
+    return claim.query().listNames().isEmpty()
+        && claim.query().key().stream().anyMatch(PlantedCheck::keepsFirstOctet);
   }
 
   /** The answer's own threshold is taken on trust, as the total is not known here. */
   private static Question question(Claim claim) {
     Query query = claim.query();
-    Query absolute =
-        new Query(
-            query.name(),
-            query.key(),
-            query.measure(),
-            query.filter(),
-            Threshold.absolute(claim.answer().threshold()),
-            query.epsilon(),
-            query.delta());
+    Query absolute = query.withThreshold(Threshold.absolute(claim.answer().threshold()));
     List<List<Object>> keys = Question.about(query, claim.answer()).keys();
     return new Question(absolute, keys.stream().filter(key -> isPlanted(query, key)).toList());
   }

@@ -45,7 +45,7 @@ final class Projection {
       } else if (field == Field.DST_IP) {
         print = withAddress(print, part, flow.v6, flow.dstHigh, flow.dstLow);
       } else {
-        print = with(print, number(field, flow));
+        print = with(print, flow.number(field));
       }
     }
     return print;
@@ -90,21 +90,10 @@ final class Projection {
               : switch (part.field()) {
                 case SRC_IP -> text(part, flow.v6, flow.srcHigh, flow.srcLow);
                 case DST_IP -> text(part, flow.v6, flow.dstHigh, flow.dstLow);
-                default -> boxed(number(part.field(), flow));
+                default -> boxed(flow.number(part.field()));
               });
     }
     return key;
-  }
-
-  private static long number(Field field, Flow flow) {
-    return switch (field) {
-      case SRC_PORT -> flow.srcPort;
-      case DST_PORT -> flow.dstPort;
-      case DEVICE -> flow.device;
-      case IN_IF -> flow.inIf;
-      case PROTO -> flow.proto;
-      case SRC_IP, DST_IP -> throw new IllegalArgumentException(field + " is not a number");
-    };
   }
 
   private static Object boxed(long number) {

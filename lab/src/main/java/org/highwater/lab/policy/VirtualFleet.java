@@ -43,7 +43,16 @@ public final class VirtualFleet {
 
   /** Measures and seals one epoch at every switch. */
   public void run(Workload traffic, long epoch, Plan plan, CompiledPlan program) {
-    atEverySwitch(each -> each.open(traffic, epoch, plan, program));
+    runUntil(Epochs.LENGTH_MS, traffic, epoch, plan, program);
+  }
+
+  /** The same, but the traffic stops so far into the epoch. */
+  public void runUntil(int stopMs, Workload traffic, long epoch, Plan plan, CompiledPlan program) {
+    atEverySwitch(
+        each -> {
+          each.trafficStopsMs = stopMs;
+          each.open(traffic, epoch, plan, program);
+        });
     tuner.setPlan(plan);
     Tuning heard = null;
     Tuning sent = tuner.tuning(Epochs.startMs(epoch));

@@ -57,6 +57,11 @@ public final class VirtualSwitch {
   /** Of the last sealed epoch. */
   public @Nullable TrafficStats stats;
 
+  public StatsMessage statsMessage = StatsMessage.getDefaultInstance();
+
+  /** It sees no traffic from so far into an epoch on. */
+  int trafficStopsMs = Epochs.LENGTH_MS;
+
   /** Bytes that have yet to leave. */
   long backlog;
 
@@ -77,6 +82,7 @@ public final class VirtualSwitch {
 
   private int row;
   private int nowMs;
+  private boolean helped;
 
   VirtualSwitch(int id, Policy policy, SplittableRandom random, boolean sampledInput) {
     this.id = id;
@@ -141,11 +147,12 @@ public final class VirtualSwitch {
     for (int ms = startMs; ms < elapsedMs; ms += OBSERVE_MS) {
       nowMs = ms;
       observe(ms);
-      measureUntil(Epochs.startMs(epoch) + ms + OBSERVE_MS);
+      measureUntil(Epochs.startMs(epoch) + Math.min(ms + OBSERVE_MS, trafficStopsMs));
       int drained = DRAIN_BYTES_PER_MS * OBSERVE_MS;
       lateBytes = Math.max(0, lateBytes - Math.max(0, drained - backlog));
       backlog = Math.max(0, backlog - drained);
     }
+    schedule.notePace(records, elapsedMs);
     boolean due = schedule.isProgressDue(isBusy(), elapsedMs) || counting.hasUrgentProgress();
     progress = due ? counting.progress(elapsedMs) : null;
     if (progress != null) {
@@ -158,19 +165,29 @@ public final class VirtualSwitch {
       nowMs = elapsedMs;
       observe(elapsedMs);
       InputQuality quality = source.quality(epoch);
-      StatsMessage sealed =
+      statsMessage =
           TrafficStatsCodec.put(quality.sampling(), counting.seal(quality))
               .setDevice(id)
               .setHelpers(SwitchHost.MAX_HELPERS)
               .build();
-      stats = TrafficStatsCodec.decode(sealed);
-      tell(elapsedMs + STATS_DELAY_MS, Upstream.newBuilder().setStats(sealed));
+      stats = TrafficStatsCodec.decode(statsMessage);
+      tell(elapsedMs + STATS_DELAY_MS, Upstream.newBuilder().setStats(statsMessage));
     }
   }
 
   private void observe(int elapsedMs) {
     counting.observe(
         elapsedMs, pressure.bytes(backlog, lateBytes, backlog, trafficBytes, elapsedMs));
+  }
+
+  /** It has no helper threads, but must do without the counters that a real switch gives them. */
+  private void makeRoomForHelpersIfFast() {
+    if (!helped
+        && records > TrafficStats.HELPED_RECORDS
+        && counting instanceof HighwaterCounting ours) {
+      helped = true;
+      ours.meter().makeRoomForHelpers();
+    }
   }
 
   private boolean isBusy() {
@@ -192,6 +209,7 @@ public final class VirtualSwitch {
       }
       counting.measure(batch, from, row);
       records += row - from;
+      makeRoomForHelpersIfFast();
       trafficBytes += Arrays.stream(batch.bytes, from, row).sum();
     }
   }

@@ -19,12 +19,14 @@ import org.highwater.wire.message.PlanUpdate;
  */
 public final class FleetRecording {
   /** Two calm epochs are played in turn, so that an answer for the wrong epoch shows. */
+  public static final int CALM_EPOCHS = 2;
+
   public static final long FIRST_CALM_EPOCH = 3;
 
   /**
    * The first epoch of a storm or an attack, if there is one, which takes the fleet by surprise.
    */
-  public static final long EVENT_EPOCH = FIRST_CALM_EPOCH + 2;
+  public static final long EVENT_EPOCH = FIRST_CALM_EPOCH + CALM_EPOCHS;
 
   /** The next, which stands for all that follow. */
   public static final long LAST_EPOCH = EVENT_EPOCH + 1;

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Player {
   private static final Logger LOG = LoggerFactory.getLogger(Player.class);
+  private static final int POLL_MS = 3;
   private static final int PLAYLIST_POLL_MS = 100;
 
   /** Thousands of handshakes at once would only make each other time out. */
@@ -39,6 +40,8 @@ public final class Player {
     this.recording = new FleetRecording(recording);
     this.coordinators = coordinators;
     threads = new MultiThreadIoEventLoopGroup(threadCount, KernelSockets.handlers());
+    // Thousands of switches share a thread, which each of their timers and messages would wake.
+    KernelSockets.pollEvery(POLL_MS, threads);
   }
 
   /** Connects one more switch. */

@@ -12,29 +12,32 @@ import org.highwater.wire.disk.DurableFiles;
 /**
  * Which recorded epoch is played in each real one.
  *
+ * @param calmEpochs how many were recorded
  * @param eventEpoch the real epoch in which the recording's event begins; {@link #NEVER} for none
  * @param eventEpochs how long it lasts
  */
-public record Playlist(long firstEpoch, long eventEpoch, long eventEpochs) {
+public record Playlist(long firstEpoch, long calmEpochs, long eventEpoch, long eventEpochs) {
   /** An epoch that never comes, and whose start is still a {@code long}. */
   public static final long NEVER = Long.MAX_VALUE / (2 * Epochs.LENGTH_MS);
 
-  static final Playlist SILENCE = new Playlist(NEVER, NEVER, 0);
+  static final Playlist SILENCE = new Playlist(NEVER, 1, NEVER, 0);
 
   public long recordedEpoch(long epoch) {
     long sinceEvent = epoch - eventEpoch;
     return sinceEvent < 0 || sinceEvent >= eventEpochs
-        ? FleetRecording.FIRST_CALM_EPOCH + (epoch - firstEpoch) % 2
+        ? FleetRecording.FIRST_CALM_EPOCH + (epoch - firstEpoch) % calmEpochs
         : Math.min(FleetRecording.LAST_EPOCH, FleetRecording.EVENT_EPOCH + sinceEvent);
   }
 
   public void write(Path file) throws IOException {
-    DurableFiles.write(file, (firstEpoch + " " + eventEpoch + " " + eventEpochs).getBytes(UTF_8));
+    DurableFiles.write(
+        file,
+        (firstEpoch + " " + calmEpochs + " " + eventEpoch + " " + eventEpochs).getBytes(UTF_8));
   }
 
   static Playlist read(Path file) throws IOException {
     long[] numbers =
         Stream.of(Files.readString(file).split(" ")).mapToLong(Long::parseLong).toArray();
-    return new Playlist(numbers[0], numbers[1], numbers[2]);
+    return new Playlist(numbers[0], numbers[1], numbers[2], numbers[3]);
   }
 }

@@ -61,7 +61,7 @@ public final class Simulation {
     List<String> violations = new ArrayList<>();
     try {
       timeline.runUntil(faults.endMs() + CALM_MS);
-      check(new Evidence(cluster, faults), checks, violations);
+      check(scenario, new Evidence(cluster, faults), checks, violations);
     } catch (RuntimeException e) {
       violations.add(
           "Threw: at "
@@ -76,8 +76,9 @@ public final class Simulation {
         seed, scenario, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
   }
 
-  private static void check(Evidence evidence, Map<String, Long> checks, List<String> violations) {
-    for (Invariant invariant : Invariant.all()) {
+  private static void check(
+      Scenario scenario, Evidence evidence, Map<String, Long> checks, List<String> violations) {
+    for (Invariant invariant : Invariant.of(scenario)) {
       String name = invariant.getClass().getSimpleName();
       Findings findings = new Findings();
       invariant.check(evidence, findings);

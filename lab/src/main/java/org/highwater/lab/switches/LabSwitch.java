@@ -11,10 +11,15 @@ import java.util.Map;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.process.SwitchProcess;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.InputSampling;
+import org.highwater.core.time.Clock;
 import org.highwater.lab.live.LiveFeed;
+import org.highwater.lab.live.SflowFleet;
 import org.highwater.lab.recording.Player;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
+import org.highwater.traffic.SourceOptions;
+import org.highwater.traffic.Sources;
 import org.highwater.traffic.Traces;
 import org.highwater.wire.tls.Credentials;
 
@@ -90,6 +95,13 @@ public final class LabSwitch {
                   input != Input.LIVE,
                   input == Input.FLAWED_LIVE_WITH_HELD_FLOWS);
     }
+    if (options.containsKey("--from")) {
+      Sources sources = new Sources(Clock.SYSTEM);
+      String from = options.get("--from");
+      return id ->
+          sources.open(
+              from.formatted(id), from.startsWith("sflow") ? ofRouter(id) : SourceOptions.DEFAULTS);
+    }
     if (options.containsKey("--script")) {
       return id -> new ScriptedSource(Path.of(options.get("--script")), id);
     }
@@ -102,5 +114,21 @@ public final class LabSwitch {
       }
       return Traces.open(traces.get(id), shiftMs);
     };
+  }
+
+  private static SourceOptions ofRouter(int id) {
+    SourceOptions.Exports exports =
+        new SourceOptions.Exports(
+            List.of(SflowFleet.addressOf(id)),
+            false,
+            false,
+            0,
+            0,
+            false,
+            InputSampling.STANDARD_PACKET_BYTES,
+            SourceOptions.Exports.DEFAULTS.bufferMegabytes(),
+            1,
+            false);
+    return new SourceOptions(0, List.of(), null, SourceOptions.DEFAULT_QUEUE_RECORDS, exports);
   }
 }

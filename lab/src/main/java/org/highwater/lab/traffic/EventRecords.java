@@ -74,8 +74,10 @@ public final class EventRecords {
       }
       case SPREAD_PROPORTIONAL -> proportional();
       case SPREAD_SCAN -> {
+        // Just below the band of "over 2,000 destinations", which is wider on full links.
+        int ofDecoy = workload.profile().hasFullLinks() ? 980 : 1_470;
         for (int i = 0; i <= DECOYS; i++) {
-          scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : 1_470);
+          scan(address(SCANNER) + i, i == 0 ? ATTACK_ENTRY_POINTS : ofDecoy);
         }
       }
       case BOTNET -> hasBotnet = true;
@@ -109,10 +111,11 @@ public final class EventRecords {
   }
 
   private void proportional() {
-    if (!TrafficPhase.at(workload, epoch).carriesAttack(id)) {
+    TrafficPhase phase = TrafficPhase.at(workload, epoch);
+    if (!phase.carriesAttack(id)) {
       return;
     }
-    double own = workload.records(id, epoch) * Services.bytesPerRecord(workload.profile());
+    double own = workload.records(id, epoch) * Services.bytesPerRecord(phase.profileAt(id));
     for (int i = 0; i <= DECOYS; i++) {
       for (int part = 0; part < 4; part++) {
         int bot = id * 4 + part & 0x3fff;

@@ -63,9 +63,9 @@ class CrowdedSwitchTest {
             .toList();
     Query inside = query("src_ip", "'packets'", 100);
     Query beyond = query("dst_ip", "'packets'");
-    Envelope overrun = new Envelope(records, records).withReservation(100, 100_000, false);
+    Envelope overrun = new Envelope(records, records).withReservation(100, 100_000, 0);
     Envelope tooSmall =
-        new Envelope(0.8 * records, 0.8 * records).withReservation(64_000, 1_000_000, false);
+        new Envelope(0.8 * records, 0.8 * records).withReservation(64_000, 1_000_000, 0);
 
     List<Answer> answers =
         Pipeline.run(

@@ -20,6 +20,7 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.lab.accuracy.Pipeline.Row;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -43,6 +44,7 @@ class DifferentialTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
+  @Tag("slow")
   void switchesThatRunOutOfCountersAndUplink(long seed) throws UnknownHostException {
     Pipeline.Result result = run(new RandomCase(2 * seed + 1, 2, 30_000), 90, seed);
 

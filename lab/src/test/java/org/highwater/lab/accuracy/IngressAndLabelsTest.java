@@ -8,19 +8,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.Header;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.lab.oracle.AnswerForm;
+import org.highwater.lab.oracle.ListHistory;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Replay;
 import org.highwater.language.QueryText;
@@ -130,6 +137,128 @@ class IngressAndLabelsTest {
     requireRight(scene, Map.of("customers", entries), queries, answers);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {8, 9})
+  void routingFieldsAreKeysItemsAndFilters(long seed) {
+    List<Answer> answers =
+        check(
+            routed(new RandomCase(seed, 4, 9_000)),
+            "SELECT src_as HAVING bytes > 1% WITHIN 5%",
+            "SELECT dst_as HAVING packets > 1% WITHIN 5%",
+            "SELECT out_if, in_if HAVING bytes > 1% WITHIN 5%",
+            "SELECT src_ip HAVING bytes > 1% WITHIN 10%",
+            "SELECT out_if, dst_as, src_as, src_ip, src_ip@customers, dst_ip, dst_ip@peers, src_port, dst_port, proto, device, in_if HAVING bytes > 0.2% OF matched WITHIN 10%",
+            "SELECT out_if, dst_as, src_as, src_ip, src_ip@customers, dst_ip, dst_ip@peers, src_port, dst_port, proto, device, in_if HAVING COUNT(DISTINCT proto) > 0.5 WITHIN 90%",
+            "SELECT proto WHERE src_as IN (0, 4294967295) AND dst_as != 64500 AND out_if > 0 HAVING bytes > 1% OF matched WITHIN 5%",
+            "SELECT src_as, out_if HAVING COUNT(DISTINCT dst_ip) > 20 WITHIN 10%",
+            "SELECT dst_as HAVING COUNT(DISTINCT src_ip, dst_ip) > 500 WITHIN 30%",
+            "SELECT proto HAVING COUNT(DISTINCT src_as, dst_as, out_if) > 20 WITHIN 5%");
+
+    assertThat(answers).allSatisfy(answer -> assertThat(answer.contributors()).hasToString("0-3"));
+  }
+
+  @Test
+  void oneRecordWithoutARoutingFieldLeavesItsSwitchOutOfTheQueriesThatNameIt() {
+    RandomCase scene = routed(new RandomCase(10, 3, 4_000));
+    scene.switches.get(1).add(300, Pipeline.Row.v4(1, 2, 40).routedBy(Map.of(Field.DST_AS, 1L)));
+
+    assertThat(
+            check(
+                scene,
+                "SELECT src_as HAVING bytes > 1% WITHIN 5%",
+                "SELECT proto WHERE out_if >= 0 AND proto = tcp HAVING bytes > 1% WITHIN 5%",
+                "SELECT proto HAVING COUNT(DISTINCT src_as) > 2 WITHIN 20%",
+                "SELECT src_as WHERE device != 1 HAVING bytes > 1% WITHIN 5%",
+                "SELECT dst_as HAVING bytes > 1% WITHIN 5%",
+                "SELECT proto HAVING bytes > 1% WITHIN 5%"))
+        .extracting(answer -> answer.missing().toString())
+        .containsExactly("1", "1", "1", "", "", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {11, 12, 13})
+  void negationsLeaveTrafficOut(long seed) {
+    check(
+        new RandomCase(seed, 3, 6_000),
+        Stream.of(
+                "src_ip NOT IN @peers",
+                "src_ip IN @peers",
+                "src_ip NOT IN (@peers, @customers, 255.0.0.0/8)",
+                "dst_ip IN @customers AND dst_ip@customers NOT IN ('Zoë 1', 'Zoë 2', 'gone')",
+                "dst_ip@peers != 'gone'",
+                "src_ip NOT IN (0.0.0.0/0)",
+                "dst_ip NOT IN (::/0)",
+                "src_ip IN (0.0.0.0/1, ::/1) AND src_ip NOT IN (0.0.0.0/30, ::/126) AND dst_ip != 0.0.0.1",
+                "tcp_flags NOT HAS (syn, NOT ack)",
+                "tcp_flags HAS syn AND tcp_flags NOT HAS ack",
+                "proto = tcp AND tcp_flags & 258 != 2",
+                "tcp_flags & 65535 != 0")
+            .map(where -> "SELECT proto WHERE " + where + " HAVING bytes > 1% OF matched WITHIN 5%")
+            .toArray(String[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {14, 15, 16})
+  void aLimitKeepsTheLargestKeysAndBoundsTheOthers(long seed) {
+    List<Answer> answers =
+        check(
+            new RandomCase(seed, 6, 20_000),
+            "SELECT src_ip HAVING bytes > 0.1% WITHIN 20% LIMIT 1",
+            "SELECT src_ip HAVING bytes > 0.1% WITHIN 20% LIMIT 20",
+            "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 30 WITHIN 20% LIMIT 5",
+            "SELECT proto HAVING packets > 1% WITHIN 20% LIMIT 1000");
+
+    assertThat(answers).extracting(answer -> answer.keys().size()).containsExactly(1, 20, 5, 4);
+    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {17, 18, 19})
+  void eachKeyIsJudgedByItsOwnThreshold(long seed) {
+    List<Answer> answers =
+        check(
+            new RandomCase(seed, 4, 9_000),
+            "SELECT dst_ip@customers HAVING packets > dst_ip@customers.limit ELSE 300 WITHIN 20%",
+            "SELECT proto, dst_ip HAVING packets > dst_ip@customers.limit ELSE 300 WITHIN 20%",
+            "SELECT src_ip/32/128, dst_ip@customers HAVING bytes > src_ip@peers.limit ELSE 1M WITHIN 20%",
+            "SELECT dst_ip@customers HAVING COUNT(DISTINCT src_ip) > dst_ip@customers.limit ELSE 40 WITHIN 25%",
+            "SELECT dst_ip HAVING COUNT(DISTINCT src_ip) > dst_ip@customers.limit ELSE 40 WITHIN 25%");
+
+    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK);
+    // Few single addresses have many sources, so the last query may list no key with a value.
+    assertThat(answers.subList(0, 4))
+        .allSatisfy(
+            answer ->
+                assertThat(answer.keys().stream().map(Answer.ListedKey::threshold).distinct())
+                    .hasSizeGreaterThan(1));
+  }
+
+  private static RandomCase routed(RandomCase scene) {
+    Random random = new Random(2);
+    long[] values = {0, 1, 64_500, 1L << 31, 0xffff_ffffL};
+    scene.switches.forEach(
+        rows ->
+            rows.replaceAll(
+                row ->
+                    row.routedBy(
+                        Field.ROUTING.stream()
+                            .collect(
+                                Collectors.toMap(
+                                    field -> field,
+                                    field -> values[random.nextInt(values.length)])))));
+    return scene;
+  }
+
+  /** From 20 to some 20,000. Every fourth label has none. */
+  private static <T> Map<String, T> limits(LongFunction<T> form) {
+    return IntStream.range(0, 40)
+        .filter(rank -> rank % 4 != 3)
+        .boxed()
+        .collect(
+            Collectors.toMap(
+                rank -> "Zoë " + rank, rank -> form.apply(Math.round(20 * Math.pow(1.2, rank)))));
+  }
+
   private static List<Answer> check(RandomCase scene, String... texts) {
     Random random = new Random(1);
     int[] interfaces = {0, 1, 1, 2, 700, Integer.MAX_VALUE, Integer.MIN_VALUE, -1};
@@ -166,9 +295,23 @@ class IngressAndLabelsTest {
             .toList();
     Replay replay =
         (device, epoch, consumer) -> Pipeline.inBatches(scene.switches.get(device), consumer);
-    assertThat(
-            new Oracle(replay, (name, epoch) -> lists.get(name), scene.rows.size()).check(claims))
+    ListHistory history =
+        new ListHistory() {
+          @Override
+          public Map<Prefix, String> entries(String name, long epoch) {
+            return lists.get(name);
+          }
+
+          @Override
+          public Map<String, String> column(String name, String column, long epoch) {
+            return limits(Long::toString);
+          }
+        };
+    DeviceSet all = DeviceSet.parse("0-" + (scene.switches.size() - 1));
+    assertThat(claims)
+        .flatMap(claim -> AnswerForm.faults(claim.query(), claim.answer(), all))
         .isEmpty();
+    assertThat(new Oracle(replay, history, scene.rows.size()).check(claims)).isEmpty();
     assertThat(answers).noneMatch(answer -> answer.keys().isEmpty());
   }
 
@@ -192,13 +335,33 @@ class IngressAndLabelsTest {
   }
 
   private static ListVersion version(int id, String name, Map<Prefix, String> entries) {
-    return new ListVersion(id, name, id, 0, PlannedQuery.STANDING, 0, PrefixList.of(entries));
+    return new ListVersion(
+        id,
+        name,
+        id,
+        0,
+        PlannedQuery.STANDING,
+        0,
+        PrefixList.of(
+            entries,
+            Map.of(
+                "limit",
+                limits(limit -> new ColumnValue((double) limit, ColumnValue.Unit.AMOUNT)))));
   }
 
   /** Its queries have been through the wire's encoding. */
   private static Plan plan(List<Query> queries, int switches, ListVersion... lists) {
     List<PlannedQuery> planned =
-        Pipeline.planOf(queries, query -> new Envelope(1, 1), switches, 1).queries().stream()
+        Pipeline.planOf(
+                queries,
+                query ->
+                    query.threshold().byLabel() == null
+                        ? new Envelope(1, 1)
+                        : new Envelope(1e10, 1e10),
+                switches,
+                1)
+            .queries()
+            .stream()
             .map(each -> PlanCodec.decode(PlanCodec.encode(each)))
             .toList();
     return new Plan(9, 1, 0, HashSecrets.of(1), switches, planned, List.of(lists));

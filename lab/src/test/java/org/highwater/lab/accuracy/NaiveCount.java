@@ -77,7 +77,7 @@ final class NaiveCount {
             case SRC_PORT -> Header.srcPort(row.header());
             case DST_PORT -> Header.dstPort(row.header());
             case PROTO -> Header.proto(row.header());
-            case DEVICE, IN_IF -> throw new IllegalArgumentException("the oracle checks " + part);
+            default -> throw new IllegalArgumentException("the oracle checks " + part);
           });
     }
     return key;

@@ -1,7 +1,10 @@
 package org.highwater.lab.accuracy;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -9,10 +12,9 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.sample.BatchSampler;
-import org.highwater.agent.sample.SampledBatch;
-import org.highwater.agent.sample.SamplingRules;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.Answer;
@@ -25,6 +27,7 @@ import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.InputQuality;
@@ -36,6 +39,7 @@ final class Pipeline {
   static final long EPOCH = 360_000_000;
 
   private static final int STEPS = 5;
+  private static final int BATCHES_AHEAD = 3;
   private static final int COORDINATORS = 2;
 
   /** This one gives up counters to its helpers, in its second step. */
@@ -59,7 +63,8 @@ final class Pipeline {
       long header,
       long packets,
       long bytes,
-      int inIf) {
+      int inIf,
+      Map<Field, Long> routing) {
     Row(
         long srcHigh,
         long srcLow,
@@ -68,11 +73,15 @@ final class Pipeline {
         long header,
         long packets,
         long bytes) {
-      this(srcHigh, srcLow, dstHigh, dstLow, header, packets, bytes, 0);
+      this(srcHigh, srcLow, dstHigh, dstLow, header, packets, bytes, 0, Map.of());
     }
 
     Row enteringBy(int index) {
-      return new Row(srcHigh, srcLow, dstHigh, dstLow, header, packets, bytes, index);
+      return new Row(srcHigh, srcLow, dstHigh, dstLow, header, packets, bytes, index, routing);
+    }
+
+    Row routedBy(Map<Field, Long> fields) {
+      return new Row(srcHigh, srcLow, dstHigh, dstLow, header, packets, bytes, inIf, fields);
     }
 
     static Row v4(long src, long dst, long bytes) {
@@ -182,18 +191,26 @@ final class Pipeline {
     return new Plan(1, 1, 0, secret, switches, planned);
   }
 
-  /** Every other switch selects ahead as its helpers would, by criteria that are a step old. */
+  /** Every other switch has a few batches prepared ahead, as its helpers would. */
   static void measure(Meter meter, List<Row> rows, BatchSampler helper) {
-    SamplingRules old = meter.rules();
-    SampledBatch ahead = new SampledBatch();
+    if (helper == null) {
+      inBatches(rows, batch -> meter.measure(batch, 0, batch.size));
+      return;
+    }
+    Deque<Runnable> waiting = new ArrayDeque<>();
     inBatches(
         rows,
         batch -> {
-          if (helper != null) {
-            helper.select(batch, 0, batch.size, old, ahead);
+          RecordBatch kept = new RecordBatch();
+          kept.copyFrom(batch);
+          PreparedBatch ahead = new PreparedBatch();
+          meter.prepare(kept, helper, ahead);
+          waiting.add(() -> meter.measure(kept, 0, kept.size, ahead));
+          if (waiting.size() > BATCHES_AHEAD) {
+            waiting.remove().run();
           }
-          meter.measure(batch, 0, batch.size, ahead);
         });
+    waiting.forEach(Runnable::run);
   }
 
   static void inBatches(List<Row> rows, Consumer<RecordBatch> consumer) {
@@ -211,6 +228,7 @@ final class Pipeline {
             row.packets(),
             row.bytes());
         batch.setLastInIf(row.inIf());
+        row.routing().forEach(batch::setLast);
       }
       consumer.accept(batch);
     }

@@ -35,7 +35,8 @@ class CounterAuditTest {
   /** Tables with keys, which count by their entries. */
   private static final Pattern KEYED =
       Pattern.compile(
-          "SumTable\\.(entries|index)|PairPacker\\.(starts|slotOf|order|run)|RadixSort\\..*");
+          "SumTable\\.values|KeyIndex\\.(keys|marks|cells)|AddressPairSample\\.headers|"
+              + "PairPacker\\.(starts|slotOf|order|run)|RadixSort\\..*");
 
   /** Samples, whose rows have keys too: the bytes of a row, over the counters that it takes. */
   private static final Map<String, Integer> BYTES_PER_COUNTER =
@@ -50,8 +51,7 @@ class CounterAuditTest {
               "(ByteSink|BlockBuilder)\\..*",
               "(RecordBatch|SampledBatch|SamplingRules|SamplingThresholds)\\..*",
               "(ThresholdSampler|PairHashSampler|FlowCache)\\..*",
-              "SumTable\\.(staged|found|hashes)|SumCounter\\.v6Items|Evictor\\.listed",
-              "SumTables\\.v6Updates"));
+              "SumTable\\.keyInHand|Lookups\\..*|Evictor\\.listed"));
 
   private static final long MAX_BYTES_THAT_ARE_NOT_COUNTERS = 600_000;
 

@@ -34,6 +34,13 @@ class SimulationTest {
         .allSatisfy((name, checks) -> assertThat(checks).as(name).isGreaterThan(seeds));
   }
 
+  @Test
+  @Tag("slow")
+  void windowsKeepEveryPromiseThroughSeededFaults() {
+    assertThat(Sweep.run(1, 30, Scenario.WINDOWS, KINDS, THREADS, failure -> {}).failures())
+        .isEmpty();
+  }
+
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
   @Test
   @Tag("slow")

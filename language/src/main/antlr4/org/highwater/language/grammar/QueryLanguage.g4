@@ -12,11 +12,15 @@ query
     : SELECT key=words
       (FROM source=WORD)?
       (WHERE condition (AND condition)*)?
-      HAVING measure ('>' | '>=') threshold=amount (OF basis=WORD)?
-      WITHIN epsilon=amount
-      (DELTA delta=amount)?
-      (NAMED name=STRING)?
-    ;
+      HAVING measure ('>' | '>=') threshold=amount (ELSE otherwise=amount)? (OF basis=WORD)?
+    (OVER duration)?
+    WITHIN epsilon=amount
+    option*
+  ;
+
+duration : WORD WORD? ;
+
+option : DELTA amount | LIMIT amount | EARLY | NAMED STRING ;
 
 words : WORD (',' WORD)* ;
 
@@ -26,8 +30,8 @@ test
     : (op=('=' | '!=' | '<>') | NOT? IN) values                  # oneOf
     | op=('<' | '<=' | '>' | '>=') WORD                          # comparison
     | BETWEEN low=WORD AND high=WORD                             # between
-    | HAS (flag | '(' flag (',' flag)* ')')                      # namedFlags
-    | '&' mask=WORD '=' bits=WORD                                # maskedFlags
+    | NOT? HAS (flag | '(' flag (',' flag)* ')')                 # namedFlags
+    | '&' mask=WORD op=('=' | '!=' | '<>') bits=WORD             # maskedFlags
     ;
 
 values : value | '(' value (',' value)* ')' ;
@@ -60,6 +64,10 @@ OF : 'of' ;
 WITHIN : 'within' ;
 DELTA : 'delta' ;
 NAMED : 'named' ;
+ELSE : 'else' ;
+OVER : 'over' ;
+LIMIT : 'limit' ;
+EARLY : 'early' ;
 
 RATE_UNIT : [kmgt]? ('bps' | 'bit/s' | 'pps' | 'pkt/s') ;
 WORD : [a-z0-9_.:/]+ | [a-z0-9_.:/]* '@' [a-z0-9_.-]* | [0-9.]+ 'e' [+-] [0-9]+ ;

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Filter;
@@ -21,6 +22,7 @@ import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
+import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedAlerts;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.message.Token;
@@ -39,6 +41,7 @@ public final class AlertState {
   private final Map<Long, AlertRule> rules = new ConcurrentSkipListMap<>();
   private final Map<Long, AlertProgress> progress = new ConcurrentSkipListMap<>();
   private final Map<Long, List<SentAlert>> sent = new ConcurrentSkipListMap<>();
+  private final Map<Long, List<RouteDecision>> decisions = new ConcurrentSkipListMap<>();
   private long lastNumber;
 
   AlertState(SavedAlerts saved) {
@@ -47,6 +50,8 @@ public final class AlertState {
     saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
     saved.getProgressList().forEach(one -> progress.put(one.getRule(), one));
     noteSent(saved.getSentList());
+    decisions.putAll(
+        saved.getDecisionsList().stream().collect(Collectors.groupingBy(RouteDecision::getRule)));
   }
 
   public static String idOf(long ruleNumber) {
@@ -87,6 +92,14 @@ public final class AlertState {
     return List.copyOf(rules.values());
   }
 
+  /** The numbers of the queries that have a rule which fires in a key's first epoch. */
+  public Set<Long> queriesAlertingAtOnce() {
+    return rules().stream()
+        .filter(rule -> isStanding(rule) && rule.getOnKeys() && rule.getForEpochs() <= 1)
+        .map(AlertRule::getQuery)
+        .collect(Collectors.toSet());
+  }
+
   /** The number, owner and destination of each rule on this query that has not been removed. */
   List<AlertRule> standingOn(long query) {
     return rules.values().stream()
@@ -122,6 +135,49 @@ public final class AlertState {
   /** The rule's alerts that may have been sent as firing since its saved progress, oldest first. */
   public List<SentAlert> sentOf(AlertRule rule) {
     return sent.getOrDefault(rule.getNumber(), List.of());
+  }
+
+  /** What operators have decided about the routes of the rule's firing alerts. */
+  public List<RouteDecision> decisionsOf(AlertRule rule) {
+    return decisions.getOrDefault(rule.getNumber(), List.of());
+  }
+
+  public Optional<RouteDecision> decisionOn(AlertRule rule, AlertTrack track) {
+    return decisionsOf(rule).stream().filter(decision -> isAbout(decision, track)).findAny();
+  }
+
+  private static boolean isAbout(RouteDecision decision, AlertTrack track) {
+    return decision.getKey().equals(track.getKey())
+        && decision.getSinceEpoch() == track.getSinceEpoch();
+  }
+
+  private boolean isFiring(AlertRule rule, RouteDecision decision) {
+    AlertProgress saved = progressOf(rule);
+    return Stream.concat(
+            saved.getTracksList().stream(), saved.getPresent().getTracksList().stream())
+        .anyMatch(track -> isAbout(decision, track));
+  }
+
+  void decide(RouteDecision decision, Token token) {
+    AlertRule rule = rules.get(decision.getRule());
+    if (rule == null || !isFiring(rule, decision)) {
+      throw new CommandRejectedException(Code.NOT_FOUND, "that alert is no longer firing");
+    }
+    requireOwner(rule, token);
+    decisions.put(
+        rule.getNumber(),
+        Stream.concat(
+                decisionsOf(rule).stream()
+                    .filter(other -> !other.getKey().equals(decision.getKey())),
+                Stream.of(decision.toBuilder().setDecidedBy(token.getOwner()).build()))
+            .toList());
+  }
+
+  private static void requireOwner(AlertRule rule, Token token) {
+    if (token.getRole() != Role.ADMINISTRATOR && !token.getOwner().equals(rule.getOwner())) {
+      throw new CommandRejectedException(
+          Code.FORBIDDEN, idOf(rule.getNumber()) + " belongs to " + rule.getOwner());
+    }
   }
 
   void put(AlertDestination destination) {
@@ -208,16 +264,7 @@ public final class AlertState {
   }
 
   private static String outline(Query query) {
-    return QueryJson.write(
-            new Query(
-                query.name(),
-                query.key(),
-                query.measure(),
-                Filter.ALL,
-                query.threshold(),
-                query.epsilon(),
-                query.delta()))
-        .toString();
+    return QueryJson.write(query.withFilter(Filter.ALL)).toString();
   }
 
   /** The rule stays until its alerts have been resolved. */
@@ -229,10 +276,7 @@ public final class AlertState {
     if (rule == null) {
       return;
     }
-    if (token.getRole() != Role.ADMINISTRATOR && !token.getOwner().equals(rule.getOwner())) {
-      throw new CommandRejectedException(
-          Code.FORBIDDEN, idOf(number) + " belongs to " + rule.getOwner());
-    }
+    requireOwner(rule, token);
     if (isStanding(rule)) {
       rules.put(number, rule.toBuilder().setLastEpoch(lastEpoch).build());
     }
@@ -251,6 +295,9 @@ public final class AlertState {
     } else if (rule != null && !isBehind(news, progressOf(rule))) {
       progress.put(news.getRule(), news);
       noteSent(rule, List.of());
+      decisions.computeIfPresent(
+          rule.getNumber(),
+          (number, all) -> all.stream().filter(one -> isFiring(rule, one)).toList());
     }
   }
 
@@ -338,6 +385,7 @@ public final class AlertState {
         .addAllDestinations(destinations.values())
         .addAllRules(rules.values())
         .addAllProgress(progress.values())
+        .addAllDecisions(decisions.values().stream().flatMap(List::stream).toList())
         .addAllSent(sent.values().stream().flatMap(List::stream).toList())
         .build();
   }
@@ -346,5 +394,6 @@ public final class AlertState {
     rules.remove(number);
     progress.remove(number);
     sent.remove(number);
+    decisions.remove(number);
   }
 }

@@ -3,16 +3,20 @@ package org.highwater.state.machine;
 import com.github.luben.zstd.Zstd;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.SplitAnswer;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.AnswerHead;
@@ -20,7 +24,7 @@ import org.highwater.state.message.AnswerHead;
 /** Answers as they travel through the log: rendered once, by their merge, and compressed. */
 public final class AnswerBatchCodec {
 
-  /** A batch ends with the answer that takes its JSON past this size. Chosen by hand. */
+  /** A batch ends with the answer that takes its JSON and panes past this size. Chosen by hand. */
   private static final int FULL_BYTES = 1 << 20;
 
   /**
@@ -83,23 +87,35 @@ public final class AnswerBatchCodec {
   }
 
   private static List<AnswerBatch> render(List<Answer> answers, String cluster) {
+    AnswerJson.BatchWriter writer = new AnswerJson.BatchWriter(cluster);
     List<AnswerBatch> batches = new ArrayList<>();
     for (int next = 0; next < answers.size(); ) {
       AnswerBatch.Builder batch = AnswerBatch.newBuilder();
       Map<String, Integer> sets = new LinkedHashMap<>();
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
-      while (next < answers.size() && json.size() < FULL_BYTES) {
+      IdentityHashMap<byte[], Integer> listNumbers = new IdentityHashMap<>();
+      long paneBytes = 0;
+      while (next < answers.size() && json.size() + paneBytes < FULL_BYTES) {
         Answer answer = answers.get(next++);
-        byte[] rendered = AnswerJson.write(answer, cluster);
-        json.writeBytes(rendered);
+        paneBytes += answer.pane() == null ? 0 : answer.pane().content().length;
+        SplitAnswer rendered = writer.write(answer);
+        if (!rendered.isWhole()
+            && listNumbers.putIfAbsent(rendered.lists(), listNumbers.size() + 1) == null) {
+          json.writeBytes(rendered.lists());
+          batch.addListsBytes(rendered.lists().length);
+        }
+        json.writeBytes(rendered.rest());
         batch.addHeads(
-            AnswerHead.newBuilder()
+            headOfWindow(answer)
                 .setQuery(answer.query())
                 .setEpoch(answer.epoch())
                 .setRevision(answer.revision())
                 .setContributors(
-                    sets.computeIfAbsent(answer.contributors().toString(), set -> sets.size()))
-                .setJsonBytes(rendered.length));
+                    sets.computeIfAbsent(
+                        answer.contributorsOfLastEpoch().toString(), set -> sets.size()))
+                .setJsonBytes(rendered.rest().length)
+                .setLists(listNumbers.getOrDefault(rendered.lists(), 0))
+                .setListsAt(rendered.listsAt()));
       }
       byte[] packed = Zstd.compress(json.toByteArray(), ZSTD_LEVEL);
       batches.add(
@@ -111,9 +127,42 @@ public final class AnswerBatchCodec {
     return batches;
   }
 
-  /** Every answer's JSON, back to back in the order of the heads. */
-  static byte[] unpack(AnswerBatch batch) {
-    int size = batch.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum();
-    return Zstd.decompress(batch.getCompressedJson().toByteArray(), size);
+  /** Empty unless the answer has a pane. */
+  private static AnswerHead.Builder headOfWindow(Answer answer) {
+    SavedPane pane = answer.pane();
+    return pane == null
+        ? AnswerHead.newBuilder()
+        : AnswerHead.newBuilder()
+            .setPane(UnsafeByteOperations.unsafeWrap(Zstd.compress(pane.content(), ZSTD_LEVEL)))
+            .addAllEarlierRevisions(pane.earlierRevisions())
+            .setProposedAtMs(answer.publishedAtMs());
+  }
+
+  /** In the order of the heads. */
+  static List<SplitAnswer> unpack(AnswerBatch batch) {
+    int size =
+        batch.getHeadsList().stream().mapToInt(AnswerHead::getJsonBytes).sum()
+            + batch.getListsBytesList().stream().mapToInt(Integer::intValue).sum();
+    ByteBuffer json =
+        ByteBuffer.wrap(Zstd.decompress(batch.getCompressedJson().toByteArray(), size));
+    List<byte[]> lists = new ArrayList<>();
+    List<SplitAnswer> answers = new ArrayList<>();
+    for (AnswerHead head : batch.getHeadsList()) {
+      if (head.getLists() > lists.size()) {
+        lists.add(take(json, batch.getListsBytes(lists.size())));
+      }
+      byte[] rest = take(json, head.getJsonBytes());
+      answers.add(
+          head.getLists() == 0
+              ? SplitAnswer.whole(rest)
+              : new SplitAnswer(rest, head.getListsAt(), lists.get(head.getLists() - 1)));
+    }
+    return answers;
+  }
+
+  private static byte[] take(ByteBuffer from, int length) {
+    byte[] taken = new byte[length];
+    from.get(taken);
+    return taken;
   }
 }

@@ -1,7 +1,6 @@
 package org.highwater.state.machine;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,10 +10,12 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Premises;
+import org.highwater.core.json.SplitAnswer;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
@@ -30,8 +31,10 @@ import org.highwater.state.model.RereadEvents;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.StreamEvent;
+import org.highwater.state.store.AnswerTable;
 import org.highwater.state.store.Changes;
 import org.highwater.state.store.Keys;
+import org.highwater.state.store.PaneTable;
 import org.highwater.state.store.Table;
 import org.highwater.state.store.Tables;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +69,7 @@ public final class AnswerState {
   public record Page(List<StreamEvent> events, long throughPosition) {}
 
   private final Tables store;
+  private final AnswerTable rows;
   private final RereadEvents reread = new RereadEvents();
   private volatile RecentEvents tail;
   private final ConcurrentNavigableMap<Long, EpochSpan> spans = new ConcurrentSkipListMap<>();
@@ -78,9 +82,11 @@ public final class AnswerState {
   private volatile @Nullable UnconfirmedStart unconfirmed;
   private volatile boolean isReplaced;
   final Revisions revisions;
+  public final PaneTable panes;
 
   AnswerState(Tables store, SavedAnswers saved) {
     this.store = store;
+    rows = new AnswerTable(store);
     lastPosition = saved.getLastPosition();
     goneThroughPosition = saved.getGoneThroughPosition();
     droppedThroughPosition = saved.getDroppedThroughPosition();
@@ -90,6 +96,7 @@ public final class AnswerState {
     lost.addAll(saved.getLostList());
     unconfirmed = saved.hasUnconfirmed() ? saved.getUnconfirmed() : null;
     revisions = new Revisions(saved);
+    panes = new PaneTable(store);
     tail = new RecentEvents(lastPosition + 1);
   }
 
@@ -174,17 +181,31 @@ public final class AnswerState {
 
   /** Null if there is none. Reads the disk. */
   public byte @Nullable [] read(long query, long epoch, long revision) {
-    return epoch < oldestEpoch ? null : store.get(Table.ANSWERS, Keys.of(epoch, query, revision));
+    return joined(readSplit(query, epoch, revision));
+  }
+
+  /** The same without copying its lists of switches. */
+  public @Nullable SplitAnswer readSplit(long query, long epoch, long revision) {
+    return epoch < oldestEpoch ? null : rows.read(Keys.of(epoch, query, revision));
   }
 
   /** Null if there is none. Reads the disk. */
   public byte @Nullable [] readLatest(long query, long epoch) {
-    byte[] latest = null;
-    byte[] next;
-    for (int revision = 0; (next = read(query, epoch, revision)) != null; revision++) {
+    return joined(readLatestSplit(query, epoch));
+  }
+
+  /** The same without copying its lists of switches. */
+  public @Nullable SplitAnswer readLatestSplit(long query, long epoch) {
+    SplitAnswer latest = null;
+    SplitAnswer next;
+    for (int revision = 0; (next = readSplit(query, epoch, revision)) != null; revision++) {
       latest = next;
     }
     return latest;
+  }
+
+  private static byte @Nullable [] joined(@Nullable SplitAnswer answer) {
+    return answer == null ? null : answer.join();
   }
 
   /** From memory, or else from disk. Ends where it began if what follows is past retention. */
@@ -206,7 +227,8 @@ public final class AnswerState {
       }
       if (selection.includes(event.query(), event.epoch())) {
         events.add(event);
-        bytes += event.json().length;
+        // Shared lists take no memory of the page's own.
+        bytes += event.answer().rest().length;
       }
     }
     return new Page(events, position);
@@ -235,7 +257,7 @@ public final class AnswerState {
           return Optional.empty();
         }
         reread.add(row.getKey(), json);
-        events.add(new StreamEvent(row.getKey(), query, epoch, json));
+        events.add(new StreamEvent(row.getKey(), query, epoch, SplitAnswer.whole(json)));
         if ((bytes += json.length) >= maxBytes) {
           return Optional.of(new Page(events, row.getKey()));
         }
@@ -272,13 +294,12 @@ public final class AnswerState {
   int publish(Publish publish, QueryState queries, FleetChanges fleet, long nowMs) {
     List<StreamEvent> events = new ArrayList<>();
     Changes changes = new Changes();
+    BiConsumer<byte[], SplitAnswer> answerWriter = rows.writerTo(changes);
     Map<String, DeviceSet> sets = new HashMap<>();
     for (AnswerBatch batch : publish.getBatchesList()) {
-      byte[] unpacked = null;
-      int end = 0;
-      for (AnswerHead head : batch.getHeadsList()) {
-        int start = end;
-        end += head.getJsonBytes();
+      List<SplitAnswer> unpacked = null;
+      for (int index = 0; index < batch.getHeadsCount(); index++) {
+        AnswerHead head = batch.getHeads(index);
         DeviceSet contributors =
             sets.computeIfAbsent(
                 batch.getContributorSets(head.getContributors()), DeviceSet::parse);
@@ -287,13 +308,19 @@ public final class AnswerState {
             && unconfirmed == null
             && !queries.isPending(query.number())
             && isCurrent(batch, head, query.at(head.getEpoch()), queries.plan(), fleet)
-            && revisions.accept(query.planned(), head, contributors)) {
+            && revisions.isNext(query.planned(), head, contributors)
+            && coversItsWindow(query.planned(), head)) {
+          if (!head.getPane().isEmpty()) {
+            panes.save(head);
+          }
+          revisions.accept(query.planned(), head, contributors);
           // Only now, since a repeated merge's copy is usually rejected whole.
           unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;
-          byte[] json = Arrays.copyOfRange(unpacked, start, end);
+          SplitAnswer json = unpacked.get(index);
           long position = lastPosition + events.size() + 1;
           byte[] key = Keys.of(head.getEpoch(), head.getQuery(), head.getRevision());
-          changes.put(Table.ANSWERS, key, json).put(Table.POSITIONS, Keys.of(position), key);
+          answerWriter.accept(key, json);
+          changes.put(Table.POSITIONS, Keys.of(position), key);
           events.add(new StreamEvent(position, head.getQuery(), head.getEpoch(), json));
         }
       }
@@ -304,6 +331,15 @@ public final class AnswerState {
       lastPosition += events.size();
     }
     return events.size();
+  }
+
+  /** A window must count what its earlier epochs' answers do, so it may not come before them. */
+  private boolean coversItsWindow(PlannedQuery query, AnswerHead head) {
+    return !query.query().hasWindow()
+        || (!head.getPane().isEmpty()
+            && head.getEpoch() <= revisions.firstUnpublishedEpoch(query)
+            && head.getEpoch() - head.getEarlierRevisionsCount() >= query.firstEpoch()
+            && panes.countsAllItMust(head, epoch -> revisions.latest(query.number(), epoch)));
   }
 
   /** Whether the answer's maker knew of every change that bears on it. */
@@ -330,6 +366,9 @@ public final class AnswerState {
       return;
     }
     revisions.finalizeBelow(firstWrittenSince(nowMs - REVISABLE_MS, finalized, limit));
+    if (revisions.finalizedBelowEpoch() > finalized) {
+      panes.keepForWindowsFrom(revisions.finalizedBelowEpoch());
+    }
   }
 
   /** Drops the finalized epochs that closed, and got their last answer, before this time. */

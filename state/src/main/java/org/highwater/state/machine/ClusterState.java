@@ -10,12 +10,14 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
@@ -32,8 +34,10 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Token;
 import org.highwater.state.message.UnconfirmedStart;
+import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.store.Tables;
 import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +63,8 @@ public final class ClusterState implements ReplicatedState {
           Command.KindCase.SUBMIT_BATCH,
           Command.KindCase.EDIT,
           Command.KindCase.CANCEL,
+          Command.KindCase.FOLLOW_UP,
+          Command.KindCase.END_FOLLOW_UPS,
           Command.KindCase.PUT_LIST,
           Command.KindCase.REMOVE_LIST);
 
@@ -77,6 +83,7 @@ public final class ClusterState implements ReplicatedState {
   private volatile Set<BigInteger> knownRevoked = Set.of();
   private volatile Catalog catalog = Catalog.EMPTY;
   private volatile long keysOnDisk;
+  private volatile Consumer<String> outdated = why -> {};
 
   public ClusterState(Tables store, MeterRegistry metrics) {
     this.store = store;
@@ -142,6 +149,29 @@ public final class ClusterState implements ReplicatedState {
     return parts.lifecycle.getPredecessorsList();
   }
 
+  /** The {@link WireVersion} that all nodes write. A feature of a newer one must wait for it. */
+  public int wireVersion() {
+    return parts.cluster.wireVersion();
+  }
+
+  /**
+   * Calls the listener before anything is read from the log or a snapshot that needs a newer build.
+   * It should end the process. Call this before the log starts.
+   */
+  public void onOutdated(Consumer<String> listener) {
+    outdated = listener;
+  }
+
+  private void requireSpoken(int wireVersion) {
+    if (wireVersion > WireVersion.newest()) {
+      String why =
+          "the cluster has been upgraded to wire version %d, and this build speaks only up to %d: install the newer one"
+              .formatted(wireVersion, WireVersion.newest());
+      outdated.accept(why);
+      throw new IllegalStateException(why);
+    }
+  }
+
   /** Whether this is a member's certificate that the state has yet to record. */
   public boolean lacks(MemberCertificate certificate) {
     return catalog.members().stream().anyMatch(one -> one.name().equals(certificate.getName()))
@@ -176,6 +206,10 @@ public final class ClusterState implements ReplicatedState {
 
   public AlertState alerts() {
     return parts.alerts;
+  }
+
+  public IncidentArchive incidents() {
+    return parts.incidents;
   }
 
   public Outcomes outcomes() {
@@ -216,6 +250,24 @@ public final class ClusterState implements ReplicatedState {
     return parts.answers.revisions.latest(query, epoch);
   }
 
+  /**
+   * By query, the newest revisions of an epoch's answers, or empty while one is still due. They are
+   * taken between two commands, so each can be read. A finalized epoch has no entries.
+   */
+  public synchronized Optional<Map<Long, Published>> latestOfAll(Set<Long> queries, long epoch) {
+    Map<Long, Published> all = new HashMap<>();
+    for (long number : queries) {
+      Published latest = latest(number, epoch);
+      if (latest != null) {
+        all.put(number, latest);
+      } else if (firstUnpublishedEpoch(number) <= epoch
+          && parts.queries.find(number).orElseThrow().planned().isActiveIn(epoch)) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(all);
+  }
+
   /** Calls the listener whenever there may be new answers, on the log's thread: keep it short. */
   public void onPublished(Runnable listener) {
     listeners.add(listener);
@@ -227,7 +279,7 @@ public final class ClusterState implements ReplicatedState {
   }
 
   public synchronized Backup backup() {
-    return parts.backupWithFiringAlerts();
+    return parts.wholeBackup();
   }
 
   @Override
@@ -249,6 +301,7 @@ public final class ClusterState implements ReplicatedState {
             .outcome()
             .toByteArray();
       }
+      requireSpoken(command.getForm().getCluster().getWireVersion());
       long lostHistoryEndedMs = parts.timeMs;
       parts = StateParts.formed(command.getForm(), command.getTimestampMs(), store);
       if (lostHistoryEndedMs != 0) {
@@ -272,6 +325,18 @@ public final class ClusterState implements ReplicatedState {
       case FORM -> {}
       case PUBLISH -> publish(command.getPublish(), command.getTimestampMs());
       case ALERTS_DELIVERED -> parts.alerts.delivered(command.getAlertsDelivered());
+      case RECORD_INCIDENTS -> {
+        boolean taken = parts.incidents.record(command.getRecordIncidents());
+        return Outcome.newBuilder()
+            .setCode(taken ? Outcome.Code.DONE : Outcome.Code.SUPERSEDED)
+            .build()
+            .toByteArray();
+      }
+      case FOLLOW_UP, END_FOLLOW_UPS -> {
+        Outcome outcome = new RequestApplier(parts).changeFollowUps(command);
+        refreshCatalog();
+        return outcome.toByteArray();
+      }
       case TICK -> {
         if (command.getTick().getCorrectsTime()) {
           parts.correctTime(command.getTimestampMs());
@@ -316,6 +381,7 @@ public final class ClusterState implements ReplicatedState {
       case KIND_NOT_SET -> throw new IllegalStateException("a command of a newer version: upgrade");
       default -> {
         Outcome outcome = new RequestApplier(parts).apply(command);
+        requireSpoken(wireVersion());
         refreshCatalog();
         return outcome.toByteArray();
       }
@@ -359,6 +425,7 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public synchronized void loadFrom(Path directory) throws IOException {
     Snapshot snapshot = savedIn(directory);
+    requireSpoken(snapshot.getCluster().getWireVersion());
     parts.answers.markReplaced();
     store.loadCheckpoint(directory);
     parts = new StateParts(snapshot, store);
@@ -419,7 +486,7 @@ public final class ClusterState implements ReplicatedState {
     revoked.addAll(knownRevoked);
     Catalog fresh =
         parts.isFormed()
-            ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedKeys(), revoked)
+            ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedCosts(), revoked)
             : Catalog.EMPTY;
     if (!fresh.equals(catalog)) {
       catalog = fresh;

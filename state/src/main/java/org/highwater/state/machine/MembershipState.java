@@ -12,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Cost;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Member;
@@ -21,6 +22,7 @@ import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.message.SavedMember;
+import org.highwater.wire.tls.WireVersion;
 
 /**
  * The cluster's coordinators, its enrolled switches and their names, and the revoked certificates.
@@ -44,7 +46,10 @@ public final class MembershipState {
 
   private volatile List<MemberCertificate> certificates;
 
+  private volatile int wireVersion = WireVersion.FIRST;
+
   MembershipState(SavedCluster saved) {
+    raiseWireVersion(saved.getWireVersion());
     certificates = saved.getCertificatesList();
     removed = saved.getRemovedMembersList().stream().map(MembershipState::member).toList();
     saved.getMembersList().forEach(member -> members.put(member.getName(), member));
@@ -87,6 +92,14 @@ public final class MembershipState {
   void forgetChangesBeforeUse() {
     enrolledBeforeUse = DeviceSet.EMPTY;
     retiredBeforeUse = DeviceSet.EMPTY;
+  }
+
+  int wireVersion() {
+    return wireVersion;
+  }
+
+  void raiseWireVersion(int version) {
+    wireVersion = Math.max(wireVersion, version);
   }
 
   DeviceSet enrolled() {
@@ -247,7 +260,7 @@ public final class MembershipState {
   /**
    * @param alsoRevoked what this node knows from outside the state
    */
-  Catalog catalog(Plan plan, Map<Long, Long> reservedKeys, Set<BigInteger> alsoRevoked) {
+  Catalog catalog(Plan plan, Map<Long, Cost> reservedCosts, Set<BigInteger> alsoRevoked) {
     Set<BigInteger> revoked = new HashSet<>(revokedSerials);
     revoked.addAll(alsoRevoked);
     return new Catalog(
@@ -256,12 +269,13 @@ public final class MembershipState {
         members.values().stream().map(MembershipState::member).toList(),
         Set.copyOf(revoked),
         fleetChanges,
-        reservedKeys);
+        reservedCosts);
   }
 
   SavedCluster save() {
     return SavedCluster.newBuilder()
         .setEnrolled(enrolled.toString())
+        .setWireVersion(wireVersion > WireVersion.FIRST ? wireVersion : 0)
         .setEnrolledBeforeUse(enrolledBeforeUse.toString())
         .setRetiredBeforeUse(retiredBeforeUse.toString())
         .setFleetChangedMs(fleetChanges.newestMs())

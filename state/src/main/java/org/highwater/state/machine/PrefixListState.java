@@ -17,7 +17,6 @@ import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.LateStart;
 import org.highwater.state.message.Outcome.Code;
-import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredList;
@@ -354,6 +353,7 @@ public final class PrefixListState {
             List.of());
     requireWithinLimits(restored.planned(), firstEpoch);
     restored.planned().forEach(list -> requireNonNull(list.content()).entries());
+    restored.planned().forEach(list -> requireNonNull(list.content()).columnNames());
     return restored;
   }
 
@@ -393,7 +393,7 @@ public final class PrefixListState {
   }
 
   private static void requireOwner(StoredList list, Token token) {
-    if (token.getRole() != Role.ADMINISTRATOR && !list.owner().equals(token.getOwner())) {
+    if (!list.mayBeChangedBy(token)) {
       throw new CommandRejectedException(
           Code.FORBIDDEN, list.version().name() + " belongs to " + list.owner());
     }

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.json.QueryJson;
@@ -59,6 +60,11 @@ public final class QueryState {
   /** The contract's 10 s from an acknowledgement to the first epoch, less a margin for clocks. */
   private static final long LATEST_START_MS = 9_500;
 
+  /**
+   * An hour. Under a longer retention, ended follow-ups would take the room of operators' queries.
+   */
+  private static final int FOLLOW_UP_EPOCHS = 720;
+
   private record RetryKey(String owner, String idempotencyKey) {
     static RetryKey of(Receipt receipt) {
       return new RetryKey(receipt.getOwner(), receipt.getIdempotencyKey());
@@ -80,7 +86,7 @@ public final class QueryState {
   final QueryTotals totals = new QueryTotals();
 
   /** By the number of each query in the plan. These two follow the plan. */
-  private final Map<Long, Long> reservedKeys = new HashMap<>();
+  private final Map<Long, Cost> reservedCosts = new HashMap<>();
 
   private long planBytes;
 
@@ -147,6 +153,14 @@ public final class QueryState {
     return find(number).isEmpty() || isPending(number)
         ? Optional.empty()
         : find(number).map(StoredQuery::withoutPendingEdits);
+  }
+
+  /** The query of a notice. Empty if switches measured it in an epoch that it will not answer. */
+  public Optional<Query> findAskerOf(EarlyNotice notice) {
+    return findConfirmed(notice.query())
+        .flatMap(stored -> stored.version(notice.version()))
+        .filter(version -> version.planned().isActiveIn(notice.epoch()))
+        .map(QueryVersion::query);
   }
 
   /**
@@ -278,9 +292,9 @@ public final class QueryState {
     return plan;
   }
 
-  /** For each query of the plan, the most listed keys an epoch that a version was admitted with. */
-  Map<Long, Long> reservedKeys() {
-    return Collections.unmodifiableMap(new HashMap<>(reservedKeys));
+  /** For each query of the plan, the most of each budget that a version was admitted with. */
+  Map<Long, Cost> reservedCosts() {
+    return Collections.unmodifiableMap(new HashMap<>(reservedCosts));
   }
 
   long planBytes() {
@@ -293,17 +307,17 @@ public final class QueryState {
 
   private void countInPlan(StoredQuery query) {
     planBytes += query.bytesInPlan(validFromEpoch);
-    reservedKeys.put(query.number(), reservedKeysOf(query));
+    reservedCosts.put(query.number(), reservedCostsOf(query));
   }
 
-  private long reservedKeysOf(StoredQuery query) {
-    long keys = 0;
+  private Cost reservedCostsOf(StoredQuery query) {
+    Cost most = Cost.NONE;
     for (QueryVersion each : query.versions()) {
       if (each.planned().lastEpoch() >= validFromEpoch) {
-        keys = Math.max(keys, each.cost().answerKeys());
+        most = most.max(each.cost());
       }
     }
-    return keys;
+    return most;
   }
 
   /** Whether the first release saved this key or refused it, or a later one saved it. */
@@ -492,19 +506,23 @@ public final class QueryState {
   }
 
   private boolean listsChangedSince(long planVersion, Query query) {
-    List<String> used = query.effectiveFilter().listNames();
+    List<String> used = query.listNames();
     return plan.lists().stream()
         .anyMatch(list -> list.id() > planVersion && used.contains(list.name()));
   }
 
   static CommandRejectedException refusedBefore(String budget) {
-    return new CommandRejectedException(
-        Outcome.newBuilder()
-            .setCode(Code.REFUSED)
-            .setDetail(
-                "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
-            .setExceededBudget(budget)
-            .build());
+    return new CommandRejectedException(repeatedRefusal(budget));
+  }
+
+  /** Of a refusal, only the budget is remembered. */
+  public static Outcome repeatedRefusal(String budget) {
+    return Outcome.newBuilder()
+        .setCode(Code.REFUSED)
+        .setDetail(
+            "It did not fit when it was sent with this Idempotency-Key. Use a new key to ask again.")
+        .setExceededBudget(budget)
+        .build();
   }
 
   /**
@@ -512,7 +530,7 @@ public final class QueryState {
    */
   private long listsInForceFrom(Query query, long firstEpoch, long nowMs) {
     long all = firstEpoch;
-    for (String name : query.effectiveFilter().listNames()) {
+    for (String name : query.listNames()) {
       long from = lists.inForceFrom(name);
       long tooLateMs = Epochs.startMs(from) - nowMs - LATEST_START_MS;
       if (from > firstEpoch && tooLateMs > 0) {
@@ -666,8 +684,10 @@ public final class QueryState {
   void forget(long oldestEpoch, long cancelledBeforeMs) {
     refused.values().removeIf(receipt -> receipt.getSubmittedAtMs() < cancelledBeforeMs);
     for (StoredQuery query : List.copyOf(byNumber.values())) {
-      if (query.planned().lastEpoch() < Math.min(oldestEpoch, validFromEpoch)
-          && query.cancelledAtMs() < cancelledBeforeMs) {
+      long lastEpoch = query.planned().lastEpoch();
+      if ((lastEpoch < Math.min(oldestEpoch, validFromEpoch)
+              && query.cancelledAtMs() < cancelledBeforeMs)
+          || (query.isFollowUp() && lastEpoch < validFromEpoch - FOLLOW_UP_EPOCHS)) {
         totals.replace(byNumber.remove(query.number()), null);
         byRetryKey.remove(RetryKey.of(query.first().receipt()));
       } else if (query.versions().size() > 2) {
@@ -703,7 +723,7 @@ public final class QueryState {
             query ->
                 put(
                     query.restarted(
-                        query.planned().query().effectiveFilter().listNames().isEmpty()
+                        query.planned().query().listNames().isEmpty()
                             ? firstEpoch
                             : listsFirstEpoch)));
     lastNumber = saved.getLastNumber();
@@ -734,7 +754,7 @@ public final class QueryState {
                 entry ->
                     entry.firstEpoch() <= from + 2
                         ? entry.firstEpoch()
-                        : entry.query().effectiveFilter().listNames().stream()
+                        : entry.query().listNames().stream()
                             .filter(list -> lists.find(list).isPresent())
                             .map(lists::inForceFrom)
                             .reduce(from, Math::max),
@@ -793,7 +813,7 @@ public final class QueryState {
   private void replan() {
     lists.forgetBefore(validFromEpoch);
     planBytes = 0;
-    reservedKeys.clear();
+    reservedCosts.clear();
     List<PlannedQuery> entries = new ArrayList<>();
     for (StoredQuery query : byNumber.values()) {
       int before = entries.size();

@@ -21,9 +21,11 @@ import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RotateSecret;
+import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.model.RequestIds;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.BadFrameException;
@@ -68,6 +70,7 @@ final class RequestApplier {
           Command.KindCase.REVOKE_TOKEN,
           Command.KindCase.ENABLE_TOKEN,
           Command.KindCase.SEAL,
+          Command.KindCase.FINALIZE_UPGRADE,
           Command.KindCase.REVOKE_CERTIFICATE);
 
   private final StateParts parts;
@@ -103,13 +106,51 @@ final class RequestApplier {
     }
   }
 
+  /** The leader asks for these by itself. Each may be repeated, and none is audited. */
+  Outcome changeFollowUps(Command command) {
+    Token owner =
+        Token.newBuilder()
+            .setOwner(IncidentArchive.FOLLOW_UP_OWNER)
+            .setRole(Role.OPERATOR)
+            .setUnlimited(true)
+            .build();
+    try {
+      for (long number : command.getEndFollowUps().getQueriesList()) {
+        parts.queries.cancel(number, owner, lastEpoch(command), parts.timeMs, List.of());
+      }
+      if (command.hasFollowUp()) {
+        parts.queries.submit(
+            command.toBuilder().setSubmit(command.getFollowUp()).build(),
+            owner,
+            firstEpoch(command),
+            parts.timeMs,
+            new SizeLimits(parts, command.getCaller()),
+            0);
+      }
+      return Outcome.getDefaultInstance();
+    } catch (CommandRejectedException refusal) {
+      return refusal.outcome();
+    } catch (IllegalArgumentException | BadFrameException e) {
+      return invalid(e);
+    }
+  }
+
+  /** Every replica gets the same exception, and would get it again at each restart. */
+  private static Outcome invalid(RuntimeException e) {
+    return new CommandRejectedException(Code.CONFLICT, "not a valid command: " + e.getMessage())
+        .outcome();
+  }
+
   private Outcome decide(Command command) {
     Caller caller = command.getCaller();
     Outcome outcome = parts.outcomes.of(caller.getRequest());
     if (outcome != null) {
       return outcome;
     }
-    Token token = parts.tokens.withId(caller.getToken()).orElse(null);
+    Token token =
+        command.hasSignOn()
+            ? command.getSignOn()
+            : parts.tokens.withId(caller.getToken()).orElse(null);
     boolean keep = false;
     try {
       authorise(token, command);
@@ -125,10 +166,7 @@ final class RequestApplier {
     } catch (CommandRejectedException refusal) {
       outcome = refusal.outcome();
     } catch (IllegalArgumentException | BadFrameException e) {
-      // Every replica gets the same exception, and would get it again at each restart.
-      outcome =
-          new CommandRejectedException(Code.CONFLICT, "not a valid command: " + e.getMessage())
-              .outcome();
+      outcome = invalid(e);
     }
     outcome =
         outcome.toBuilder()
@@ -159,6 +197,7 @@ final class RequestApplier {
           AuditEntry.newBuilder()
               .setTimeMs(parts.timeMs)
               .setOwner(token == null ? "" : token.getOwner())
+              .setPerson(token == null ? "" : token.getPerson())
               .setToken(command.getCaller().getToken())
               .setAddress(command.getCaller().getAddress())
               .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
@@ -180,9 +219,11 @@ final class RequestApplier {
               CANCEL,
               ADD_ALERT_RULE,
               REMOVE_ALERT_RULE,
+              DECIDE_ROUTE,
               PUT_LIST,
               REMOVE_LIST ->
               Role.OPERATOR;
+          case SIGN_ON -> Role.VIEWER;
           default -> Role.ADMINISTRATOR;
         };
     if (token.getRole().compareTo(needed) < 0) {
@@ -310,6 +351,7 @@ final class RequestApplier {
       }
       case REMOVE_ALERT_RULE ->
           parts.alerts.remove(command.getRemoveAlertRule(), token, parts.answers.highestEpoch());
+      case DECIDE_ROUTE -> parts.alerts.decide(command.getDecideRoute(), token);
       case PUT_LIST -> {
         return putList(command, token);
       }
@@ -320,10 +362,12 @@ final class RequestApplier {
       case REMOVE_DESTINATION ->
           parts.alerts.removeDestination(command.getRemoveDestination(), parts.queries);
       case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());
+      case SIGN_ON -> parts.tokens.issue(command.getSignOn());
       case REVOKE_TOKEN -> parts.tokens.revoke(command.getRevokeToken(), nowMs);
       case ENABLE_TOKEN -> parts.tokens.enable(command.getEnableToken());
       case SEAL ->
           parts.lifecycle = parts.lifecycle.toBuilder().setSealedAs(command.getSeal()).build();
+      case FINALIZE_UPGRADE -> parts.cluster.raiseWireVersion(command.getFinalizeUpgrade());
       case ENROL -> {
         parts.cluster.enrol(command.getEnrol());
         noteForARestore(command);
@@ -441,6 +485,7 @@ final class RequestApplier {
     List<StoredQuery> queries =
         backup.getQueries().getQueriesList().stream().map(StoredQuery::load).toList();
     PrefixListState lists = PrefixListState.restored(savedLists, listsFirstEpoch);
+    IncidentArchive incidents = new IncidentArchive(backup.getIncidents());
     if (keepsOwnChanges) {
       parts.cluster.restoreBeneathOwnChanges(backup.getCluster());
     } else {
@@ -448,6 +493,7 @@ final class RequestApplier {
     }
     parts.tokens.restore(backup.getTokensList());
     parts.alerts.restore(backup.getAlerts(), firstEpoch);
+    parts.incidents.restore(incidents);
     parts.answers.restartAt(firstEpoch);
     parts.queries.restore(
         backup.getQueries(), queries, lists, firstEpoch, listsFirstEpoch, parts.timeMs);
@@ -499,6 +545,7 @@ final class RequestApplier {
       case REVOKE_TOKEN -> command.getRevokeToken();
       case ENABLE_TOKEN -> command.getEnableToken();
       case SEAL -> command.getSeal();
+      case FINALIZE_UPGRADE -> "wire version " + command.getFinalizeUpgrade();
       case ENROL -> command.getEnrol();
       case RETIRE -> command.getRetire();
       case PUT_MEMBER -> command.getPutMember().getName();
@@ -509,6 +556,14 @@ final class RequestApplier {
       case ADD_ALERT_RULE ->
           outcome.hasAlertRule() ? AlertState.idOf(outcome.getAlertRule().getNumber()) : "";
       case REMOVE_ALERT_RULE -> AlertState.idOf(command.getRemoveAlertRule());
+      case DECIDE_ROUTE -> {
+        RouteDecision decision = command.getDecideRoute();
+        yield "%s %s of %s"
+            .formatted(
+                decision.getApproved() ? "approve" : "withdraw",
+                decision.getKey(),
+                AlertState.idOf(decision.getRule()));
+      }
       case PUT_LIST -> command.getPutList().getName();
       case REMOVE_LIST -> command.getRemoveList();
       case NAME_DEVICES -> command.getNameDevices().getNamesCount() + " switches";

@@ -14,12 +14,14 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.state.message.AnswerHead;
 import org.highwater.state.message.SavedAnswers;
+import org.highwater.state.store.PaneTable;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which offered answers are published, so that a published one never changes. It is a
  * compare-and-set on the revision number: the first offer of revision 0 wins, and revision n + 1 is
- * taken only after n, and only if it has all of n's contributors and at least one more.
+ * taken only after n, and only if it has all of n's contributors and at least one more. For a
+ * window these are the contributors of its last epoch, and {@link PaneTable} checks the others.
  *
  * <p>For that it remembers the newest revision of every answer in the epochs that are not yet
  * finalized. A finalized epoch takes nothing more.
@@ -75,28 +77,26 @@ final class Revisions {
     return finalizedBelowEpoch;
   }
 
-  /**
-   * Records the answer as the newest and returns true, if it is the next revision as defined above.
-   */
-  boolean accept(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
+  /** Whether the answer is the next revision, as defined above. */
+  boolean isNext(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
     if (head.getEpoch() < finalizedBelowEpoch || !query.isActiveIn(head.getEpoch())) {
       return false;
     }
     Published before = latest(head.getQuery(), head.getEpoch());
-    boolean follows =
-        before == null
-            ? head.getRevision() == 0 && head.getEpoch() >= firstUnpublishedEpoch(query)
-            : head.getRevision() == before.revision() + 1
-                && contributors.isStrictSupersetOf(before.contributors());
-    if (follows) {
-      put(head, contributors);
-      long first = firstUnpublishedEpoch(query);
-      while (latest(query.number(), first) != null) {
-        first++;
-      }
-      firstUnpublished.put(query.number(), first);
+    return before == null
+        ? head.getRevision() == 0 && head.getEpoch() >= firstUnpublishedEpoch(query)
+        : head.getRevision() == before.revision() + 1
+            && contributors.isStrictSupersetOf(before.contributors());
+  }
+
+  /** Records the answer as the newest. */
+  void accept(PlannedQuery query, AnswerHead head, DeviceSet contributors) {
+    put(head, contributors);
+    long first = firstUnpublishedEpoch(query);
+    while (latest(query.number(), first) != null) {
+      first++;
     }
-    return follows;
+    firstUnpublished.put(query.number(), first);
   }
 
   /** The query gets no answer for any earlier epoch that lacks one. */

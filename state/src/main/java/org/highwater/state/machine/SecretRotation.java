@@ -32,7 +32,8 @@ public final class SecretRotation {
         saved.getSecretsList().stream()
             .map(
                 one ->
-                    new HashSecrets.Secret(one.getVersion(), one.getFirstEpoch(), one.getValue()))
+                    new HashSecrets.Secret(
+                        one.getVersion(), one.getFirstEpoch(), one.getValue(), one.getInherited()))
             .toList();
     secrets = schedule.isEmpty() ? HashSecrets.of(saved.getSecret()) : new HashSecrets(schedule);
     exposures = saved.getExposures();
@@ -83,8 +84,12 @@ public final class SecretRotation {
             ? EPOCHS_PER_SECRET
             : HashSecrets.EPOCHS_PER_MINUTE;
     long firstEpoch = earliestEpoch + (exposures > exposuresAnswered ? 0 : epochs - 1);
+    long inherited =
+        command.getKeepsSecretOfWindows() && !isExposed() ? secrets.newest().valueForWindows() : 0;
     secrets =
-        secrets.with(new HashSecrets.Secret(version, firstEpoch, command.getSecret()), oldestEpoch);
+        secrets.with(
+            new HashSecrets.Secret(version, firstEpoch, command.getSecret(), inherited),
+            oldestEpoch);
     exposuresAnswered = exposures;
   }
 
@@ -95,7 +100,8 @@ public final class SecretRotation {
           SavedSecret.newBuilder()
               .setVersion(secret.version())
               .setFirstEpoch(secret.firstEpoch())
-              .setValue(secret.value()));
+              .setValue(secret.value())
+              .setInherited(secret.inherited()));
     }
     return saved;
   }

@@ -15,6 +15,7 @@ import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
 import org.highwater.state.message.UnconfirmedStart;
+import org.highwater.state.model.IncidentArchive;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Tables;
 
@@ -33,6 +34,7 @@ final class StateParts {
   final TokenState tokens;
   final AuditLog audit;
   final AlertState alerts;
+  final IncidentArchive incidents;
   final Outcomes outcomes;
   final ChangeStamps stamps;
   final RestoreParts restoreParts;
@@ -51,6 +53,7 @@ final class StateParts {
     tokens = new TokenState(saved.getTokensList());
     audit = new AuditLog(store, saved.getAuditSequence(), saved.getAuditGapsMap());
     alerts = new AlertState(saved.getAlerts());
+    incidents = new IncidentArchive(saved.getIncidents());
     outcomes = new Outcomes(saved);
     stamps = new ChangeStamps(saved.getStamps());
     restoreParts = new RestoreParts(saved.getRestorePartsList());
@@ -119,7 +122,9 @@ final class StateParts {
     answers.expire(nowMs - tick.getRetentionMs(), tick.getMostEpochsDropped());
     long keyRetentionMs = Math.max(tick.getRetentionMs(), tick.getKeyRetentionMs());
     queries.forget(answers.oldestEpoch(), nowMs - keyRetentionMs);
+    incidents.expire(nowMs);
     outcomes.tick(nowMs, keyRetentionMs);
+    tokens.forgetSignOns(nowMs);
     if (!queries.isUnused()) {
       restoreParts.clear();
       cluster.forgetChangesBeforeUse();
@@ -134,6 +139,7 @@ final class StateParts {
     LongUnaryOperator skip = last -> skip(last, nowMs);
     queries.skipNumbers(skip);
     alerts.skipNumbers(skip);
+    incidents.skipNumbers(skip);
     audit.skipNumbers(skip);
   }
 
@@ -237,13 +243,25 @@ final class StateParts {
         .setStamps(stamps.save())
         .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())
+        .setIncidents(incidents.save(Long.MAX_VALUE))
         .putAllAuditGaps(audit.gaps())
         .setAuditSequence(audit.lastSequence())
         .build();
   }
 
-  /** No change is refused for the firing alerts' sake, so they get the room that is left. */
-  Backup backupWithFiringAlerts() {
+  /**
+   * No change is refused for the sake of firing alerts or incidents, so they get the room that is
+   * left.
+   */
+  Backup wholeBackup() {
+    Backup backup = backupWithFiringAlerts();
+    int roomBytes = SizeLimits.MAX_BACKUP_BYTES - backup.getSerializedSize();
+    return backup.toBuilder()
+        .setIncidents(incidents.save(roomBytes - SizeLimits.bytesOf(incidents.save(0))))
+        .build();
+  }
+
+  private Backup backupWithFiringAlerts() {
     Backup backup = backup();
     int roomBytes = SizeLimits.MAX_BACKUP_BYTES - backup.getSerializedSize();
     return backup.toBuilder()
@@ -256,7 +274,7 @@ final class StateParts {
     return Backup.newBuilder()
         .setFormat(ClusterState.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
-        .setAlerts(alerts.save().toBuilder().clearProgress().clearSent())
+        .setAlerts(alerts.save().toBuilder().clearProgress().clearSent().clearDecisions())
         .setCluster(cluster.save().toBuilder().clearEnrolledBeforeUse().clearRetiredBeforeUse())
         .setQueries(
             saved.toBuilder()
@@ -276,7 +294,7 @@ final class StateParts {
                         .filter(StoredQuery::isStanding)
                         .map(query -> query.withoutHistory().save())
                         .toList()))
-        .addAllTokens(tokens.all())
+        .addAllTokens(tokens.all().stream().filter(token -> token.getPerson().isEmpty()).toList())
         .build();
   }
 }

@@ -44,6 +44,7 @@ final class Succession {
 
   /** The switches are enrolled at once, since their clocks are needed. */
   void fromBackup(Backup backup) {
+    parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
     parts.cluster.restore(backup.getCluster());
     parts.lifecycle =
         Lifecycle.newBuilder()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
@@ -63,6 +64,14 @@ public final class TokenState {
     if (token.getRevokedAtMs() == 0) {
       put(token.toBuilder().clearSuspended().setRevokedAtMs(nowMs).build());
     }
+  }
+
+  /** Forgets the tokens of sign-ons that have expired. */
+  void forgetSignOns(long nowMs) {
+    Predicate<Token> isOver =
+        token -> !token.getPerson().isEmpty() && token.getExpiresAtMs() <= nowMs;
+    byId.values().removeIf(isOver);
+    byHash.values().removeIf(isOver);
   }
 
   /** The backup with its tokens suspended, since any of them may have been revoked after it. */
@@ -166,7 +175,7 @@ public final class TokenState {
   }
 
   private void put(Token token) {
-    if (byId.put(token.getId(), token) == null) {
+    if (byId.put(token.getId(), token) == null && token.getPerson().isEmpty()) {
       savedBytes += SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().build());
     }
     byHash.put(token.getSha256(), token);

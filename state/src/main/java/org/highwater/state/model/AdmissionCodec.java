@@ -51,7 +51,7 @@ public final class AdmissionCodec {
                 .setSamplesCoarsely(verdict.envelope().samplesCoarsely())
                 .setReservedCounters(verdict.envelope().reserved().counters())
                 .setReservedUplinkBytes(verdict.envelope().reserved().uplinkBytes())
-                .setFromReserve(verdict.envelope().reserved().fromReserve())
+                .setFromReserve(verdict.envelope().reserved().reserves())
                 .setOwnMeasurement(verdict.ownMeasurement())
                 .setAssessedPlanVersion(verdict.claim().planVersion())
                 .setSharedMeasurement(verdict.claim().shared().measurement())
@@ -124,7 +124,8 @@ public final class AdmissionCodec {
   public static Envelope envelope(RaiseEnvelopes.Raised raised) {
     return new Envelope(raised.getTotal(), raised.getBusiestSwitch())
         .withSpread(raised.getSpread())
-        .withReservation(raised.getReservedCounters(), raised.getReservedUplinkBytes(), false);
+        .withEarlyForAlerts(raised.getEarlyForAlerts())
+        .withReservation(raised.getReservedCounters(), raised.getReservedUplinkBytes(), 0);
   }
 
   /** A command that a coordinator gives by itself. */
@@ -143,6 +144,7 @@ public final class AdmissionCodec {
                         .setTotal(envelope.total())
                         .setBusiestSwitch(envelope.busiestSwitch())
                         .setSpread(envelope.spread())
+                        .setEarlyForAlerts(envelope.earlyForAlerts())
                         .setReservedCounters(envelope.reserved().counters())
                         .setReservedUplinkBytes(envelope.reserved().uplinkBytes())));
     return Command.newBuilder().setRaiseEnvelopes(command);

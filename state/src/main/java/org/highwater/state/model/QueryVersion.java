@@ -22,6 +22,10 @@ public record QueryVersion(
   /** Tags, lengths, and the numbers that a cancel, a restore or a larger envelope adds. */
   private static final int GROWTH_BYTES = 96;
 
+  // Of the heap: for any query, and for each prefix or range of its filter.
+  private static final long FIXED_BYTES = 600;
+  private static final long VALUE_BYTES = 40;
+
   public QueryVersion(PlannedQuery planned, Receipt receipt) {
     this(
         planned,
@@ -72,8 +76,14 @@ public record QueryVersion(
   }
 
   QueryVersion raised(Envelope to, long fromEpoch, long planVersion) {
+    Envelope raised = planned.envelope().raisedTo(to);
+    if (to.earlyForAlerts() != raised.earlyForAlerts()) {
+      // Such a change leaves the limits as they are, and so their first epoch.
+      return with(
+          planned.withEnvelope(raised.withEarlyForAlerts(to.earlyForAlerts()), planVersion));
+    }
     return new QueryVersion(
-        planned.withEnvelope(planned.envelope().raisedTo(to), planVersion),
+        planned.withEnvelope(raised, planVersion),
         receipt.toBuilder()
             .setEnvelopeFromEpoch(fromEpoch)
             .setFirstEnvelopeTotal(firstEnvelope().total())
@@ -108,20 +118,17 @@ public record QueryVersion(
 
   /** What the first release took for its memory, which left out much of a filter. */
   public long firstReleaseBytes() {
-    return fixedAndPlainValueBytes(planned.query().filter());
-  }
-
-  private static long fixedAndPlainValueBytes(Filter filter) {
+    Filter filter = planned.query().filter();
     int values = filter.srcIp().size() + filter.dstIp().size();
     values += filter.srcPort().size() + filter.dstPort().size() + filter.proto().size();
-    return 600 + 40L * values;
+    return FIXED_BYTES + VALUE_BYTES * values;
   }
 
   private static long memoryBytes(Query query, Receipt receipt) {
     Filter filter = query.filter();
-    return fixedAndPlainValueBytes(filter)
-        + 40L * (filter.device().size() + filter.inIf().size())
-        + filter.lists().stream()
+    return FIXED_BYTES
+        + VALUE_BYTES * filter.values()
+        + filter.listsRead().stream()
             .flatMap(condition -> condition.labels().stream())
             .mapToLong(label -> 48L + label.getBytes(UTF_8).length)
             .sum()

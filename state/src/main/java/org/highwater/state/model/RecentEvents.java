@@ -1,6 +1,8 @@
 package org.highwater.state.model;
 
+import java.util.IdentityHashMap;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.highwater.core.json.SplitAnswer;
 import org.jspecify.annotations.Nullable;
 
 /** The newest events, in bounded memory, so that live streams never wait for the disk. */
@@ -12,6 +14,10 @@ public final class RecentEvents {
   private static final long MAX_BYTES = 24 << 20;
 
   private final AtomicReferenceArray<StreamEvent> ring = new AtomicReferenceArray<>(SLOTS);
+
+  /** By array of lists of switches, how many of the events share it. */
+  private final IdentityHashMap<byte[], Integer> sharers = new IdentityHashMap<>();
+
   private long oldest;
   private long bytes;
 
@@ -21,11 +27,23 @@ public final class RecentEvents {
 
   /** For one thread, with consecutive positions. */
   public void add(StreamEvent event) {
-    bytes += event.json().length;
+    charge(event.answer());
     while (oldest < event.position() && (bytes > MAX_BYTES || event.position() - oldest >= SLOTS)) {
-      bytes -= ring.getAndSet(slot(oldest++), null).json().length;
+      refund(ring.getAndSet(slot(oldest++), null).answer());
     }
     ring.set(slot(event.position()), event);
+  }
+
+  private void charge(SplitAnswer answer) {
+    boolean isFirst = sharers.merge(answer.lists(), 1, Integer::sum) == 1;
+    bytes += isFirst ? answer.length() : answer.rest().length;
+  }
+
+  private void refund(SplitAnswer answer) {
+    boolean wasLast =
+        sharers.computeIfPresent(answer.lists(), (_, count) -> count == 1 ? null : count - 1)
+            == null;
+    bytes -= wasLast ? answer.length() : answer.rest().length;
   }
 
   /** For any thread. Null if it is no longer here. */

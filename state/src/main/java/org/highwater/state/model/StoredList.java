@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.UnsafeByteOperations;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
+import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedList;
+import org.highwater.state.message.Token;
 
 /**
  * One version of a prefix list.
@@ -16,6 +18,10 @@ import org.highwater.state.message.SavedList;
 public record StoredList(ListVersion version, String owner, long savedAtMs, long earliestEpoch) {
   public StoredList with(ListVersion other) {
     return new StoredList(other, owner, savedAtMs, earliestEpoch);
+  }
+
+  public boolean mayBeChangedBy(Token token) {
+    return token.getRole() == Role.ADMINISTRATOR || owner.equals(token.getOwner());
   }
 
   public boolean has(PrefixList content) {

@@ -77,6 +77,11 @@ public record StoredQuery(
     return newest().query().name();
   }
 
+  /** Whether the leader submitted it for an incident. */
+  public boolean isFollowUp() {
+    return owner().equals(IncidentArchive.FOLLOW_UP_OWNER);
+  }
+
   public boolean isStanding() {
     return newest().planned().lastEpoch() == PlannedQuery.STANDING;
   }

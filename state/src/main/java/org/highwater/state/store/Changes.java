@@ -2,6 +2,7 @@ package org.highwater.state.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 
 /** Writes that take effect together. */
 public final class Changes {
@@ -11,6 +12,13 @@ public final class Changes {
 
   final List<Put> puts = new ArrayList<>();
   final List<DropBelow> drops = new ArrayList<>();
+
+  /** Shows the rows that it puts into one table. */
+  public void forEachPut(Table table, BiConsumer<byte[], byte[]> visitor) {
+    puts.stream()
+        .filter(put -> put.table() == table)
+        .forEach(put -> visitor.accept(put.key(), put.value()));
+  }
 
   public Changes put(Table table, byte[] key, byte[] value) {
     puts.add(new Put(table, key, value));

@@ -25,13 +25,13 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.WriteOptions;
 
 /**
- * One open RocksDB, with its tuning. Its memory is capped at about 110 MB: the cache, which also
+ * One open RocksDB, with its tuning. Its memory is capped at about 135 MB: the cache, which also
  * holds the indexes, and three write buffers for each table.
  */
 final class Database implements AutoCloseable {
   private static final long MB = 1 << 20;
 
-  /** All the write buffers together, rounded up. */
+  /** About all the write buffers that can be full at once. */
   static final long MAX_UNFLUSHED_BYTES = 64 * MB;
 
   private final List<AbstractNativeReference> settings = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Database implements AutoCloseable {
       descriptors.add(
           new ColumnFamilyDescriptor(
               table.name().getBytes(StandardCharsets.US_ASCII),
-              tuned(cache, table == Table.ANSWERS ? 16 * MB : 2 * MB)
+              tuned(cache, writeBufferBytes(table))
                   // Each snapshot adds a tiny file to the audit log, and only this style joins
                   // them.
                   .setCompactionStyle(
@@ -100,6 +100,14 @@ final class Database implements AutoCloseable {
       }
     }
     return rows;
+  }
+
+  private static long writeBufferBytes(Table table) {
+    return switch (table) {
+      case ANSWERS -> 16 * MB;
+      case PANES -> 8 * MB;
+      case POSITIONS, AUDIT -> 2 * MB;
+    };
   }
 
   private ColumnFamilyOptions tuned(Cache cache, long writeBufferBytes) {

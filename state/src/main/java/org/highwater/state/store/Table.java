@@ -2,10 +2,15 @@ package org.highwater.state.store;
 
 /** The store's tables. Every key is a row of non-negative numbers, and sorts as that row does. */
 public enum Table {
-  /** (epoch, query, revision) to the answer's JSON. Epoch first, so that expiry is one range. */
+  /**
+   * (epoch, query, revision) to the answer: see {@link AnswerTable}. Epoch first, so that expiry is
+   * one range.
+   */
   ANSWERS,
   /** (stream position) to the answer's key. Small, so that a narrowed stream reads little. */
   POSITIONS,
   /** (sequence) to an entry of the audit log. */
-  AUDIT
+  AUDIT,
+  /** (epoch, query, revision) to the pane of a window, for as long as any window covers it. */
+  PANES
 }

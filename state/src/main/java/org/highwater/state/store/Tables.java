@@ -4,10 +4,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** What the state machine needs of a {@link Store}, so that its rules also run in a simulation. */
 public interface Tables {
-  byte[] get(Table table, byte[] key);
+  byte @Nullable [] get(Table table, byte[] key);
 
   void scan(Table table, byte[] first, BiPredicate<byte[], byte[]> visitor);
 

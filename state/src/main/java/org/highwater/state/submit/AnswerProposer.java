@@ -16,6 +16,7 @@ import java.util.function.LongSupplier;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.catalog.AnswerLog;
+import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.state.machine.AnswerBatchCodec;
@@ -149,6 +150,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public int wireVersion() {
+    return state.wireVersion();
+  }
+
+  @Override
   public boolean isLeader(String name) {
     return log.leader().filter(name::equals).isPresent();
   }
@@ -171,6 +177,11 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public @Nullable Published latest(long query, long epoch) {
     return state.latest(query, epoch);
+  }
+
+  @Override
+  public byte @Nullable [] pane(long query, long epoch, int revision) {
+    return state.answers().panes.read(query, epoch, revision);
   }
 
   @Override

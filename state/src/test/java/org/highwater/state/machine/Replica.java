@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
@@ -29,6 +30,7 @@ import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.store.Store;
+import org.highwater.state.store.Tables;
 
 /** A state driven directly, in virtual time. It keeps the commands for others to replay. */
 public final class Replica implements AutoCloseable {
@@ -44,8 +46,12 @@ public final class Replica implements AutoCloseable {
   private String adminHash = ADMIN_HASH;
 
   public Replica(Path directory) throws IOException {
+    this(directory, UnaryOperator.identity());
+  }
+
+  public Replica(Path directory, UnaryOperator<Tables> wrapper) throws IOException {
     store = new Store(directory, new SimpleMeterRegistry());
-    state = new ClusterState(store, new SimpleMeterRegistry());
+    state = new ClusterState(wrapper.apply(store), new SimpleMeterRegistry());
   }
 
   public Replica formed(long secret) {
@@ -123,11 +129,11 @@ public final class Replica implements AutoCloseable {
     return AdmissionCodec.raise(new EnvelopeIncrease(Map.of(number, envelope), claim));
   }
 
-  PlannedQuery cancel(long number) {
+  public PlannedQuery cancel(long number) {
     return StoredQuery.load(request(Command.newBuilder().setCancel(number)).getQuery()).planned();
   }
 
-  void publish(Answer... answers) {
+  public void publish(Answer... answers) {
     apply(
         Command.newBuilder()
             .setPublish(

@@ -67,7 +67,8 @@ class CustomersIT {
     long shiftMs = Epochs.startMs(Epochs.at(System.currentTimeMillis()));
     LabSpec spec =
         new LabSpec(directory.resolve("lab"), new SwitchTraffic.Replayed(traces, shiftMs))
-            .switchesPerProcess(2);
+            .switchesPerProcess(2)
+            .lightLoad();
     try (Cluster cluster = Cluster.up(spec);
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       Path csv = directory.resolve("customers.csv");
@@ -131,7 +132,7 @@ class CustomersIT {
 
       List<Oracle.Claim> claims = new ArrayList<>();
       for (int i = 0; i < queries.size(); i++) {
-        for (Answer answer : everyRevision(readers.get(i), last)) {
+        for (Answer answer : readers.get(i).everyRevision(last)) {
           assertThat(AnswerForm.faults(queries.get(i), answer, ALL)).isEmpty();
           assertThat(answer.lists())
               .containsEntry("customers", answer.epoch() < changedFrom ? 1 : 2);
@@ -144,22 +145,6 @@ class CustomersIT {
       assertThat(new Oracle(Replay.ofTraces(traces, shiftMs), history, 1e5).check(claims))
           .isEmpty();
     }
-  }
-
-  private static List<Answer> everyRevision(Reader reader, long last) throws Exception {
-    List<Answer> answers = new ArrayList<>();
-    for (long epoch = reader.query().firstEpoch(); epoch <= last; epoch++) {
-      for (Answer answer = reader.answer(epoch);
-          answer != null;
-          answer =
-              reader
-                  .client()
-                  .answer(reader.query().id(), epoch, answer.revision() + 1)
-                  .orElse(null)) {
-        answers.add(answer);
-      }
-    }
-    return answers;
   }
 
   /** From /18 to /28 and from /32 to /48, with some inside others. */

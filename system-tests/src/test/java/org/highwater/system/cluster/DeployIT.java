@@ -2,20 +2,18 @@ package org.highwater.system.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.highwater.client.ClientSettings;
 import org.highwater.client.HighwaterClient;
 import org.highwater.lab.mix.Examples;
 import org.highwater.system.support.Reader;
 import org.highwater.system.support.Shell;
+import org.highwater.system.support.ShippedExamples;
 import org.highwater.system.support.SteadyTrace;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,7 +40,7 @@ class DeployIT {
     String hashLine =
         printed.lines().filter(line -> line.startsWith("admin_token")).findAny().orElseThrow();
     Shell.highwater("cert", "issue", "--dir", etc, "--switches", "0").succeeds();
-    List<Integer> ports = freePorts(12);
+    List<Integer> ports = ShippedExamples.freePorts(12);
     List<URI> apis = new ArrayList<>();
     for (int n = 1; n <= 3; n++) {
       String name = "hw" + n;
@@ -52,7 +50,7 @@ class DeployIT {
       Path config = etc.resolve(name + ".yaml");
       Files.writeString(
           config,
-          example("coordinator.yaml", ports)
+          ShippedExamples.read("coordinator.yaml", ports)
               .replaceAll("(?m)^name: hw1", "name: " + name)
               .replaceAll("hw1(\\.pem|\\.key)", name + "$1")
               .replace("0.0.0.0:8400", "127.0.0.1:" + apiPort)
@@ -66,7 +64,8 @@ class DeployIT {
     String source =
         SteadyTrace.write(etc.resolve("trace")) + "\n  shift_ms: " + System.currentTimeMillis();
     Path config = etc.resolve("switch.yaml");
-    Files.writeString(config, example("switch.yaml", ports).replaceAll("ipfix://.*", source));
+    Files.writeString(
+        config, ShippedExamples.read("switch.yaml", ports).replaceAll("ipfix://.*", source));
     services.add(Shell.highwater("switch", "--config", config));
 
     ClientSettings settings =
@@ -106,7 +105,7 @@ class DeployIT {
     Path config = etc.resolve("hw1.yaml");
     Files.writeString(
         config,
-        example("coordinator.yaml", freePorts(12))
+        ShippedExamples.read("coordinator.yaml", ShippedExamples.freePorts(12))
             .replace("0.0.0.0:8400", "192.0.2.254:8400")
             .replace("0.0.0.0", "127.0.0.1")
             .replace("/var/lib/highwater", "hw1")
@@ -127,10 +126,10 @@ class DeployIT {
     Shell.highwater("cert", "issue", "--dir", etc, "--coordinator", "hw1", "--host", "localhost")
         .succeeds();
     Path config = etc.resolve("hw1.yaml");
-    List<Integer> ports = freePorts(12);
+    List<Integer> ports = ShippedExamples.freePorts(12);
     Files.writeString(
         config,
-        example("coordinator.yaml", ports)
+        ShippedExamples.read("coordinator.yaml", ports)
             .replace("0.0.0.0:8400", "127.0.0.1:" + ports.get(0))
             .replace("0.0.0.0", "127.0.0.1")
             .replace("/var/lib/highwater", "hw1")
@@ -145,29 +144,5 @@ class DeployIT {
         .filteredOn(line -> line.startsWith("VmFlags:"))
         .isNotEmpty()
         .noneMatch(flags -> flags.contains(" hg"));
-  }
-
-  private static String example(String name, List<Integer> ports) throws IOException {
-    String text = Files.readString(Shell.ROOT.resolve("deploy/examples").resolve(name));
-    for (int i = 0; i < ports.size(); i++) {
-      text =
-          text.replace(
-              "hw" + (1 + i / 4) + ".example.net:840" + i % 4, "localhost:" + ports.get(i));
-    }
-    return text;
-  }
-
-  /** Below both the labs' and the ephemeral ones. */
-  private static List<Integer> freePorts(int count) {
-    int first = 6_000 + (int) (ProcessHandle.current().pid() % 190) * 20;
-    return Stream.iterate(first, port -> port + 1).filter(DeployIT::isFree).limit(count).toList();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket probe = new ServerSocket(port)) {
-      return true;
-    } catch (IOException taken) {
-      return false;
-    }
   }
 }

@@ -103,7 +103,9 @@ class EditIT {
   void up() throws Exception {
     cluster =
         Cluster.up(
-            new LabSpec(directory, new SwitchTraffic.Generated(WORKLOAD)).switchesPerProcess(3));
+            new LabSpec(directory, new SwitchTraffic.Generated(WORKLOAD))
+                .switchesPerProcess(3)
+                .lightLoad());
     try (HighwaterClient admin = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       JsonNode issued =
           admin.call(Request.post("/v1/tokens", json("{'owner': 'ana', 'role': 'operator'}")));

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Coordinators die under real processes, and every epoch still gets its one right answer. */
-@Tag("smoke")
 class FailoverIT {
   private static final Workload WORKLOAD = Workload.parse("demo,seed=11,switches=6,markers");
   private static final DeviceSet ALL = DeviceSet.parse("0-5");
@@ -37,10 +37,34 @@ class FailoverIT {
   Path directory;
 
   @Test
+  @Tag("smoke")
+  void answersStayRightWhenTheLeaderIsKilled() throws Exception {
+    try (Cluster cluster = Cluster.up(spec());
+        HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
+      List<Reader> readers =
+          QUERIES.stream().map(query -> new Reader(client, client.submit(query))).toList();
+      Reader reader = readers.get(1);
+      Answer first = reader.answer(reader.nextEpoch());
+
+      cluster.kill(client.call(Request.get("/v1/status")).get("leader").asText());
+      Answer last = reader.answer(reader.nextEpoch());
+
+      assertThat(last.contributors()).isEqualTo(ALL);
+      assertThat(reader.answer(first.epoch())).isEqualTo(first);
+      List<Oracle.Claim> claims = new ArrayList<>();
+      for (long epoch = first.epoch(); epoch <= last.epoch(); epoch++) {
+        for (int i = 0; i < QUERIES.size(); i++) {
+          claims.add(new Oracle.Claim(QUERIES.get(i), readers.get(i).answer(epoch)));
+        }
+      }
+      assertThat(Oracle.of(WORKLOAD).check(claims)).isEmpty();
+    }
+  }
+
+  @Test
+  @Tag("timed")
   void killingAnyOrAllLosesNothing() throws Exception {
-    LabSpec spec =
-        new LabSpec(directory, new SwitchTraffic.Generated(WORKLOAD)).switchesPerProcess(3);
-    try (Cluster cluster = Cluster.up(spec);
+    try (Cluster cluster = Cluster.up(spec());
         HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
       List<Reader> readers =
           QUERIES.stream().map(query -> new Reader(client, client.submit(query))).toList();
@@ -72,6 +96,10 @@ class FailoverIT {
         checkEveryEpoch(cluster, readers.get(i), QUERIES.get(i), last);
       }
     }
+  }
+
+  private LabSpec spec() {
+    return new LabSpec(directory, new SwitchTraffic.Generated(WORKLOAD)).switchesPerProcess(3);
   }
 
   private static void checkEveryEpoch(Cluster cluster, Reader reader, Query query, long last)

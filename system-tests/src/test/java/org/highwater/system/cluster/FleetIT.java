@@ -35,6 +35,7 @@ class FleetIT {
             prepared,
             "--coordinators",
             address,
+            "--round-trip-ms=90",
             "--profile",
             "demo,switches=5")
         .succeeds();
@@ -57,6 +58,9 @@ class FleetIT {
         .succeeds();
     highwater("lab", "fleet", "switches", "--dir", copy, "--data", b, "--range=3-4").succeeds();
     highwater("lab", "fleet", "wait", "--dir", copy).succeeds();
+    assertThat(a.resolve("coordinators/coordinator-0.yaml"))
+        .content()
+        .contains("round_trip_ms: 90");
 
     assertThat(highwater("lab", "fleet", "usage", "--data", b).succeeds())
         .startsWith("2 switch processes");

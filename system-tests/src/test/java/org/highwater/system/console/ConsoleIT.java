@@ -215,11 +215,11 @@ class ConsoleIT extends ConsoleLab {
     browser.awaitText(".breakdown", "udp");
     browser.awaitText(".breakdown", "interface 0");
     browser.awaitText(".breakdown", "fra-edge-1");
-    browser.await("four answers", () -> browser.texts(".follow-ups .badges").size() == 4);
+    browser.await("five answers", () -> browser.texts(".follow-ups .badges").size() == 5);
     browser.screenshot("follow-up");
     assertThat(followUps())
         .extracting(saved -> saved.json().path("text").asText())
-        .hasSize(4)
+        .hasSize(5)
         .allMatch(text -> text.contains("WHERE dst_ip IN (" + VICTIM + ")"));
 
     browser.clickButton("Cancel the follow-ups");

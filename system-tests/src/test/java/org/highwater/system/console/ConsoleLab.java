@@ -36,7 +36,9 @@ abstract class ConsoleLab {
     Workload workload = Workload.parse("demo,seed=5,switches=4,flood");
     cluster =
         Cluster.up(
-            new LabSpec(directory, new SwitchTraffic.Generated(workload)).switchesPerProcess(2));
+            new LabSpec(directory, new SwitchTraffic.Generated(workload))
+                .switchesPerProcess(2)
+                .lightLoad());
     client = HighwaterClient.connect(cluster.apis(), cluster.token());
     heavy = client.submit(Examples.HEAVY_PREFIXES);
     // From its first answer on, admission knows the traffic.

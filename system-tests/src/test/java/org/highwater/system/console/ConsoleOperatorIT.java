@@ -95,6 +95,17 @@ class ConsoleOperatorIT extends ConsoleLab {
       browser.awaitText("nav", "firing");
       browser.screenshot("undelivered");
 
+      browser.resize(390, 844);
+      browser.go("incidents?target=" + VICTIM);
+      browser.click(".incident");
+      browser.awaitText(".breakdowns", "Sources");
+      assertThat(browser.has(".plot canvas")).isTrue();
+      assertThat(browser.run("return document.documentElement.scrollWidth <= innerWidth"))
+          .as("it fits a phone")
+          .isEqualTo(true);
+      browser.screenshot("incident-on-a-phone");
+      browser.resize(1440, 1000);
+
       signIn();
       browser.go("alerts");
       browser.clickButton("Change");

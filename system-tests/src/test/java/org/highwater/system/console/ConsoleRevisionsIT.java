@@ -65,7 +65,7 @@ class ConsoleRevisionsIT {
       for (String port : List.of("1011", "1007", "1002")) {
         browser.awaitText(".breakdown", port);
       }
-      browser.await("four answers", () -> browser.texts(".follow-ups .badges").size() == 4);
+      browser.await("five answers", () -> browser.texts(".follow-ups .badges").size() == 5);
       browser.screenshot("follow-up-on-samples");
       assertThat(browser.texts(".follow-ups .badges")).noneMatch(text -> text.contains("degraded"));
       assertThat(browser.scriptErrors()).isEmpty();

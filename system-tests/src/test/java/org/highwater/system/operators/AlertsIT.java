@@ -73,7 +73,8 @@ class AlertsIT {
               "alert destination set noc --webhook http://127.0.0.1:"
                   + webhook.getAddress().getPort())
           .ok();
-      Run.on(cluster, "query add -n ports", RotatingPortTraffic.QUERY).ok();
+      // A top N gets no early notices, so only answers raise its alerts, and in a fixed order.
+      Run.on(cluster, "query add -n ports", RotatingPortTraffic.QUERY + " LIMIT 100").ok();
       long first =
           Run.on(cluster, "alert add ports --to noc --on keys --hold-down 5s --json")
               .json()

@@ -45,6 +45,7 @@ final class RotatingPortTraffic {
     return Cluster.up(
         new LabSpec(directory.resolve("lab"), new SwitchTraffic.Replayed(traces, 0))
             .coordinators(coordinators)
+            .lightLoad()
             .switchesPerProcess(SWITCHES));
   }
 

@@ -185,6 +185,7 @@ class ScenariosIT {
             name,
             queries,
             0,
+            0,
             2,
             name.equals("churn"),
             DeviceSet.EMPTY,

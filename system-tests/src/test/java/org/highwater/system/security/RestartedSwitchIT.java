@@ -81,7 +81,7 @@ class RestartedSwitchIT {
         SSLSocket socket =
             (SSLSocket) tls.context().getSocketFactory().createSocket(call, null, true)) {
       SSLParameters parameters = socket.getSSLParameters();
-      parameters.setApplicationProtocols(new String[] {WireVersion.NAME});
+      parameters.setApplicationProtocols(new String[] {WireVersion.names().getFirst()});
       socket.setSSLParameters(parameters);
       socket.setSoTimeout(PATIENCE_MS);
       return socket.getInputStream().read() >= 0;

@@ -256,7 +256,7 @@ class StolenKeyIT extends SwitchPortAttack {
         (SSLSocket) tls.context().getSocketFactory().createSocket(listening.accept(), null, true);
     try (socket) {
       SSLParameters parameters = socket.getSSLParameters();
-      parameters.setApplicationProtocols(new String[] {WireVersion.NAME});
+      parameters.setApplicationProtocols(new String[] {WireVersion.names().getFirst()});
       socket.setSSLParameters(parameters);
       return socket.getInputStream().read() >= 0;
     } catch (IOException reset) {

@@ -98,7 +98,7 @@ class SwitchPortIT extends SwitchPortAttack {
     }
     assertThat(Path.of(cluster.process("coordinator-0").log()))
         .content()
-        .contains("switch-2 does not speak " + WireVersion.NAME);
+        .contains("switch-2 does not speak " + WireVersion.names().getFirst());
   }
 
   private static Credentials switch2() throws IOException {

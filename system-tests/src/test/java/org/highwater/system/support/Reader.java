@@ -1,6 +1,8 @@
 package org.highwater.system.support;
 
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.highwater.client.HighwaterClient;
@@ -41,5 +43,18 @@ public record Reader(HighwaterClient client, SavedQuery query) {
         () -> client.sendTo(coordinator, request).isSuccess());
     Reply reply = client.sendTo(coordinator, request).orThrow();
     return AnswerJson.parse(reply.body());
+  }
+
+  /** Waits for each epoch's answer up to the last, and takes the revisions that it has by then. */
+  public List<Answer> everyRevision(long lastEpoch) throws Exception {
+    List<Answer> answers = new ArrayList<>();
+    for (long epoch = query.firstEpoch(); epoch <= lastEpoch; epoch++) {
+      for (Answer answer = answer(epoch);
+          answer != null;
+          answer = client.answer(query.id(), epoch, answer.revision() + 1).orElse(null)) {
+        answers.add(answer);
+      }
+    }
+    return answers;
   }
 }

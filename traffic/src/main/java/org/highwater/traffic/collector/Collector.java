@@ -278,6 +278,15 @@ public final class Collector {
     return epoch < epochs.first() && epochs.losses().gap(epoch) == null;
   }
 
+  /**
+   * Whether nothing shows that an open epoch's records may overstate its traffic, as after a
+   * hold-up. Lost samples do no harm.
+   */
+  public synchronized boolean isSoundSoFar(long epoch) {
+    return exporters.awaited().noneMatch(each -> each.intake.mayBeSendingBacklog(drainedMs))
+        && !epochs.losses().isMarkedIncomplete(epoch);
+  }
+
   /** Why a finalized epoch is not complete, and what an operator can do about it. */
   public synchronized String problem(long epoch) {
     Counter gap = epochs.losses().gap(epoch);

@@ -94,6 +94,12 @@ final class SampleIntake extends StreamIntake {
         : new Doubt(Counter.EXPORTER_SILENCES, id, router.delay.patienceMs());
   }
 
+  @Override
+  boolean mayBeSendingBacklog(long drainedMs) {
+    judgeSilence(drainedMs);
+    return silences.isUndecided(arrival.earliestMs());
+  }
+
   /** Whether the first open epoch's samples have come, if they are as old as recent ones. */
   boolean hasPassedHeldSamples() {
     return arrival.earliestMs() - heldMs.get() >= Epochs.closeMs(epochs.first());

@@ -66,6 +66,11 @@ abstract class StreamIntake implements ExportSink {
     return false;
   }
 
+  /** Whether records that were just stamped by their arrival may yet turn out to be older. */
+  boolean mayBeSendingBacklog(long drainedMs) {
+    return false;
+  }
+
   /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
     return 0;

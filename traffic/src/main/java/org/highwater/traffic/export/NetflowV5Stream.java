@@ -8,6 +8,7 @@ import static org.highwater.traffic.decode.Bytes.u8;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
@@ -95,6 +96,9 @@ final class NetflowV5Stream implements ExportStream {
           u32(datagram, at + 16),
           u32(datagram, at + 20));
       one.setLastInIf(input);
+      one.setLast(Field.OUT_IF, u16(datagram, at + 14));
+      one.setLast(Field.SRC_AS, u16(datagram, at + 40));
+      one.setLast(Field.DST_AS, u16(datagram, at + 42));
       long start = Integer.toUnsignedLong(first);
       if (resolution.observe(
           start,

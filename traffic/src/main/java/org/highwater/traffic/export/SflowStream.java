@@ -2,6 +2,7 @@ package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
@@ -9,6 +10,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.sflow.FlowSample;
+import org.highwater.traffic.sflow.GatewayRecord;
 import org.highwater.traffic.sflow.PacketRecords;
 import org.highwater.traffic.sflow.PortBalances;
 import org.highwater.traffic.sflow.PortCounters;
@@ -170,7 +172,13 @@ final class SflowStream implements ExportStream {
     int rate = sample.rate() > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate();
     Samplers.Gap gap = samplers.follow(sample, sequenceBreaks, sink.earliestArrivalMs());
     declare(gap, sink);
-    Outcome outcome = packets.read(records);
+    Outcome outcome = packets.read(records.copy());
+    if (one.size > 0) {
+      GatewayRecord.read(records.copy(), one);
+      if (sample.knowsItsOutput()) {
+        one.setLast(Field.OUT_IF, sample.outputPort());
+      }
+    }
     one.inIf[0] = (int) sample.inputPort();
     Direction direction = directions.of(sample, subAgent, packets.wasUnicast());
     if (direction == Direction.TURNING) {

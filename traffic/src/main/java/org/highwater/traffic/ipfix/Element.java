@@ -1,5 +1,6 @@
 package org.highwater.traffic.ipfix;
 
+import org.highwater.core.query.Field;
 import org.jspecify.annotations.Nullable;
 
 /** The information elements that are read, by IANA number. NetFlow v9 uses the same numbers. */
@@ -14,6 +15,8 @@ public enum Element {
   DST_PORT(11),
   DST_V4(12, 4),
   EGRESS_INTERFACE(14),
+  SRC_AS(16),
+  DST_AS(17),
   END_UPTIME(21),
   START_UPTIME(22),
   SRC_V6(27, 16),
@@ -110,6 +113,16 @@ public enum Element {
     this.onlyLength = onlyLength;
   }
 
+  /** The one that holds a routing field, of a flow or of the other direction of a biflow. */
+  static Element of(Field routing, boolean reverse) {
+    return switch (routing) {
+      case SRC_AS -> reverse ? DST_AS : SRC_AS;
+      case DST_AS -> reverse ? SRC_AS : DST_AS;
+      case OUT_IF -> reverse ? INGRESS_INTERFACE : EGRESS_INTERFACE;
+      default -> throw new IllegalArgumentException(routing + " is no routing field");
+    };
+  }
+
   /** Null for one that is not read. */
   static @Nullable Element numbered(int number) {
     return number < REVERSE ? BY_NUMBER[number] : null;
@@ -128,6 +141,8 @@ public enum Element {
   boolean mayVary() {
     return switch (this) {
       case EGRESS_INTERFACE,
+          SRC_AS,
+          DST_AS,
           INGRESS_PORT,
           EGRESS_PORT,
           END_REASON,

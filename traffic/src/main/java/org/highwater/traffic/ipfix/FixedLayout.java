@@ -2,9 +2,13 @@ package org.highwater.traffic.ipfix;
 
 import static org.highwater.traffic.decode.Bytes.i64;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 import org.highwater.traffic.decode.StreamDecoder;
 
 /**
@@ -23,14 +27,19 @@ final class FixedLayout {
   private final int flags;
   private final int packets;
   private final int octets;
-  private final int inIf;
+
   private final long timeMask;
   private final long srcPortMask;
   private final long dstPortMask;
   private final long flagsMask;
   private final long packetsMask;
   private final long octetsMask;
-  private final long inIfMask;
+  private final boolean hasInput;
+  private final byte routingShown;
+  private final List<Column> columns = new ArrayList<>();
+
+  /** Where one of the {@link Field#COLUMNS} lies. */
+  private record Column(Field field, int word, long mask) {}
 
   FixedLayout(Template template) {
     length = template.shortestRecord();
@@ -44,14 +53,23 @@ final class FixedLayout {
     flags = template.word(Element.TCP_FLAGS);
     packets = template.word(Element.PACKETS);
     octets = template.word(Element.BYTES);
-    inIf = template.word(Element.INGRESS_INTERFACE);
+
     timeMask = template.mask(Element.END_MS);
     srcPortMask = template.mask(Element.SRC_PORT) & 0xffff;
     dstPortMask = template.mask(Element.DST_PORT) & 0xffff;
     flagsMask = template.mask(Element.TCP_FLAGS) & 0xffff;
     packetsMask = template.mask(Element.PACKETS);
     octetsMask = template.mask(Element.BYTES);
-    inIfMask = template.mask(Element.INGRESS_INTERFACE);
+    hasInput = template.has(Element.INGRESS_INTERFACE);
+    int shown = UnknownFields.NONE;
+    for (Field field : Field.COLUMNS) {
+      Element element = field.isRouting() ? Element.of(field, false) : Element.INGRESS_INTERFACE;
+      if (template.has(element)) {
+        columns.add(new Column(field, template.word(element), template.mask(element)));
+        shown |= field.isRouting() ? UnknownFields.bitOf(field) : UnknownFields.NONE;
+      }
+    }
+    routingShown = (byte) shown;
   }
 
   /** Appends records until the set or the batch ends or one is damaged; returns where it got to. */
@@ -91,19 +109,23 @@ final class FixedLayout {
       }
       row++;
     }
-    readInterfaces(bytes, start, batch, row);
+    readColumns(bytes, start, batch, row);
     batch.size = row;
     return at;
   }
 
-  /** In a loop of its own, so that a template without the element pays next to nothing. */
-  private void readInterfaces(byte[] bytes, int start, RecordBatch batch, int endRow) {
-    if (inIfMask == 0) {
+  /** Each in a loop of its own, so that a template without the elements pays next to nothing. */
+  private void readColumns(byte[] bytes, int start, RecordBatch batch, int endRow) {
+    Arrays.fill(batch.routingShown, batch.size, endRow, routingShown);
+    if (!hasInput) {
       Arrays.fill(batch.inIf, batch.size, endRow, 0);
-      return;
     }
-    for (int row = batch.size, at = start; row < endRow; row++, at += length) {
-      batch.inIf[row] = (int) (i64(bytes, at + inIf) & inIfMask);
+    for (int i = 0; i < columns.size(); i++) {
+      Column column = columns.get(i);
+      int[] values = batch.column(column.field);
+      for (int row = batch.size, at = start; row < endRow; row++, at += length) {
+        values[row] = (int) (i64(bytes, at + column.word) & column.mask);
+      }
     }
   }
 

@@ -6,22 +6,25 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.BitSet;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 
 /**
  * Writes records as an IPFIX file (RFC 5655), in the order given. Counts take 4 bytes where they
  * fit, so that an IPv4 record takes 31 and an IPv6 record 55, or 4 more with an input interface
- * other than 0.
+ * other than 0, and with each routing field.
  */
 public final class IpfixWriter implements Closeable {
   /** Half a reader's window, which then reads two messages at a time and moves almost nothing. */
   private static final int MESSAGE_BYTES = 1 << 15;
 
-  private static final int LONGEST_RECORD = 67;
+  private static final int LONGEST_RECORD = 79;
   private static final int DOMAIN = 1;
 
-  // A template's id is that of the first data set, plus these.
+  // A template's id is that of the first data set, plus these and a record's routing bits.
   private static final int V6 = 1;
   private static final int WIDE_COUNTS = 2;
   private static final int INTERFACE = 4;
@@ -34,7 +37,9 @@ public final class IpfixWriter implements Closeable {
   private int records;
   private long latestMs;
   private boolean closed;
-  private boolean hasInterfaceTemplates;
+
+  /** By {@link #columnsOf}: the templates that have been written. */
+  private final BitSet templates = new BitSet();
 
   /** Creates the file, or empties it. */
   public static IpfixWriter create(Path file) throws IOException {
@@ -48,19 +53,19 @@ public final class IpfixWriter implements Closeable {
     putTemplates(0);
   }
 
-  private void putTemplates(int withInterface) {
+  private void putTemplates(int columns) {
+    templates.set(columns);
     beginSet(IpfixDecoder.TEMPLATE_SET);
     for (int shape = 0; shape <= (V6 | WIDE_COUNTS); shape++) {
-      putTemplate(shape | withInterface);
+      putTemplate(shape | columns);
     }
   }
 
   public void write(RecordBatch batch) throws IOException {
     for (int row = 0; row < batch.size; row++) {
-      if (batch.inIf[row] != 0 && !hasInterfaceTemplates) {
-        hasInterfaceTemplates = true;
+      if (!templates.get(columnsOf(batch, row))) {
         endMessage();
-        putTemplates(INTERFACE);
+        putTemplates(columnsOf(batch, row));
       }
       if (message.remaining() < IpfixDecoder.SET_HEADER + LONGEST_RECORD) {
         endMessage();
@@ -85,7 +90,8 @@ public final class IpfixWriter implements Closeable {
     boolean withInterface = (shape & INTERFACE) != 0;
     message
         .putShort((short) (Templates.FIRST_DATA_SET + shape))
-        .putShort((short) (withInterface ? 10 : 9));
+        .putShort(
+            (short) ((withInterface ? 10 : 9) + Integer.bitCount(shape & UnknownFields.ROUTING)));
     putField(Element.END_MS, 8);
     putField(v6 ? Element.SRC_V6 : Element.SRC_V4, v6 ? 16 : 4);
     putField(v6 ? Element.DST_V6 : Element.DST_V4, v6 ? 16 : 4);
@@ -98,6 +104,15 @@ public final class IpfixWriter implements Closeable {
     if (withInterface) {
       putField(Element.INGRESS_INTERFACE, 4);
     }
+    for (Field field : Field.ROUTING) {
+      if ((shape & UnknownFields.bitOf(field)) != 0) {
+        putField(Element.of(field, false), 4);
+      }
+    }
+  }
+
+  private static int columnsOf(RecordBatch batch, int row) {
+    return batch.routingShown[row] | (batch.inIf[row] == 0 ? 0 : INTERFACE);
   }
 
   private void putField(Element element, int length) {
@@ -109,10 +124,7 @@ public final class IpfixWriter implements Closeable {
     boolean v6 = Header.isV6(header);
     boolean wide = (batch.packets[row] | batch.bytes[row]) >>> 32 != 0;
     int id =
-        Templates.FIRST_DATA_SET
-            + (v6 ? V6 : 0)
-            + (wide ? WIDE_COUNTS : 0)
-            + (batch.inIf[row] != 0 ? INTERFACE : 0);
+        Templates.FIRST_DATA_SET + (v6 ? V6 : 0) + (wide ? WIDE_COUNTS : 0) + columnsOf(batch, row);
     if (id != setId) {
       endSet();
       beginSet(id);
@@ -133,6 +145,11 @@ public final class IpfixWriter implements Closeable {
     }
     if (batch.inIf[row] != 0) {
       message.putInt(batch.inIf[row]);
+    }
+    for (Field field : Field.ROUTING) {
+      if (batch.shows(field, row)) {
+        message.putInt(batch.column(field)[row]);
+      }
     }
     latestMs = Math.max(latestMs, batch.timeMs[row]);
     records++;

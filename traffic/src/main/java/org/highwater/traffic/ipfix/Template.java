@@ -11,6 +11,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.LinkType;
@@ -180,6 +181,7 @@ public final class Template {
             : FrameParser.parse(link, bytes, start, end, timeMs, batch);
     if (outcome.hasRecord()) {
       batch.setLastInIf(input(bytes, at));
+      readRouting(bytes, at, false, batch);
     }
     return outcome;
   }
@@ -260,6 +262,7 @@ public final class Template {
         packetCount,
         byteCount);
     batch.setLastInIf(value(Element.EGRESS_INTERFACE, bytes, at));
+    readRouting(bytes, at, true, batch);
   }
 
   /** Appends the record last located. */
@@ -287,6 +290,16 @@ public final class Template {
         packetCount,
         byteCount);
     batch.setLastInIf(input(bytes, at));
+    readRouting(bytes, at, false, batch);
+  }
+
+  private void readRouting(byte[] bytes, int at, boolean reverse, RecordBatch batch) {
+    for (Field field : Field.ROUTING) {
+      Element element = Element.of(field, reverse);
+      if (has(element)) {
+        batch.setLast(field, value(element, bytes, at));
+      }
+    }
   }
 
   /** Roughly the bytes of memory that it takes. */

@@ -117,16 +117,18 @@ public final class EpochLossTracker {
   /** Why the switch cannot contribute to the epoch; null if it can. */
   public @Nullable Counter gap(long epoch) {
     Entry entry = find(epoch);
-    if (entry.gap != null) {
-      return entry.gap;
-    }
-    if (epoch <= incompleteThrough) {
-      return lastingGap;
+    if (isMarkedIncomplete(epoch)) {
+      return entry.gap == null ? lastingGap : entry.gap;
     }
     // A wide gap in the bound would cost the other switches' traffic its accuracy too.
     boolean unbounded =
         lostMuch(entry) && (samplingRate(epoch) == 1 || entry.lostSamples > FEW_SAMPLES);
     return unbounded ? entry.lossCause : null;
+  }
+
+  /** Whether more is wrong with the epoch than that it has lost many samples. */
+  public boolean isMarkedIncomplete(long epoch) {
+    return find(epoch).gap != null || epoch <= incompleteThrough;
   }
 
   public InputSampling sampling(long epoch, int largestPacketBytes) {

@@ -5,15 +5,17 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds records for an exporter's delay, and gives them back in time order to within a quarter of a
  * second: a calendar queue (Brown 1988) whose buckets are lists of blocks. Its owner guards it.
  *
- * <p>An IPv4 record takes about 23 bytes and an IPv6 record 47. Blocks are taken as the rate calls
- * for them, up to a limit, and are then kept. They lie outside the heap, so that collecting garbage
- * never keeps the listener from its socket.
+ * <p>An IPv4 record takes about 23 bytes and an IPv6 record 47, or some 7 more with routing fields.
+ * Blocks are taken as the rate calls for them, up to a limit, and are then kept. They lie outside
+ * the heap, so that collecting garbage never keeps the listener from its socket.
  */
 final class RecordBuffer {
   /** Divides an epoch, and fits a byte. */
@@ -28,7 +30,10 @@ final class RecordBuffer {
   /** Chosen, not measured: a block for each of the 360 buckets of 90 s takes 3 MB. */
   private static final int BLOCK_BYTES = 8_192;
 
-  private static final int LONGEST_RECORD = 1 + 8 + 32 + 5 + 9 + 9;
+  private static final int LONGEST_RECORD = 1 + 8 + 32 + 5 * Field.COLUMNS.size() + 9 + 9;
+
+  /** The routing fields that a record has are kept in bits that a {@link Header} leaves free. */
+  private static final int ROUTING_SHIFT = 56;
 
   private static final class Bucket {
     /** Each is filled up to its position. */
@@ -81,7 +86,8 @@ final class RecordBuffer {
       earliest = usedBlocks++ == 0 ? number : Math.min(earliest, number);
       blocks.addLast(block);
     }
-    block.put((byte) (timeMs - number * BUCKET_MS)).putLong(one.header[0]);
+    block.put((byte) (timeMs - number * BUCKET_MS));
+    block.putLong(one.header[0] | (long) one.routingShown[0] << ROUTING_SHIFT);
     if (Header.isV6(one.header[0])) {
       block.putLong(one.srcHigh[0]).putLong(one.srcLow[0]);
       block.putLong(one.dstHigh[0]).putLong(one.dstLow[0]);
@@ -91,6 +97,13 @@ final class RecordBuffer {
     putVarint(block, Integer.toUnsignedLong(one.inIf[0]));
     putVarint(block, packets);
     putVarint(block, bytes);
+    if (one.routingShown[0] != UnknownFields.NONE) {
+      for (Field field : Field.ROUTING) {
+        if (one.shows(field, 0)) {
+          putVarint(block, Integer.toUnsignedLong(one.column(field)[0]));
+        }
+      }
+    }
     return true;
   }
 
@@ -122,7 +135,9 @@ final class RecordBuffer {
 
   private void read(ByteBuffer block, RecordBatch into) {
     long timeMs = earliest * BUCKET_MS + (block.get() & 0xff);
-    long header = block.getLong();
+    long stored = block.getLong();
+    long shown = stored >>> ROUTING_SHIFT & UnknownFields.ROUTING;
+    long header = stored ^ shown << ROUTING_SHIFT;
     boolean v6 = Header.isV6(header);
     long first = block.getLong();
     long srcLow = v6 ? block.getLong() : first >>> 32;
@@ -131,6 +146,13 @@ final class RecordBuffer {
     long inIf = varint(block);
     into.add(timeMs, v6 ? first : 0, srcLow, dstHigh, dstLow, header, varint(block), varint(block));
     into.setLastInIf(inIf);
+    if (shown != UnknownFields.NONE) {
+      for (Field field : Field.ROUTING) {
+        if ((shown & UnknownFields.bitOf(field)) != 0) {
+          into.setLast(field, varint(block));
+        }
+      }
+    }
   }
 
   private void freeEarliestBlock() {

@@ -37,6 +37,16 @@ public record FlowSample(
     return isIndex(input) && input != NO_INTERFACE ? input : 0;
   }
 
+  /** The ifIndex by which it left; 0 if it was dropped, went to the device itself or to several. */
+  public long outputPort() {
+    return isIndex(output) && output != NO_INTERFACE ? output : 0;
+  }
+
+  /** An agent that knows no interfaces, as pmacct, says that each packet is from and to itself. */
+  public boolean knowsItsOutput() {
+    return output != 0 && !(output == NO_INTERFACE && input == NO_INTERFACE);
+  }
+
   boolean wasTakenAtItsOutput() {
     return isIndex(sampler) && sampler == output;
   }

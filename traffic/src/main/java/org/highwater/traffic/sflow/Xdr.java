@@ -14,6 +14,13 @@ public final class Xdr {
     this.end = length;
   }
 
+  /** Another cursor at the same place. */
+  public Xdr copy() {
+    Xdr copy = new Xdr(bytes, end);
+    copy.at = at;
+    return copy;
+  }
+
   public long u32() {
     return Bytes.u32(bytes, skip(4));
   }

@@ -19,6 +19,10 @@ public final class ExactSum {
    * @param value a multiple of a quarter from 0 to 2^127. At most 2^31 may be added
    */
   public void add(double value) {
+    if (4 * value <= DIGIT) {
+      digits[0] += (long) (4 * value);
+      return;
+    }
     int shift = Math.max(0, Math.getExponent(4 * value) - SIGNIFICAND_BITS);
     long significand = (long) (shift == 0 ? 4 * value : Math.scalb(4 * value, -shift));
     int first = shift / DIGIT_BITS;

@@ -1,8 +1,10 @@
 package org.highwater.wire.codec;
 
+import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import java.io.IOException;
 
 /** A message on any connection is a length, one byte for its kind, and its body. */
 public final class Messages {
@@ -15,6 +17,12 @@ public final class Messages {
   /** Part of a frame, from a switch. */
   public static final byte FRAGMENT = 3;
 
+  /** Why a coordinator hangs up on a switch, in UTF-8. */
+  public static final byte REFUSAL = 16;
+
+  /** A switch's renewed certificate, in PEM form. */
+  public static final byte CERTIFICATE = 17;
+
   /** The most that a switch may send at once. */
   public static final int MAX_UPSTREAM_BYTES = 65_536;
 
@@ -24,10 +32,13 @@ public final class Messages {
   private Messages() {}
 
   public static byte[] control(MessageLite message) {
-    byte[] body = message.toByteArray();
-    byte[] bytes = new byte[1 + body.length];
+    byte[] bytes = new byte[1 + message.getSerializedSize()];
     bytes[0] = CONTROL;
-    System.arraycopy(body, 0, bytes, 1, body.length);
+    try {
+      message.writeTo(CodedOutputStream.newInstance(bytes, 1, bytes.length - 1));
+    } catch (IOException e) {
+      throw new AssertionError("the array has room for it", e);
+    }
     return bytes;
   }
 

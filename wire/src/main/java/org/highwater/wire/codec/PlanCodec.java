@@ -3,7 +3,9 @@ package org.highwater.wire.codec;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -18,14 +20,16 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.InterfaceRange;
 import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.ListCondition;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
 import org.highwater.core.query.Threshold;
+import org.highwater.core.query.WideRange;
 import org.highwater.wire.message.HashSecret;
 import org.highwater.wire.message.ListEntry;
 import org.highwater.wire.message.PlanEntry;
@@ -116,6 +120,7 @@ public final class PlanCodec {
         .setVersion(secret.version())
         .setFirstEpoch(secret.firstEpoch())
         .setValue(secret.value())
+        .setInherited(secret.inherited())
         .build();
   }
 
@@ -128,13 +133,21 @@ public final class PlanCodec {
             update.getSecretsList(),
             secret ->
                 new HashSecrets.Secret(
-                    secret.getVersion(), secret.getFirstEpoch(), secret.getValue())));
+                    secret.getVersion(),
+                    secret.getFirstEpoch(),
+                    secret.getValue(),
+                    secret.getInherited())));
   }
 
   public static ByteString encode(PlannedQuery planned) {
     Query query = planned.query();
     Filter filter = query.filter();
-    return PlanEntry.newBuilder()
+    PlanEntry.Builder entry = PlanEntry.newBuilder();
+    ListColumn column = query.threshold().byLabel();
+    if (column != null) {
+      entry.setThresholdColumn(column.column()).setThresholdLabel(encodePart(column.part()));
+    }
+    return entry
         .setId(planned.entryId())
         .setQuery(planned.number() == planned.entryId() ? 0 : planned.number())
         .setEdits(planned.queryVersion() - 1)
@@ -151,16 +164,20 @@ public final class PlanCodec {
             planned.envelope().leavesRoomForSampling() ? planned.envelope().epsilonPart() : 0)
         .setEnvelopeSpread(planned.envelope().spread())
         .setSamplesCoarsely(planned.envelope().samplesCoarsely())
+        .setEarlyForAlerts(planned.envelope().earlyForAlerts())
         .setReservedCounters(planned.envelope().reserved().counters())
         .setReservedUplinkBytes(planned.envelope().reserved().uplinkBytes())
-        .setFromReserve(planned.envelope().reserved().fromReserve())
+        .setFromReserve(planned.envelope().reserved().reserves())
         .addAllKey(map(query.key(), PlanCodec::encodePart))
         .setMeasure(query.measure().kind().ordinal())
         .addAllItems(map(query.measure().items(), PlanCodec::encodePart))
         .setBasis(query.threshold().basis().ordinal())
-        .setThreshold(query.threshold().value())
+        .setThreshold(query.threshold().stated())
         .setEpsilon(query.epsilon())
         .setDelta(query.delta())
+        .setEarlierEpochs(query.windowEpochs() - 1)
+        .setLimit(query.limit())
+        .setEarly(query.early())
         .addAllSrcIp(map(filter.srcIp(), PlanCodec::encodePrefix))
         .addAllDstIp(map(filter.dstIp(), PlanCodec::encodePrefix))
         .addAllSrcPort(map(filter.srcPort(), PlanCodec::encodeRange))
@@ -168,15 +185,15 @@ public final class PlanCodec {
         .addAllProto(map(filter.proto(), PlanCodec::encodeRange))
         .setFlagMask(filter.flagMask())
         .setFlagValue(filter.flagValue())
-        .addAllInIf(
-            filter.inIf().stream()
-                .flatMap(range -> Stream.of((int) range.low(), (int) range.high()))
-                .toList())
+        .addAllInIf(encodeEnds(filter.numbers(Field.IN_IF)))
+        .addAllColumns(encodeColumns(filter))
+        .addAllNotSrcIp(map(filter.not().srcIp(), PlanCodec::encodePrefix))
+        .addAllNotDstIp(map(filter.not().dstIp(), PlanCodec::encodePrefix))
+        .setNotFlagMask(filter.not().flagMask())
+        .setNotFlagValue(filter.not().flagValue())
+        .addAllNotLists(map(filter.not().lists(), PlanCodec::encodeCondition))
         .addAllLists(map(filter.lists(), PlanCodec::encodeCondition))
-        .addAllDevice(
-            filter.device().stream()
-                .flatMap(range -> Stream.of(range.low(), range.high()))
-                .toList())
+        .addAllDevice(encodeEnds(filter.numbers(Field.DEVICE)))
         .build()
         .toByteString();
   }
@@ -198,20 +215,36 @@ public final class PlanCodec {
             entry.getFlagMask(),
             entry.getFlagValue(),
             decodeEnds(entry.getDeviceList(), Range::new),
-            decodeEnds(
-                entry.getInIfList(),
-                (low, high) ->
-                    new InterfaceRange(Integer.toUnsignedLong(low), Integer.toUnsignedLong(high))),
-            map(entry.getListsList(), PlanCodec::decodeCondition));
+            decodeColumns(entry),
+            map(entry.getListsList(), PlanCodec::decodeCondition),
+            new Negations(
+                map(entry.getNotSrcIpList(), PlanCodec::decodePrefix),
+                map(entry.getNotDstIpList(), PlanCodec::decodePrefix),
+                entry.getNotFlagMask(),
+                entry.getNotFlagValue(),
+                map(entry.getNotListsList(), PlanCodec::decodeCondition)));
     List<KeyPart> key = map(entry.getKeyList(), PlanCodec::decodePart);
     Measure measure =
         new Measure(
             constant(Measure.Kind.values(), entry.getMeasure()),
             map(entry.getItemsList(), PlanCodec::decodePart));
     Threshold threshold =
-        new Threshold(constant(Threshold.Basis.values(), entry.getBasis()), entry.getThreshold());
+        new Threshold(
+            constant(Threshold.Basis.values(), entry.getBasis()),
+            entry.getThreshold(),
+            decodeByLabel(entry));
     Query query =
-        new Query("", key, measure, filter, threshold, entry.getEpsilon(), entry.getDelta());
+        new Query(
+            "",
+            key,
+            measure,
+            filter,
+            threshold,
+            entry.getEpsilon(),
+            entry.getDelta(),
+            entry.getEarlierEpochs() + 1,
+            entry.getLimit(),
+            entry.getEarly());
     return new PlannedQuery(
         entry.getQuery() == 0 ? entry.getId() : entry.getQuery(),
         query,
@@ -225,6 +258,7 @@ public final class PlanCodec {
         new Envelope(entry.getEnvelopeTotal(), entry.getEnvelopeBusiestSwitch())
             .withSpread(entry.getEnvelopeSpread())
             .withCoarseSampling(entry.getSamplesCoarsely())
+            .withEarlyForAlerts(entry.getEarlyForAlerts())
             .withEpsilonPart(entry.getEpsilonPart())
             .withReservation(
                 entry.getReservedCounters(),
@@ -237,6 +271,45 @@ public final class PlanCodec {
         entry.getId(),
         entry.getEdits() + 1,
         false);
+  }
+
+  private static @Nullable ListColumn decodeByLabel(PlanEntry entry) {
+    if (!entry.hasThresholdLabel()) {
+      return null;
+    }
+    KeyPart label = decodePart(entry.getThresholdLabel());
+    return new ListColumn(label.field(), label.list(), entry.getThresholdColumn());
+  }
+
+  private static List<Integer> encodeEnds(List<WideRange> ranges) {
+    return ranges.stream()
+        .flatMap(range -> Stream.of((int) range.low(), (int) range.high()))
+        .toList();
+  }
+
+  private static List<PlanEntry.Numbers> encodeColumns(Filter filter) {
+    return Field.ROUTING.stream()
+        .filter(filter.columns()::containsKey)
+        .map(
+            field ->
+                PlanEntry.Numbers.newBuilder()
+                    .setField(field.ordinal())
+                    .addAllEnds(encodeEnds(filter.numbers(field)))
+                    .build())
+        .toList();
+  }
+
+  private static Map<Field, List<WideRange>> decodeColumns(PlanEntry entry) {
+    BiFunction<Integer, Integer, WideRange> unsigned =
+        (low, high) -> new WideRange(Integer.toUnsignedLong(low), Integer.toUnsignedLong(high));
+    Map<Field, List<WideRange>> columns = new EnumMap<>(Field.class);
+    columns.put(Field.IN_IF, decodeEnds(entry.getInIfList(), unsigned));
+    for (PlanEntry.Numbers column : entry.getColumnsList()) {
+      columns.put(
+          constant(Field.values(), column.getField()), decodeEnds(column.getEndsList(), unsigned));
+    }
+    columns.values().removeIf(List::isEmpty);
+    return columns;
   }
 
   private static PlanEntry.Part encodePart(KeyPart part) {

@@ -6,6 +6,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.query.Field;
 import org.highwater.wire.message.StatsMessage;
 
 /** A switch's statistics message on the wire. */
@@ -15,8 +16,14 @@ public final class TrafficStatsCodec {
 
   public static final int FLOW_WORDS = 5;
 
+  /** Numbers of 32 bits for each sampled record or flow, unless all of the message's are 0. */
+  public static final int COLUMNS = Field.COLUMNS.size();
+
   /** As many as a switch of the largest fleet samples. */
   private static final int MIN_THINNED_ROWS = 4;
+
+  private static final int VARIETY_SHIFT = Long.SIZE - Byte.SIZE;
+  private static final long PAIR_HEADER = (1L << VARIETY_SHIFT) - 1;
 
   private TrafficStatsCodec() {}
 
@@ -48,12 +55,15 @@ public final class TrafficStatsCodec {
     return stats.toBuilder()
         .clearSample()
         .addAllSample(spread(stats.getSampleList(), RECORD_WORDS, records))
-        .clearSampleInIf()
-        .addAllSampleInIf(spread(stats.getSampleInIfList(), 1, records))
+        .clearSampleColumns()
+        .addAllSampleColumns(spread(stats.getSampleColumnsList(), COLUMNS, records))
+        .clearPairSample()
+        .addAllPairSample(
+            spread(stats.getPairSampleList(), 1, keptOf(stats.getPairSampleCount(), divisor)))
         .clearFlowSample()
         .addAllFlowSample(spread(stats.getFlowSampleList(), FLOW_WORDS, flows))
-        .clearFlowSampleInIf()
-        .addAllFlowSampleInIf(spread(stats.getFlowSampleInIfList(), 1, flows))
+        .clearFlowSampleColumns()
+        .addAllFlowSampleColumns(spread(stats.getFlowSampleColumnsList(), COLUMNS, flows))
         .build();
   }
 
@@ -92,7 +102,7 @@ public final class TrafficStatsCodec {
               stats.getSample(at + 4),
               stats.getSample(at + 5),
               stats.getSample(at + 6),
-              orZero(stats.getSampleInIfList(), at / RECORD_WORDS)));
+              columnsOf(stats.getSampleColumnsList(), at / RECORD_WORDS)));
     }
     return new TrafficStats(
         stats.getDevice(),
@@ -103,6 +113,7 @@ public final class TrafficStatsCodec {
         stats.getBytes(),
         sample,
         flowSample(stats),
+        stats.getPairSampleList().stream().map(TrafficStatsCodec::ofPairRow).toList(),
         stats.getFlows(),
         stats.getAddressPairs(),
         stats.getCountersPeak(),
@@ -119,10 +130,19 @@ public final class TrafficStatsCodec {
             stats.getBufferLimitBytes() > 0 ? stats.getSourceDelayMs() : 0,
             stats.getBufferedBytes(),
             stats.getBufferLimitBytes(),
-            stats.getEpochUnknownFields() & UnknownFields.ALL,
-            stats.getLackingFields() & UnknownFields.ALL),
+            stats.getEpochUnknownFields() & (UnknownFields.ALL | UnknownFields.ROUTING),
+            stats.getLackingFields() & (UnknownFields.ALL | UnknownFields.ROUTING)),
         stats.getHelpers(),
         stats.getForecast());
+  }
+
+  /** A row of the sample of address pairs. */
+  public static long pairRow(long header, int varietyCode) {
+    return (header & PAIR_HEADER) | (long) varietyCode << VARIETY_SHIFT;
+  }
+
+  private static SampledRecord ofPairRow(long row) {
+    return new SampledRecord(0, 0, 0, 0, row & PAIR_HEADER, row >>> VARIETY_SHIFT, 0);
   }
 
   private static List<SampledRecord> flowSample(StatsMessage stats) {
@@ -137,12 +157,14 @@ public final class TrafficStatsCodec {
               stats.getFlowSample(at + 4),
               0,
               0,
-              orZero(stats.getFlowSampleInIfList(), at / FLOW_WORDS)));
+              columnsOf(stats.getFlowSampleColumnsList(), at / FLOW_WORDS)));
     }
     return flows;
   }
 
-  private static int orZero(List<Integer> interfaces, int row) {
-    return row < interfaces.size() ? interfaces.get(row) : 0;
+  private static List<Integer> columnsOf(List<Integer> all, int row) {
+    return COLUMNS * (row + 1) <= all.size()
+        ? List.copyOf(all.subList(COLUMNS * row, COLUMNS * (row + 1)))
+        : List.of();
   }
 }

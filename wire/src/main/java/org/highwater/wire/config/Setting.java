@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,12 @@ public record Setting(Path file, String path, @Nullable Node node, Mark mark) {
     } catch (IOException | YAMLException e) {
       throw new ConfigException(file + ": cannot be read: " + oneLine(e.toString()));
     }
+  }
+
+  /** Values that are in no file yet. Complaints begin with the name. */
+  public static Setting of(String name, Map<String, Object> values) {
+    Node root = new Yaml().represent(values);
+    return new Setting(Path.of(name), "", root, root.getStartMark());
   }
 
   public boolean isPresent() {

@@ -3,6 +3,7 @@ package org.highwater.wire.disk;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
@@ -13,14 +14,23 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 
 /** File operations that survive a power loss once they return. */
 public final class DurableFiles {
+  /** More than a log has files when it is idle. */
+  private static final int SYNCS_AT_ONCE = 32;
+
   private DurableFiles() {}
 
   /** Replaces the file as a whole, or leaves it as it was. */
@@ -70,9 +80,25 @@ public final class DurableFiles {
     }
   }
 
+  /** Syncs many files at once, so that the file system can put them in one commit. */
   public static void syncTree(Path directory) throws IOException {
+    List<Callable<Path>> syncs = new ArrayList<>();
     for (Path path : tree(directory)) {
-      sync(path);
+      syncs.add(
+          () -> {
+            sync(path);
+            return path;
+          });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(SYNCS_AT_ONCE)) {
+      for (Future<Path> synced : threads.invokeAll(syncs)) {
+        synced.get();
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("while syncing " + directory);
     }
   }
 

@@ -1,7 +1,5 @@
 package org.highwater.wire.frame;
 
-import org.highwater.core.bound.PairSampling;
-
 /**
  * One distinct count's pairs whose hashes lie in one octave.
  *
@@ -9,9 +7,4 @@ import org.highwater.core.bound.PairSampling;
  *     and so on
  * @param floorLevel the lowest level whose cut leaves all of them out
  */
-public record Band(int slot, int octave, int floorLevel) {
-  /** The level whose cut they are all below. */
-  int topLevel() {
-    return floorLevel - PairSampling.LEVELS_PER_HALVING;
-  }
-}
+public record Band(int slot, int octave, int floorLevel) {}

@@ -76,6 +76,11 @@ public final class Block {
     return true;
   }
 
+  /** Returns to a block, by the bounds that its {@link #reports} had before {@link #readHead}. */
+  public void reopen(byte[] bytes, int from, int to) {
+    body.reset(bytes, from, to);
+  }
+
   public void readHead() {
     int length = body.remaining();
     int flags = body.oneByte();
@@ -128,6 +133,11 @@ public final class Block {
   /** How many reports in a row, from this one on, have a count of 1 that is left out. */
   public int onesFrom(int report) {
     return report < firstOne ? 0 : Math.max(0, firstOne + ones - report);
+  }
+
+  /** How many reports in a row, from this one on, have a count if there are so many. */
+  public int countsFrom(int report) {
+    return report >= firstOne + ones ? Integer.MAX_VALUE : Math.max(0, firstOne - report);
   }
 
   /** Positioned at the first report. */

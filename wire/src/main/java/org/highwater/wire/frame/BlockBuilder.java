@@ -77,6 +77,8 @@ public final class BlockBuilder {
       long header,
       long ingress,
       long labels,
+      long networks,
+      long egress,
       long count) {
     note(layout, isV6, count);
     boolean bare = count == 1;
@@ -88,7 +90,7 @@ public final class BlockBuilder {
       v4Reports++;
       firstOne += bare ? 0 : 1;
     }
-    layout.writeWide(sink, ingress, labels);
+    layout.writeWide(sink, ingress, labels, networks, egress);
     if (bare) {
       ones++;
     } else {

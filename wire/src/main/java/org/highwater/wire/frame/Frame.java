@@ -42,6 +42,8 @@ public final class Frame {
   private static final long HAS_LOSS = 1L << 41;
 
   private final byte[] bytes;
+  private final int from;
+  private final int to;
   private final FrameHead head;
   private final long present;
 
@@ -53,6 +55,8 @@ public final class Frame {
 
   private Frame(ByteSource source) {
     bytes = source.array();
+    from = source.position();
+    to = from + source.remaining();
     head = FrameHead.read(source);
     long shards = source.fixed(8);
     packed = (shards & HAS_PACK) != 0;
@@ -72,6 +76,11 @@ public final class Frame {
     return new Frame(new ByteSource(message));
   }
 
+  /** The same, for a message that is part of an array. It is not copied. */
+  public static Frame fromSwitch(byte[] bytes, int from, int to) {
+    return new Frame(new ByteSource(bytes).reset(bytes, from, to));
+  }
+
   /** Reads the packs, if there are any. The result is valid until this thread's next call. */
   public UnpackedPairs pairs() {
     return pairs(id -> Long.MAX_VALUE);
@@ -85,7 +94,7 @@ public final class Frame {
   public UnpackedPairs pairs(LongUnaryOperator cutOfId) {
     return packed
         ? PairUnpacker.unpack(
-            new ByteSource(bytes).reset(bytes, starts[starts.length - 1], bytes.length), cutOfId)
+            new ByteSource(bytes).reset(bytes, starts[starts.length - 1], to), cutOfId)
         : UnpackedPairs.NONE;
   }
 
@@ -97,7 +106,7 @@ public final class Frame {
     long packets = source.varint();
     long input = source.varint();
     long rateAndFields = input & ~HAS_LOSS;
-    if (rateAndFields >>> UNKNOWN_FIELDS_SHIFT > UnknownFields.ALL) {
+    if (rateAndFields >>> UNKNOWN_FIELDS_SHIFT > (UnknownFields.ALL | UnknownFields.ROUTING)) {
       throw new BadFrameException("a seal's sampling rate or unknown fields are out of range");
     }
     EpochTrailer seal =
@@ -203,6 +212,6 @@ public final class Frame {
   }
 
   public int size() {
-    return bytes.length;
+    return to - from;
   }
 }

@@ -7,6 +7,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
 import org.highwater.wire.codec.ByteSink;
@@ -17,29 +18,28 @@ import org.highwater.wire.codec.ByteSource;
  * order of the places below. A key without addresses is always written as if it were IPv4.
  *
  * <p>A <em>wide</em> key also has parts that are not in the packet's header. They follow the
- * others: the device, the input interface, and the label numbers of the source and of the
- * destination. A switch holds them in two words, {@code ingress = device << 32 | interface} and
- * {@code labels = source's << 32 | destination's}.
+ * others: the numbers in the order of {@link Field}, and the label numbers of the source and of the
+ * destination. A switch holds them in words: {@code ingress = device << 32 | input interface},
+ * {@code labels = source's << 32 | destination's}, and for routing fields {@link #networks} and
+ * {@link #egress}.
  */
 public final class KeyLayout {
   /** How many words of secret {@link #hash} takes. */
   public static final int HASH_SECRETS = 10;
 
   /** Of a key with every part, for IPv6. */
-  public static final int MAX_BYTES = 50;
-
-  private static final int DEVICE_BYTES = 3;
+  public static final int MAX_BYTES = 62;
 
   // The places of a key's parts, in packing order. Those before DEVICE are in the packet's header.
-  private static final int SRC_IP = 0;
-  private static final int DST_IP = SRC_IP + 1;
-  private static final int SRC_PORT = DST_IP + 1;
-  private static final int DST_PORT = SRC_PORT + 1;
-  private static final int PROTO = DST_PORT + 1;
-  private static final int DEVICE = PROTO + 1;
-  private static final int IN_IF = DEVICE + 1;
-  private static final int SRC_LABEL = IN_IF + 1;
-
+  private static final int SRC_PORT = Field.SRC_PORT.ordinal();
+  private static final int DST_PORT = Field.DST_PORT.ordinal();
+  private static final int PROTO = Field.PROTO.ordinal();
+  private static final int DEVICE = Field.DEVICE.ordinal();
+  private static final int IN_IF = Field.IN_IF.ordinal();
+  private static final int SRC_AS = Field.SRC_AS.ordinal();
+  private static final int DST_AS = Field.DST_AS.ordinal();
+  private static final int OUT_IF = Field.OUT_IF.ordinal();
+  private static final int SRC_LABEL = Field.values().length;
   private static final int DST_LABEL = SRC_LABEL + 1;
   private static final int PLACES = DST_LABEL + 1;
 
@@ -57,6 +57,8 @@ public final class KeyLayout {
   /** Over the word of the device and the interface. */
   public final long ingressMask;
 
+  private final long networksMask;
+  private final long egressMask;
   private final int wideBytes;
   private final int v4Bytes;
   private final int v6Bytes;
@@ -76,18 +78,12 @@ public final class KeyLayout {
       lengths[1][field] = Math.max(lengths[1][field], part.v6Length() + fixedBits);
       widths[0][field] = (lengths[0][field] + 7) / 8;
       widths[1][field] = (lengths[1][field] + 7) / 8;
-      header |=
-          switch (part.field()) {
-            case SRC_IP, DST_IP -> part.isLabel() ? 0 : Header.V6;
-            case DEVICE, IN_IF -> 0;
-            case SRC_PORT -> 0xffffL << Header.SRC_PORT_SHIFT;
-            case DST_PORT -> 0xffffL << Header.DST_PORT_SHIFT;
-            case PROTO -> 0xffL << Header.PROTO_SHIFT;
-          };
+      header |= part.isLabel() ? 0 : Header.maskOf(part.field());
     }
     headerMask = header;
-    ingressMask =
-        (widths[0][DEVICE] > 0 ? -1L << 32 : 0) | (widths[0][IN_IF] > 0 ? 0xffff_ffffL : 0);
+    ingressMask = maskOf(DEVICE) << 32 | maskOf(IN_IF);
+    networksMask = maskOf(SRC_AS) << 32 | maskOf(DST_AS);
+    egressMask = maskOf(OUT_IF);
     wideBytes = Arrays.stream(widths[0], DEVICE, PLACES).sum();
     v4Bytes = Arrays.stream(widths[0]).sum();
     v6Bytes = Arrays.stream(widths[1]).sum();
@@ -98,26 +94,39 @@ public final class KeyLayout {
     dstLowMask = Prefix.lowMask(true, lengths[1][1]);
   }
 
+  private long maskOf(int place) {
+    return widths[0][place] > 0 ? 0xffff_ffffL : 0;
+  }
+
   private static int placeOf(KeyPart part) {
-    return switch (part.field()) {
-      case SRC_IP -> part.isLabel() ? SRC_LABEL : SRC_IP;
-      case DST_IP -> part.isLabel() ? DST_LABEL : DST_IP;
-      case SRC_PORT -> SRC_PORT;
-      case DST_PORT -> DST_PORT;
-      case PROTO -> PROTO;
-      case DEVICE -> DEVICE;
-      case IN_IF -> IN_IF;
-    };
+    return part.field().ordinal() + (part.isLabel() ? SRC_LABEL : 0);
   }
 
   private static int fixedBytes(KeyPart part) {
-    return switch (part.field()) {
-      case SRC_IP, DST_IP -> part.isLabel() ? PrefixList.NUMBER_BYTES : 0;
-      case SRC_PORT, DST_PORT -> Short.BYTES;
-      case PROTO -> Byte.BYTES;
-      case DEVICE -> DEVICE_BYTES;
-      case IN_IF -> Integer.BYTES;
-    };
+    return part.isLabel() ? PrefixList.NUMBER_BYTES : part.field().bytes();
+  }
+
+  public boolean hasRouting() {
+    return (networksMask | egressMask) != 0;
+  }
+
+  /** The key's part of a record's {@code src_as << 32 | dst_as}. */
+  public long networks(RecordBatch batch, int row) {
+    return ((long) batch.srcAs[row] << 32 | Integer.toUnsignedLong(batch.dstAs[row]))
+        & networksMask;
+  }
+
+  /** A record's output interface if that is a part of the key, or else 0. */
+  public long egress(RecordBatch batch, int row) {
+    return batch.outIf[row] & egressMask;
+  }
+
+  /** What the routing fields add to {@link #hash}, by four secrets from the given place on. */
+  public long routingHash(RecordBatch batch, int row, long[] secrets, int from) {
+    return !hasRouting()
+        ? 0
+        : Hashing.term(networks(batch, row), secrets[from], secrets[from + 1])
+            + Hashing.term(egress(batch, row), secrets[from + 2], secrets[from + 3]);
   }
 
   public boolean isWide() {
@@ -168,9 +177,13 @@ public final class KeyLayout {
   }
 
   /** Ends a wide key, after {@link #writeV4} or {@link #writeV6}. */
-  public void writeWide(ByteSink sink, long ingress, long labels) {
+  public void writeWide(ByteSink sink, long ingress, long labels, long networks, long egress) {
     int[] width = widths[0];
     sink.fixed(ingress >>> 32, width[DEVICE]).fixed(ingress, width[IN_IF]);
+    if (hasRouting()) {
+      sink.fixed(networks >>> 32, width[SRC_AS]).fixed(networks, width[DST_AS]);
+      sink.fixed(egress, width[OUT_IF]);
+    }
     sink.fixed(labels >>> 32, width[SRC_LABEL]).fixed(labels, width[DST_LABEL]);
   }
 

@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * keys gain most, so they have a slower sweep of their own.
  */
 public final class PairPacker {
-  /** The most pairs that wait, unless it is given {@linkplain #setCapacity more}. */
+  /** The most pairs that wait, unless it is given {@linkplain #setCapacity another limit}. */
   public static final int CAPACITY = PairPack.MAX_REPORTS;
+
+  /** With so few, pairs take up to a quarter more bytes. */
+  public static final int MIN_CAPACITY = CAPACITY / 4;
 
   public static final int MAX_CAPACITY = 4 * CAPACITY;
 
@@ -106,7 +109,7 @@ public final class PairPacker {
     return capacity;
   }
 
-  /** From {@link #CAPACITY} to {@link #MAX_CAPACITY}, and more than wait now. */
+  /** From {@link #MIN_CAPACITY} to {@link #MAX_CAPACITY}, and more than wait now. */
   public void setCapacity(int pairs) {
     capacity = pairs;
   }
@@ -173,7 +176,7 @@ public final class PairPacker {
       key.writeV4(strings, batch.srcLow[row] << 32 | batch.dstLow[row], header);
     }
     if (key.isWide()) {
-      key.writeWide(strings, ingress, labels);
+      key.writeWide(strings, ingress, labels, key.networks(batch, row), key.egress(batch, row));
     }
     int couponBytes = PairPack.couponBytes(kind);
     strings.fixed(Long.reverseBytes(~coupon << (64 - 8 * couponBytes)), couponBytes);

@@ -82,6 +82,18 @@ public final class UnpackedPairs {
     return firsts[place];
   }
 
+  /**
+   * The first pair after this one whose key is of another family or length, or else {@code end}.
+   */
+  public int endOfKind(int pair, int end) {
+    byte kind = kinds[keyOf[pair]];
+    int next = pair + 1;
+    while (next < end && kinds[keyOf[next]] == kind) {
+      next++;
+    }
+    return next;
+  }
+
   /** Not negative. */
   public long coupon(int pair) {
     return coupons[pair];

@@ -2,6 +2,7 @@ package org.highwater.wire.link;
 
 import java.nio.ByteBuffer;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.WireVersion;
 
 /**
  * One authenticated, ordered stream of messages. The switch's and the coordinator's logic see the
@@ -56,6 +57,16 @@ public interface Connection {
   /** As it is now, or as it was when the connection closed. Nothing where the socket cannot say. */
   default Transmission transmission() {
     return Transmission.NONE;
+  }
+
+  /** The newest {@link WireVersion} that both ends speak. */
+  default int wireVersion() {
+    return WireVersion.newest();
+  }
+
+  /** Closes a switch's connection, and tries to tell it why, in a word such as {@code revoked}. */
+  default void refuse(String reason) {
+    close();
   }
 
   /** Drops whatever has not been sent yet. */

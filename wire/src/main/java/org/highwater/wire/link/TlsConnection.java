@@ -1,5 +1,7 @@
 package org.highwater.wire.link;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -77,6 +79,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private volatile Transmission transmission = Transmission.NONE;
   private volatile boolean closed;
   private volatile boolean nativeTls;
+  private volatile int wireVersion;
   private volatile LongConsumer waitingBytes = bytes -> {};
 
   /**
@@ -304,6 +307,17 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
+  public int wireVersion() {
+    return wireVersion;
+  }
+
+  @Override
+  public void refuse(String reason) {
+    send(new byte[] {Messages.REFUSAL}, UTF_8.encode(reason));
+    close();
+  }
+
+  @Override
   public void close() {
     closed = true;
     if (!channel.isOpen()) {
@@ -327,7 +341,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       }
       SslHandler tls = context.pipeline().get(SslHandler.class);
       Identity peer = Identity.of(tls.engine().getSession());
-      WireVersion.require(tls, peer);
+      wireVersion = WireVersion.require(tls, peer);
       established.complete(null);
       deliver(() -> listener.opened(this, peer));
     }

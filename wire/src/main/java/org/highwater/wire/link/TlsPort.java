@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
@@ -95,8 +96,7 @@ public final class TlsPort {
   /** It has at most one small entry for each certificate that the authority has issued. */
   private final Map<Identity, Sender> senders = new ConcurrentHashMap<>();
 
-  /** When each open connection's certificate expires, in Unix seconds. */
-  private final Map<Channel, Long> expiries = new ConcurrentHashMap<>();
+  private final PeerCertificates certificates = new PeerCertificates();
 
   /**
    * @param owner runs the listener, and each connection's tasks in order
@@ -110,16 +110,12 @@ public final class TlsPort {
     this.dropped = dropped;
   }
 
-  /** In Unix seconds, among the certificates that are connected; infinity if none is. */
-  public double earliestExpiry() {
-    return expiries.values().stream()
-        .mapToDouble(Long::doubleValue)
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
+  public PeerCertificates certificates() {
+    return certificates;
   }
 
   /** Listens until the threads are shut down. */
-  public void listen(InetSocketAddress address, EventLoopGroup threads, SslContext tls)
+  public void listen(InetSocketAddress address, EventLoopGroup threads, Supplier<SslContext> tls)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -134,8 +130,9 @@ public final class TlsPort {
                   @Override
                   protected void initChannel(Channel socket) {
                     TlsConnection connection = new TlsConnection(listener, owner);
-                    Reading reading = new Reading(socket);
-                    connection.accept(socket, tls, limits.maxMessageBytes(), reading::addWaiting);
+                    Reading reading = new Reading(socket, connection);
+                    connection.accept(
+                        socket, tls.get(), limits.maxMessageBytes(), reading::addWaiting);
                     String last = socket.pipeline().context(connection).name();
                     socket.pipeline().addBefore(last, null, reading);
                   }
@@ -174,12 +171,14 @@ public final class TlsPort {
   /** Decides whether one socket is read. It runs on that socket's thread. */
   private final class Reading extends ChannelInboundHandlerAdapter {
     private final Channel socket;
+    private final Connection connection;
     private @Nullable Sender sender;
     private boolean overRate;
     private long waitingBytes;
     private long unmarkedBytes;
 
-    Reading(Channel socket) {
+    Reading(Channel socket, Connection connection) {
+      this.connection = connection;
       this.socket = socket;
     }
 
@@ -219,8 +218,8 @@ public final class TlsPort {
       sender = known;
       X509Certificate certificate =
           (X509Certificate) tls.engine().getSession().getPeerCertificates()[0];
-      expiries.put(socket, certificate.getNotAfter().toInstant().getEpochSecond());
-      socket.closeFuture().addListener(closed -> expiries.remove(socket));
+      certificates.add(connection, certificate);
+      socket.closeFuture().addListener(closed -> certificates.remove(connection));
       return null;
     }
 

@@ -12,6 +12,7 @@ import javax.net.ssl.SSLSession;
  * CN=<name>,OU=coordinator}. A switch that may report a router's samples of 1 packet in n has
  * {@code OU=switch-sampled-<n>}.
  *
+ * @param serial that of its key's first certificate: see {@link Serials}
  * @param maxSamplingRate the largest n that a switch may claim; 1 if it must see every packet
  */
 public record Identity(Role role, String name, BigInteger serial, int maxSamplingRate) {
@@ -39,10 +40,11 @@ public record Identity(Role role, String name, BigInteger serial, int maxSamplin
     if (!match.matches()) {
       throw new SSLPeerUnverifiedException("neither a switch nor a coordinator: " + subject);
     }
+    BigInteger serial = Serials.first(certificate.getSerialNumber());
     int maxSamplingRate = match.group(2) == null ? 1 : Integer.parseInt(match.group(2));
     return match.group(1) != null
-        ? new Identity(Role.SWITCH, match.group(1), certificate.getSerialNumber(), maxSamplingRate)
-        : new Identity(Role.COORDINATOR, match.group(3), certificate.getSerialNumber());
+        ? new Identity(Role.SWITCH, match.group(1), serial, maxSamplingRate)
+        : new Identity(Role.COORDINATOR, match.group(3), serial);
   }
 
   /** Only for a switch. */

@@ -21,14 +21,15 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Filter;
-import org.highwater.core.query.InterfaceRange;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
 import org.highwater.core.query.Measure;
+import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
 import org.highwater.core.query.Threshold;
+import org.highwater.core.query.WideRange;
 import org.highwater.wire.message.PlanEntry;
 import org.highwater.wire.message.PlanUpdate;
 import org.junit.jupiter.api.Test;
@@ -125,7 +126,7 @@ class PlanCodecTest {
             .withCoarseSampling(random.nextBoolean())
             .withEpsilonPart(random.nextBoolean() ? 1 : random.nextDouble(0.1, 1))
             .withReservation(
-                random.nextInt(64_000), random.nextInt(1_000_000), random.nextBoolean()),
+                random.nextInt(64_000), random.nextInt(1_000_000), random.nextInt(512)),
         random.nextLong(1L << 40),
         random.nextBoolean() ? PlannedQuery.STANDING : random.nextLong(1L << 40),
         random.nextLong(version + 1),
@@ -148,6 +149,12 @@ class PlanCodecTest {
           return new Prefix(
               v6, random.nextLong(), random.nextLong(), random.nextInt(v6 ? 129 : 33));
         };
+    Supplier<ListCondition> condition =
+        () ->
+            new ListCondition(
+                oneOf(random, Field.SRC_IP, Field.DST_IP),
+                "list-" + random.nextInt(3),
+                some(random, () -> "label " + random.nextInt(9)));
     return new Filter(
         some(random, prefix),
         some(random, prefix),
@@ -157,14 +164,16 @@ class PlanCodecTest {
         random.nextInt(256),
         random.nextInt(256),
         some(random, () -> range(random, 1 << 20)),
-        some(random, () -> new InterfaceRange(random.nextLong(1L << 32), InterfaceRange.MAX_INDEX)),
-        some(
-            random,
-            () ->
-                new ListCondition(
-                    oneOf(random, Field.SRC_IP, Field.DST_IP),
-                    "list-" + random.nextInt(3),
-                    some(random, () -> "label " + random.nextInt(9)))));
+        Map.of(
+            oneOf(random, Field.COLUMNS.toArray(Field[]::new)),
+            List.of(new WideRange(random.nextLong(1L << 32), Field.IN_IF.max()))),
+        some(random, condition),
+        new Negations(
+            some(random, prefix),
+            some(random, prefix),
+            random.nextInt(256),
+            random.nextInt(256),
+            some(random, condition)));
   }
 
   private static Range range(SplittableRandom random, int limit) {

@@ -33,7 +33,7 @@ class SwitchSetsTest {
 
   @Test
   void buildsThatReadThemAsPlainBitSetsHaveAnotherWireVersion() {
-    assertThat(WireVersion.NAME)
+    assertThat(WireVersion.names().getFirst())
         .isNotIn("highwater/2", "highwater/3", "highwater/4", "highwater/5");
   }
 }

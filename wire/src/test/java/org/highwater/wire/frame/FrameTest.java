@@ -69,6 +69,7 @@ class FrameTest {
   }
 
   @Property(tries = 200)
+  @Tag("slow")
   void everyReportAndSummaryComesOutAsItWentIn(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Epoch sent = new Epoch(random, random.nextBoolean() ? 4 : 2_000);
@@ -226,6 +227,8 @@ class FrameTest {
           record.header(),
           record.ingress(),
           record.labels(),
+          record.networks(),
+          record.egress(),
           count);
     } else if (v6) {
       block.addV6(

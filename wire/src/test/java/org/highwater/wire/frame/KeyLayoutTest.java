@@ -52,7 +52,7 @@ class KeyLayoutTest {
     } else {
       layout.writeV4(sink, record.v4Addresses(), record.header());
     }
-    layout.writeWide(sink, record.ingress(), record.labels());
+    layout.writeWide(sink, record.ingress(), record.labels(), record.networks(), record.egress());
     return sink.toArray();
   }
 }

@@ -37,6 +37,9 @@ record ModelRecord(
           KeyPart.whole(Field.PROTO),
           KeyPart.whole(Field.DEVICE),
           KeyPart.whole(Field.IN_IF),
+          KeyPart.whole(Field.SRC_AS),
+          KeyPart.whole(Field.DST_AS),
+          KeyPart.whole(Field.OUT_IF),
           KeyPart.label(Field.SRC_IP, "list"),
           KeyPart.label(Field.DST_IP, "list"));
 
@@ -139,6 +142,7 @@ record ModelRecord(
       case PROTO -> proto;
       case DEVICE -> device;
       case IN_IF -> inIf;
+      case SRC_AS, DST_AS, OUT_IF -> (inIf * (2L * part.field().ordinal() + 1)) & 0xffff_ffffL;
     };
   }
 
@@ -148,7 +152,7 @@ record ModelRecord(
       case SRC_PORT, DST_PORT -> 2;
       case PROTO -> 1;
       case DEVICE -> 3;
-      case IN_IF -> 4;
+      case IN_IF, SRC_AS, DST_AS, OUT_IF -> 4;
     };
   }
 
@@ -184,5 +188,13 @@ record ModelRecord(
 
   long labels() {
     return (long) srcLabel << 32 | dstLabel;
+  }
+
+  long networks() {
+    return number(KeyPart.whole(Field.SRC_AS)) << 32 | number(KeyPart.whole(Field.DST_AS));
+  }
+
+  long egress() {
+    return number(KeyPart.whole(Field.OUT_IF));
   }
 }

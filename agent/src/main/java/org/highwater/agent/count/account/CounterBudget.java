@@ -62,6 +62,11 @@ public final class CounterBudget {
     return limit - setAside;
   }
 
+  /** How many more may be set aside at an epoch's start. */
+  public int spare() {
+    return pool() - MIN_POOL;
+  }
+
   public int filters() {
     return filters;
   }

@@ -28,6 +28,7 @@ public final class ReportWriter {
   private static final int LAST_WRITE_WORDS = 25_000;
 
   private final FrameBuilder frames;
+  private final SlidingUplink window = new SlidingUplink();
   private @Nullable FrameBuilder discarded;
   private long words;
 
@@ -49,6 +50,7 @@ public final class ReportWriter {
     discarded = null;
     observe(Epochs.LENGTH_MS, 0);
     remainingMs = Epochs.LENGTH_MS;
+    window.open();
   }
 
   /** {@code backlogBytes} include what a failure has held up, as far as that is to count. */
@@ -56,6 +58,7 @@ public final class ReportWriter {
     int passedMs = elapsedMs - elapsedMs();
     ownBacklog = Math.max(0, ownBacklog - (long) Budgets.REPORT_BYTES_PER_MS * passedMs);
     remainingMs -= passedMs;
+    window.advanceTo(elapsedMs);
     backlog = Math.max(backlogBytes, ownBacklog);
   }
 
@@ -97,6 +100,7 @@ public final class ReportWriter {
     backlog += bytes;
     ownBacklog += bytes;
     epochBytes += bytes;
+    window.add(bytes);
   }
 
   /** What would be waiting on a link that never failed. Time is that of the records. */
@@ -145,7 +149,17 @@ public final class ReportWriter {
     return roomUntilClose() + Budgets.CLOSING_BYTES;
   }
 
-  /** The same, but what a failure has held up does not count. */
+  /** Of {@link #room}, what leaves by a third of a second after the close. */
+  public long promptRoom() {
+    return roomUntilClose() + Budgets.PROMPT_CLOSING_BYTES;
+  }
+
+  /** At the close: what the pacer's window really lets through that soon. */
+  public long promptClosingRoom() {
+    return window.roomWithin(Budgets.PROMPT_CLOSING_BYTES / Budgets.REPORT_BYTES_PER_MS);
+  }
+
+  /** As {@link #room}, but what a failure has held up does not count. */
   public long ownRoom() {
     return room() + backlog - ownBacklog;
   }

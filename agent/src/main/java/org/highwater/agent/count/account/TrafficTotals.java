@@ -1,7 +1,5 @@
 package org.highwater.agent.count.account;
 
-import java.util.Arrays;
-import java.util.stream.LongStream;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SampledBatch;
@@ -24,8 +22,9 @@ public final class TrafficTotals {
 
   private static final long ONE_RECORD = 1L << 32;
   private static final int STRIDE = 3;
-  private static final long[] ONES =
-      LongStream.generate(() -> 1).limit(RecordBatch.CAPACITY).toArray();
+
+  /** Beyond so many bits a record is nonsense, and sums over a fleet could overflow. */
+  private static final int TOTAL_BITS = 50;
 
   public long records;
   public long packets;
@@ -35,7 +34,6 @@ public final class TrafficTotals {
   private int[][] classesOfFilter;
 
   private long[] ofClass = {};
-  private long lastBytes;
 
   /** No class has more than this there. */
   private long bytesInLowerHalves;
@@ -49,32 +47,32 @@ public final class TrafficTotals {
     ofClass = new long[STRIDE * compiled.classes];
   }
 
+  /** Whether the epoch's totals would stay in range. */
+  public boolean canAdd(BatchTotals more) {
+    return (more.weightBits | bytes + more.bytes | packets + more.packets) >>> TOTAL_BITS == 0;
+  }
+
   /** Adds records to the whole, and to the class of all records, which is the last. */
   public void addAll(int count, long allBytes, long allPackets) {
     records += count;
     bytes += allBytes;
     packets += allPackets;
-    lastBytes = allBytes;
     ofClass[ofClass.length - STRIDE + RECORDS] = records * ONE_RECORD;
     ofClass[ofClass.length - STRIDE + BYTES] = bytes;
     ofClass[ofClass.length - STRIDE + MORE_PACKETS] = packets - records;
   }
 
   /** Adds the records of the last {@link #addAll} to their classes. */
-  public void add(RecordBatch batch, SampledBatch selection) {
-    if (lastBytes < ONE_RECORD && areSinglePackets(batch.packets, batch.size)) {
-      if (bytesInLowerHalves + lastBytes >= ONE_RECORD) {
+  public void add(RecordBatch batch, BatchTotals all, SampledBatch selection) {
+    if (all.bytes < ONE_RECORD && all.singlePackets) {
+      if (bytesInLowerHalves + all.bytes >= ONE_RECORD) {
         emptyLowerHalves();
       }
-      bytesInLowerHalves += lastBytes;
+      bytesInLowerHalves += all.bytes;
       addPackets(batch.bytes, selection.hits, selection.hitCount, ofClass);
     } else {
       addTrains(batch, selection.hits, selection.hitCount, ofClass);
     }
-  }
-
-  private static boolean areSinglePackets(long[] packets, int count) {
-    return Arrays.equals(packets, 0, count, ONES, 0, count);
   }
 
   private void emptyLowerHalves() {
@@ -87,7 +85,7 @@ public final class TrafficTotals {
 
   private static void addPackets(long[] bytes, int[] hits, int count, long[] all) {
     for (int i = 0; i < count; i++) {
-      all[STRIDE * (hits[i] >>> 8) + RECORDS] += ONE_RECORD + bytes[hits[i] & 0xff];
+      all[STRIDE * (hits[i] >>> 8) + RECORDS] += ONE_RECORD + bytes[hits[i] & (bytes.length - 1)];
     }
   }
 

@@ -8,6 +8,7 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.wire.frame.KeyLayout;
 
 /**
@@ -22,6 +23,7 @@ final class FilterHash {
   private final KeyLayout[] keys;
   private final long[] keySecrets;
   private final long[] cellSecrets;
+  private final long[] routingSecrets;
   private final long salt;
   private final long slotSalt;
 
@@ -33,6 +35,7 @@ final class FilterHash {
     salt = random.nextLong();
     keySecrets = random.longs(KeyLayout.HASH_SECRETS).toArray();
     cellSecrets = random.longs(7).toArray();
+    routingSecrets = random.longs(compiled.routingRead == UnknownFields.NONE ? 0 : 4).toArray();
   }
 
   /** For the filters that are not lossy. */
@@ -72,6 +75,7 @@ final class FilterHash {
     // The device is left out, as it is the same for every pair here.
     ExtendedKeyFields wide = compiled.pairKeyParts[slot];
     return terms
+        + keys[slot].routingHash(batch, row, routingSecrets, 0)
         + Hashing.term(wide.ingress(0, batch, row), cellSecrets[3], cellSecrets[4])
         + Hashing.term(wide.labels(batch, row), cellSecrets[5], cellSecrets[6]);
   }

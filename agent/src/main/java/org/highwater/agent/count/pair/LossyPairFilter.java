@@ -1,7 +1,6 @@
 package org.highwater.agent.count.pair;
 
 import org.highwater.core.bound.PairSampling;
-import org.highwater.core.bound.SingletonSuppression;
 import org.highwater.core.flow.Hashing;
 
 /**
@@ -32,6 +31,7 @@ final class LossyPairFilter implements PairFilter {
   private GrowingBloomFilter keys = new GrowingBloomFilter(0);
 
   private long[] cache = {};
+  private double keysPart;
   private int passed;
   private int countersExpected;
 
@@ -74,11 +74,12 @@ final class LossyPairFilter implements PairFilter {
    * Starts an epoch.
    *
    * @param expected it asks to grow once it has been given more than would fill so many
-   * @param withKeys whether {@link #isNewKey} will be asked
+   * @param partForKeys 0 unless {@link #isNewKey} will be asked
    */
-  void reset(int counters, int expected, boolean withKeys) {
+  void reset(int counters, int expected, double partForKeys) {
+    keysPart = partForKeys;
     cache = new long[(counters + CACHE_ONE_IN - 1) / CACHE_ONE_IN];
-    keys = new GrowingBloomFilter(withKeys ? (int) (SingletonSuppression.KEYS_PART * counters) : 0);
+    keys = new GrowingBloomFilter((int) (keysPart * counters));
     coupons = new GrowingBloomFilter(counters - cache.length - keys.counters());
     passed = 0;
     countersExpected = expected;
@@ -118,6 +119,6 @@ final class LossyPairFilter implements PairFilter {
   @Override
   public int countersWanted() {
     double sampled = passed / PairSampling.LOSSY_PASS;
-    return (int) (sampled * PairSampling.LOSSY.countersAPair(keys.counters() > 0));
+    return (int) (sampled * PairSampling.LOSSY.countersAPair(keysPart));
   }
 }

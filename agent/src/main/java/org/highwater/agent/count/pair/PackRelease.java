@@ -54,6 +54,9 @@ final class PackRelease {
    */
   private static final double HEAPS_EXPONENT = 0.75;
 
+  /** The same on a fast link, where a pair has dozens of packets. */
+  private static final double FAST_LINK_HEAPS_EXPONENT = 0.25;
+
   private static final int STEP_MS = 250;
   private static final int STEPS = Epochs.LENGTH_MS / STEP_MS;
 
@@ -70,6 +73,7 @@ final class PackRelease {
   /** So many are never a surge, and never wait. */
   private double cheapBytes;
 
+  private double heapsExponent;
   private boolean afterStorm;
   private long releasedBytes;
 
@@ -80,7 +84,8 @@ final class PackRelease {
   /**
    * @param newBytes what was reserved for the counts that the last epoch did not have
    */
-  void open(int switches, double newBytes) {
+  void open(int switches, double newBytes, boolean fastLink) {
+    heapsExponent = fastLink ? FAST_LINK_HEAPS_EXPONENT : HEAPS_EXPONENT;
     cheapBytes = newBytes + (double) CHEAP_FLEET_BYTES / Math.max(1, switches);
     releasedBytes = 0;
     Arrays.fill(demandBy, 0);
@@ -128,7 +133,7 @@ final class PackRelease {
     // A few packs show when they were made, rather than when their pairs came.
     return usualBytes > WRITTEN_AHEAD_BYTES
         ? Math.max(even, usualPartBy[step(elapsedMs)])
-        : Math.pow(even, HEAPS_EXPONENT);
+        : Math.pow(even, heapsExponent);
   }
 
   private static int step(int elapsedMs) {

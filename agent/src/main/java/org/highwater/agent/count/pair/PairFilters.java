@@ -1,5 +1,6 @@
 package org.highwater.agent.count.pair;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.IntSupplier;
@@ -8,6 +9,9 @@ import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.PairSlot;
 import org.highwater.core.bound.FilterEvictionCost;
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SingletonSuppression;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Budgets;
 
 /**
  * Owns a switch's duplicate filters, one for each kind of {@link PairSampling}, and divides
@@ -73,6 +77,8 @@ public final class PairFilters {
   private long pairsLastEpoch;
   private long recordsLastEpoch;
   private int limit;
+  private double keysPart;
+  private boolean pairsRepeatOften;
 
   /** Of the pool, what the filters can have whatever the sums need. */
   private double part;
@@ -92,6 +98,11 @@ public final class PairFilters {
     };
   }
 
+  /** Whether the switch is on a fast link, where a counter is worth most. */
+  boolean isFastLink() {
+    return pairsRepeatOften && recordsLastEpoch >= TrafficStats.HELPED_RECORDS;
+  }
+
   LossyPairFilter lossy() {
     return lossy;
   }
@@ -100,6 +111,9 @@ public final class PairFilters {
   public void expect(long records, long addressPairs) {
     pairsLastEpoch = addressPairs;
     recordsLastEpoch = records;
+    pairsRepeatOften =
+        FilterEvictionCost.at(PairSampling.LOSSY, records, addressPairs)
+            .equals(FilterEvictionCost.NONE);
   }
 
   /**
@@ -108,25 +122,38 @@ public final class PairFilters {
   void open(CompiledPlan compiled, int[] previousSlot, int sumsNeed) {
     int pool = budget.pool();
     int spare = pool - sumsNeed * 3 / 2;
-    Need ofLossy = need(PairSampling.LOSSY, compiled, previousSlot);
-    Need ofCompact = need(PairSampling.COMPACT, compiled, previousSlot);
     FilterEvictionCost inLossy =
         FilterEvictionCost.at(PairSampling.LOSSY, recordsLastEpoch, pairsLastEpoch);
+    keysPart = compiled.withholds ? SingletonSuppression.keysPart(inLossy) : 0;
+    Need ofLossy = need(PairSampling.LOSSY, compiled, previousSlot);
+    Need ofCompact = need(PairSampling.COMPACT, compiled, previousSlot);
+    Need ofExact = need(PairSampling.EXACT, compiled, previousSlot);
     FilterEvictionCost inCompact =
         FilterEvictionCost.at(PairSampling.COMPACT, recordsLastEpoch, pairsLastEpoch);
     double reservedByAdmission =
         inLossy.filterPart() * ofLossy.reserved() + inCompact.filterPart() * ofCompact.reserved();
     part =
-        inLossy.equals(FilterEvictionCost.NONE)
+        pairsRepeatOften
             ? MAX_PART
             : Math.max(USUAL_PART, Math.min(MAX_PART, reservedByAdmission / pool));
     int forSums = Math.max(sumsNeed * 3 / 2, COUNTERS_A_SUM * compiled.sums.length);
     limit = pool - Math.max(pool / 5, Math.min((int) (pool * (1 - part)), forSums));
+    if (pairsRepeatOften) {
+      // What sums are using goes to the filters only as far as those have reserved it.
+      double besideSums =
+          pool - Math.max(sumsNeed / Budgets.MAX_FILL_AFTER_EVICTION, keptForReturn(compiled));
+      limit =
+          (int)
+              Math.min(
+                  limit,
+                  Math.max(
+                      reservedByAdmission + ofExact.reserved() + 3 * MIN_COUNTERS, besideSums));
+    }
     double covered = Math.min(1, spare / Math.max(1, ofLossy.counters() + ofCompact.counters()));
     double lossyWants = Math.max(inLossy.filterPart(), covered) * ofLossy.counters();
     double compactWants = Math.max(inCompact.filterPart(), covered) * ofCompact.counters();
     double forBloom = lossyWants + compactWants;
-    double forExact = need(PairSampling.EXACT, compiled, previousSlot).counters();
+    double forExact = ofExact.counters();
     int most = limit - 3 * UNIT;
     double scale = Math.min(1, most / (forBloom + forExact));
     // A counter remembers many pairs in a Bloom filter and one in the exact, which so yields.
@@ -142,10 +169,22 @@ public final class PairFilters {
         !ofLossy.used() ? 0 : !ofCompact.used() ? 1 : Math.max(0.5, Math.min(0.875, lossyPart));
     ample = Math.min(ample * lossyPart, limit - compact.counters() - exact.counters());
     lossy.reset(
-        Math.max(forLossy, sizeOf(ofLossy, ample)),
-        (int) (SLACK * ofLossy.expected()),
-        compiled.withholds);
+        Math.max(forLossy, sizeOf(ofLossy, ample)), (int) (SLACK * ofLossy.expected()), keysPart);
     holdAll();
+  }
+
+  /**
+   * A fast link that was nearly idle showed no need, and its filters would grow before its sums
+   * show one. So those keep their reservations. Only a fleet with fast links has sums that sample
+   * coarsely.
+   */
+  private double keptForReturn(CompiledPlan compiled) {
+    boolean fleetHasFastLinks =
+        Arrays.stream(compiled.sums)
+            .anyMatch(sum -> sum.allowances()[0].envelope().samplesCoarsely());
+    return fleetHasFastLinks && !isFastLink()
+        ? Arrays.stream(compiled.sums).mapToDouble(sum -> sum.reserved().counters()).sum()
+        : 0;
   }
 
   private static int sizeOf(Need need, double counters) {
@@ -165,7 +204,7 @@ public final class PairFilters {
       if (pairs.sampling() == sampling) {
         double countersEach =
             sampling.probability(pairs.level())
-                * sampling.countersAPair(sampling == PairSampling.LOSSY && compiled.withholds);
+                * sampling.countersAPair(sampling == PairSampling.LOSSY ? keysPart : 0);
         double matching = pairs.filter() == compiled.unfiltered ? 1 : FILTERED_PART;
         double guess = Math.min(matching * pairsLastEpoch, pairs.reservedPairs());
         expected += previousSlot[slot] < 0 ? guess * countersEach : 0;

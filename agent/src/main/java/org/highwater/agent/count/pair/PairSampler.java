@@ -20,6 +20,7 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.codec.VolumeList;
 import org.highwater.wire.frame.BlockBuilder;
+import org.highwater.wire.frame.PairPacker;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.message.Progress;
 import org.highwater.wire.message.SamplingLevel;
@@ -31,11 +32,15 @@ import org.highwater.wire.message.SamplingLevel;
  *
  * <p>A sampled pair passes a duplicate filter ({@link PairFilters}), and goes to the {@link
  * PairSender}. The filters take up to four fifths of the counters, and the pairs that wait to be
- * packed 4,096, or more while those are spare. {@code DistinctBound} gives the error.
+ * packed 4,096: more while those are spare, and fewer if a fast link is short of them. {@code
+ * DistinctBound} gives the error.
  */
 public final class PairSampler {
   /** Counters are spare if the sums keep so many times what they have needed. */
   private static final double SUMS_MARGIN = 1.3;
+
+  /** Sums that need this part of their counters are about to overflow. */
+  private static final double CROWDED_PART = 0.92;
 
   /** Of the 64 pairs in hand, what the filters know each by. */
   private final long[] filterHashes = new long[Long.SIZE];
@@ -65,6 +70,11 @@ public final class PairSampler {
   private int[] withheld = {};
   private float[] progressPairs = {};
   private int lastSumsNeed;
+
+  /** What the sums have really needed, without the reservations of new ones. */
+  private int measuredSumsNeed;
+
+  private int measuredLastEpoch;
 
   /**
    * The counters that the sender may borrow. It borrows once an epoch, and then only gives back.
@@ -97,7 +107,9 @@ public final class PairSampler {
     progressPairs = new float[slots.length];
     lastSumsNeed = sumsNeed;
     mostLent = Integer.MAX_VALUE;
-    sender.open(slots, previousSlot, switches);
+    sender.open(slots, previousSlot, switches, filters.isFastLink());
+    measuredLastEpoch = measuredSumsNeed;
+    measuredSumsNeed = 0;
     cardinalities.open(slots);
     budget.setAside(cardinalities.counters());
     filterHash = new FilterHash(next, random);
@@ -209,10 +221,17 @@ public final class PairSampler {
    */
   public void divideCounters(IntSupplier sumsNeed, IntConsumer limitSumsTo) {
     if (filters.mayGrow(sumsNeed)) {
-      lend(0, limitSumsTo);
+      lend(Math.min(0, budget.lent()), limitSumsTo);
       filters.grow(sumsNeed, limitSumsTo);
     }
-    int forSums = (int) (SUMS_MARGIN * Math.max(lastSumsNeed, sumsNeed.getAsInt()));
+    measuredSumsNeed = sumsNeed.getAsInt();
+    int given =
+        Math.max(-budget.lent(), givenUpBySender(Math.max(measuredLastEpoch, measuredSumsNeed)));
+    if (given > 0) {
+      lend(-given, limitSumsTo);
+      return;
+    }
+    int forSums = (int) (SUMS_MARGIN * Math.max(lastSumsNeed, measuredSumsNeed));
     int spare =
         budget.flows() > 0 || slots.length == 0
             ? 0
@@ -220,6 +239,16 @@ public final class PairSampler {
     int wanted = sender.usefulCounters(Math.min(mostLent, spare));
     mostLent = wanted + budget.lent() > 0 ? wanted : mostLent;
     lend(wanted, limitSumsTo);
+  }
+
+  /** A fast link's sums cannot make room by reporting early, so there the packer makes it. */
+  private int givenUpBySender(int sumsNeed) {
+    if (slots.length == 0 || !filters.isFastLink()) {
+      return 0;
+    }
+    int lacking = (int) (sumsNeed / CROWDED_PART) - budget.pool() + budget.filters();
+    int step = PairPacker.MIN_CAPACITY;
+    return Math.clamp((long) step * Math.ceilDiv(lacking, step), 0, PairPacker.CAPACITY - step);
   }
 
   private void lend(int counters, IntConsumer limitSumsTo) {

@@ -67,7 +67,7 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
     release = new PackRelease(writer);
   }
 
-  void open(PairSlot[] next, int[] previousSlot, int switches) {
+  void open(PairSlot[] next, int[] previousSlot, int switches, boolean fastLink) {
     slots = next;
     levels = new short[slots.length];
     for (int slot = 0; slot < slots.length; slot++) {
@@ -84,7 +84,8 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
         IntStream.range(0, slots.length)
             .filter(slot -> previousSlot[slot] < 0)
             .mapToDouble(slot -> slots[slot].reservedBytes())
-            .sum());
+            .sum(),
+        fastLink);
   }
 
   /** With the two words of a wide key, as {@link KeyLayout} describes them. */
@@ -109,7 +110,9 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
       if (waiting.isCrowded()) {
         pack();
       }
-    } else if (!isUplinkBusy() || writer.remainingMs() <= CLOSING_MS) {
+    } else if (!isUplinkBusy()
+        || waiting.capacity() < PairPacker.CAPACITY
+        || writer.remainingMs() <= CLOSING_MS) {
       pack();
     } else {
       enqueue(waiting.takeRun(this));
@@ -276,7 +279,10 @@ final class PairSender implements PairPacker.Slots, PairThrottle.Slots {
     return writer.remainingMs() <= CLOSING_MS || MOST_PACKED_PART * waiting.plainBytes() > room;
   }
 
-  /** Uses so many counters beyond {@link PairPacker#CAPACITY} from now on. */
+  /**
+   * Uses so many counters beyond {@link PairPacker#CAPACITY} from now on, or fewer if that is
+   * negative.
+   */
   void useCounters(int extra) {
     waiting.setCapacity(PairPacker.CAPACITY + extra);
     if (waiting.isFull()) {

@@ -185,12 +185,8 @@ final class PairThrottle {
     return new Limit(
         1 - (double) (writer.roomUntilClose() - slots.queuedBytes()) / Math.max(1, drainedBytes()),
         () -> {
-          long closing =
-              Math.clamp(
-                  slots.closingBytes(false),
-                  Budgets.CLOSING_BYTES - Budgets.PROMPT_CLOSING_BYTES,
-                  Budgets.CLOSING_BYTES);
-          return (double) (writer.room() - closing - slots.queuedBytes());
+          long closing = Math.min(slots.closingBytes(false), Budgets.CLOSING_BYTES);
+          return (double) (writer.promptRoom() - closing - slots.queuedBytes());
         },
         () ->
             (double)

@@ -2,6 +2,7 @@ package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.table.SumTables;
 
 /**
  * Decides when, and for which sums, a switch reports most of an epoch ahead of the close.

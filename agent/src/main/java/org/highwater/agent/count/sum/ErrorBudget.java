@@ -4,9 +4,11 @@ import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.EntryValue;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.SumBound;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
 import org.highwater.core.plan.Reservation;
@@ -252,7 +254,12 @@ final class ErrorBudget {
 
   /** Whether the switch's records are packets, and not flows. */
   boolean hasSinglePackets() {
-    return totals.packets < 2 * totals.records;
+    return TrafficStats.areSinglePackets((double) totals.records, (double) totals.packets);
+  }
+
+  /** Whether they also come so fast that most are sampled. */
+  boolean isFastLink() {
+    return hasSinglePackets() && network.isFast();
   }
 
   /** Of the matching records so far. */
@@ -264,13 +271,32 @@ final class ErrorBudget {
    * Returns how much could be dropped from every key with the whole budget, had none been spent.
    */
   double affordableUndercount(int slot) {
-    return ErrorBudgetAllocator.slackFor(totalBudget(slot));
+    return affordableUndercount(slot, 1);
   }
 
-  /** Returns the eviction threshold that the whole budget would pay for, had none been spent. */
-  double affordableEvictionThreshold(int slot) {
+  /** The same once the traffic has grown so many times. */
+  double affordableUndercount(int slot, double growth) {
+    return ErrorBudgetAllocator.slackFor(totalBudget(slot, settled[slot], growth));
+  }
+
+  /** Returns the eviction threshold that a part of that budget would pay for, at today's price. */
+  double affordableEvictionThreshold(int slot, double growth, double part) {
     return ErrorBudgetAllocator.evictionThresholdFor(
-        totalBudget(slot), network.variancePrice(slot));
+        part * totalBudget(slot, settled[slot], growth), network.variancePrice(slot));
+  }
+
+  /** A fast link's whole budget, over the part that grows with its traffic; at most 8. */
+  double timesEarned(int slot) {
+    if (!network.isPresuming()) {
+      return 1;
+    }
+    double whole = Math.max(1, totalBudget(slot));
+    return whole / Math.max(whole / 8, whole - totalBudget(slot, settled[slot], 0));
+  }
+
+  /** See {@link NetworkVolumeEstimate#growthAtFixedPrice}. */
+  double growthAtFixedPrice(int slot) {
+    return network.growthAtFixedPrice(slot, elapsedMs.getAsInt());
   }
 
   /** Returns this switch's traffic so far that passed the measurement's filter. */

@@ -2,6 +2,9 @@ package org.highwater.agent.count.sum;
 
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
+import org.highwater.agent.count.table.EntryValue;
+import org.highwater.agent.count.table.SumTable;
+import org.highwater.agent.count.table.SumTables;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SamplingThresholds;
@@ -30,11 +33,19 @@ final class Evictor implements SumTable.InsertPolicy {
   private static final int FEW_ENTRIES = 8;
 
   /**
-   * Sampling begins only if its threshold can be this many times the maximum undercount. That is
-   * well past {@link ErrorBudgetAllocator#BREAK_EVEN_UNDERCOUNTS}, where it ends, since each new
-   * start adds variance. This is 1.5 times that point, by judgement.
+   * Sampling begins only at this many times {@link ErrorBudgetAllocator#BREAK_EVEN_UNDERCOUNTS},
+   * where it ends, since each new start adds variance. Chosen by judgement.
    */
-  private static final double SAMPLE_FROM_UNDERCOUNTS = 3;
+  private static final double SAMPLE_FROM_BREAK_EVENS = 1.5;
+
+  /**
+   * A fast link samples in passing only with a threshold of so many maximum undercounts. Changing
+   * to buckets later took it 7,000 more counters (journal/the-mix-on-full-links.md).
+   */
+  private static final double FAST_PASSING_BREAK_EVEN = 7;
+
+  /** A sum that will end up dropping spends only this part of that budget on sampling first. */
+  private static final double PASSING_PART = 0.08;
 
   /**
    * The eviction threshold usually stops at this many times the maximum undercount. A higher one
@@ -50,6 +61,12 @@ final class Evictor implements SumTable.InsertPolicy {
 
   /** A rounding before the close adds at most one part in so many to the slack. By judgement. */
   private static final int SLACK_PER_EARLY_QUANTUM = 256;
+
+  /** Nearly every packet is lighter than a sampling threshold of so many bytes. */
+  private static final int FULL_PACKET_BYTES = 1_500;
+
+  /** All traffic looks light beside a head start. About this part of it will go on being so. */
+  private static final double LASTING_LIGHT_PART = 0.6;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -84,13 +101,37 @@ final class Evictor implements SumTable.InsertPolicy {
     this.random = random;
   }
 
-  void open(CompiledPlan compiled, SamplingThresholds first) {
+  /**
+   * @param previousSlot for each slot, the one that it had in the last epoch, or -1
+   * @param presuming whether the first thresholds follow from the last epoch's traffic. Token
+   *     buckets then begin at their last size, since finding it anew takes dozens of eviction
+   *     passes
+   */
+  void open(
+      CompiledPlan compiled, int[] previousSlot, SamplingThresholds first, boolean presuming) {
+    TokenBuckets[] lastBuckets = buckets;
+    SamplingThresholds lastThresholds = thresholds;
     slots = compiled.sums;
     countedPart = 1;
     buckets = new TokenBuckets[slots.length];
     bucketCounters = 0;
     thresholds = first;
     lightUpTo = new long[slots.length];
+    for (int slot = 0; presuming && slot < slots.length; slot++) {
+      int last = previousSlot[slot];
+      int counters =
+          last < 0 || lastBuckets[last] == null
+              ? 0
+              : lastBuckets[last].countersForSampled(lastThresholds.of(last));
+      boolean allSampled = first.of(slot) >= (slots[slot].countsBytes() ? FULL_PACKET_BYTES : 1);
+      if (counters > 0
+          && allSampled
+          && !slots[slot].isAbsolute()
+          && bucketCounters + counters <= budget.entryLimit() / 2) {
+        buckets[slot] = new TokenBuckets(counters, first.of(slot));
+        hold(counters);
+      }
+    }
   }
 
   /** See {@link SumCounter#noteCounted}. */
@@ -153,6 +194,17 @@ final class Evictor implements SumTable.InsertPolicy {
       refill(slot);
     }
     return own.take(keyHash, weight) ? 0 : EntryValue.of(weight, own.mostLost(keyHash));
+  }
+
+  @Override
+  public boolean mayAbsorb(int slot, long weight) {
+    return buckets[slot] != null && buckets[slot].takesInRuns(weight);
+  }
+
+  @Override
+  public int absorb(int slot, long[] keyHashes, long[] weights, int from, int to) {
+    TokenBuckets own = buckets[slot];
+    return own == null ? from : own.takeUnits(keyHashes, weights, from, to);
   }
 
   private long sample(int slot, long count) {
@@ -244,21 +296,46 @@ final class Evictor implements SumTable.InsertPolicy {
   /** Picks sampling or dropping for a slot, and returns the largest count that could go. */
   private long choose(int slot, boolean hard) {
     double maxUndercount = errorBudget.affordableUndercount(slot);
-    double worthSamplingAbove =
-        maxUndercount
-            * (errorBudget.evictionThreshold(slot) > 0
-                ? ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS
-                : SAMPLE_FROM_UNDERCOUNTS);
-    if (errorBudget.affordableEvictionThreshold(slot) <= Math.max(2, worthSamplingAbove)) {
+    double growth = errorBudget.growthAtFixedPrice(slot);
+    boolean forGood = samplesForGood(slot, growth);
+    double part = Math.min(ErrorBudgetAllocator.EVICTION_PART, forGood ? 1 : PASSING_PART * growth);
+    if (!forGood && !samplesForNow(slot, part, maxUndercount)) {
       errorBudget.endSampling(slot);
       return Math.min(undercount(slot) + errorBudget.unspentSlack(slot), highestUndercount(slot));
     }
     dropBuckets(slot);
     errorBudget.raiseEvictionThreshold(
-        slot,
-        ErrorBudgetAllocator.EVICTION_PART,
-        hard ? Double.POSITIVE_INFINITY : ENOUGH_UNDERCOUNTS * maxUndercount);
+        slot, part, hard ? Double.POSITIVE_INFINITY : ENOUGH_UNDERCOUNTS * maxUndercount);
     return Math.max(0, errorBudget.evictionThreshold(slot) - 1);
+  }
+
+  /** Whether sampling will still be the better way when the budget has caught up with its price. */
+  private boolean samplesForGood(int slot, double growth) {
+    double undercounts =
+        errorBudget.evictionThreshold(slot) > 0
+            ? ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS
+            : SAMPLE_FROM_BREAK_EVENS * ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS;
+    return errorBudget.affordableEvictionThreshold(slot, growth, 1)
+        > Math.max(2, undercounts * errorBudget.affordableUndercount(slot, growth));
+  }
+
+  /**
+   * Sampling goes on until there is slack to take over with. Without any, every key needs an entry.
+   */
+  private boolean samplesForNow(int slot, double part, double maxUndercount) {
+    double present = (double) errorBudget.evictionThreshold(slot);
+    return present > 0
+        ? present > passingBreakEven() * (double) errorBudget.unspentSlack(slot)
+        : buckets[slot] == null
+            && slots[slot].isAbsolute()
+            && errorBudget.affordableEvictionThreshold(slot, 1, part)
+                > Math.max(2, SAMPLE_FROM_BREAK_EVENS * passingBreakEven() * maxUndercount);
+  }
+
+  private double passingBreakEven() {
+    return errorBudget.isFastLink()
+        ? FAST_PASSING_BREAK_EVEN
+        : ErrorBudgetAllocator.BREAK_EVEN_UNDERCOUNTS;
   }
 
   /** What keys have lost there stays declared, and later buckets begin from no slack. */
@@ -289,7 +366,7 @@ final class Evictor implements SumTable.InsertPolicy {
               errorBudget.hasSinglePackets() ? TokenBuckets.Depth.SHALLOW : TokenBuckets.Depth.DEEP,
               usualWeight,
               thresholds.of(slot),
-              (double) light,
+              (double) light * Math.max(1, LASTING_LIGHT_PART * errorBudget.timesEarned(slot)),
               firstSlack,
               room);
       hold(buckets[slot].counters());

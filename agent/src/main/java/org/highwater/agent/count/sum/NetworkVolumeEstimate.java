@@ -1,6 +1,7 @@
 package org.highwater.agent.count.sum;
 
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.EntryValue;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.bound.ErrorBudgetAllocator;
@@ -57,6 +58,12 @@ public final class NetworkVolumeEstimate {
   /** But only by a switch that counts more packets an epoch than this: a million a second. */
   private static final long PRESUMING_PACKETS = 5_000_000;
 
+  /** So many records show a switch's pace. They are 3 ms of a full link. */
+  private static final int PACE_RECORDS = 32_768;
+
+  /** So short a time proves little, so the pace must be this many times the limit. */
+  private static final int PACE_MARGIN = 3;
+
   /**
    * With more records an epoch, a switch needs the sampling thresholds that the others' traffic
    * allows. Chosen by judgement.
@@ -110,6 +117,7 @@ public final class NetworkVolumeEstimate {
   private boolean presuming;
 
   private boolean mayPresume;
+  private boolean measuredLastEpoch;
 
   /**
    * The network's matching traffic for the whole epoch. The last epoch's holds until a tuning
@@ -163,15 +171,16 @@ public final class NetworkVolumeEstimate {
         ownLastEpochCodes[slot] = (byte) ownCode;
       }
     }
-    lastEpochAtLeastCodes = known;
-    lastEpochBytesAtLeast = Math.max(own.bytes, bytesAtLeast);
-    lastEpochPacketsAtLeast = Math.max(own.packets, packetsAtLeast);
+    measuredLastEpoch = compiled != null && newEpoch == epoch + 1;
+    lastEpochAtLeastCodes = measuredLastEpoch ? known : new byte[slots];
+    lastEpochBytesAtLeast = measuredLastEpoch ? Math.max(own.bytes, bytesAtLeast) : 0;
+    lastEpochPacketsAtLeast = measuredLastEpoch ? Math.max(own.packets, packetsAtLeast) : 0;
     lastKnownNetworkBytes =
         tuningIncludesUs ? bytesAtLeast : Math.max(lastKnownNetworkBytes, bytesAtLeast);
     ownLastEpochRecords = own.records;
     ownLastEpochBytes = own.bytes;
     ownLastEpochPackets = own.packets;
-    mayPresume = newEpoch == epoch + 1 && own.packets > PRESUMING_PACKETS;
+    mayPresume = measuredLastEpoch && own.packets > PRESUMING_PACKETS;
     presuming = mayPresume && own.records > PRESUMING_PACKETS;
     transfer.open();
     forecastCodes = forecasts;
@@ -202,6 +211,35 @@ public final class NetworkVolumeEstimate {
     presuming = mayPresume;
   }
 
+  /** Takes in a tuning of the epoch before the open one, which the switch may not have measured. */
+  public void recall(Tuning tuning) {
+    lastEpochBytesAtLeast = Math.max(lastEpochBytesAtLeast, tuning.getBytesAtLeast());
+    lastEpochPacketsAtLeast = Math.max(lastEpochPacketsAtLeast, tuning.getPacketsAtLeast());
+    VolumeList.read(
+        tuning.getMeasurements(),
+        (id, atLeast, forecast) -> {
+          int slot = compiled.sumSlotOf(id);
+          if (slot >= 0) {
+            lastEpochAtLeastCodes[slot] =
+                (byte) Math.max(atLeast, lastEpochAtLeastCodes[slot] & 0xff);
+          }
+        });
+  }
+
+  /**
+   * A switch that did not measure the last epoch begins to presume as soon as this one's first
+   * moments show that it is fast enough.
+   *
+   * @param elapsedMs by the last record's time
+   */
+  public void notePace(long elapsedMs) {
+    presuming |=
+        !measuredLastEpoch
+            && lastEpochPacketsAtLeast > 0
+            && own.records > PACE_RECORDS
+            && own.records * Epochs.LENGTH_MS > PACE_MARGIN * PRESUMING_PACKETS * (elapsedMs + 1);
+  }
+
   private long presumed(long lastEpoch) {
     return presuming ? lastEpoch / PRESUMED_ONE_IN : 0;
   }
@@ -213,7 +251,8 @@ public final class NetworkVolumeEstimate {
 
   /** Whether the switch has so many records that its processor matters more than exact counts. */
   boolean isFast() {
-    return Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
+    return (presuming && !measuredLastEpoch)
+        || Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
   }
 
   /** Whether sampling thresholds are high from the epoch's start. */
@@ -390,7 +429,7 @@ public final class NetworkVolumeEstimate {
         double part = matched / Math.max(allocator.envelope().total(), expected);
         earned *= allocator.isAbsolute() ? transfer.factorFor(part) : transfer.factor();
       }
-      earned += presuming ? headStart(slot, allocator, expected) : 0;
+      earned += presuming && measuredLastEpoch ? headStart(slot, allocator, expected) : 0;
       if (inputRate > 1 && !allocator.envelope().leavesRoomForSampling()) {
         earned *= SAMPLED_INPUT_PART;
       }
@@ -404,14 +443,43 @@ public final class NetworkVolumeEstimate {
    * divide it by their traffic in the last epoch, which adds up whatever this one brings.
    */
   private double headStart(int slot, ErrorBudgetAllocator allocator, double expected) {
+    if (allocator.isAbsolute()) {
+      double part =
+          ownLastEpochCodes[slot] == 0
+              ? ownPartOfNetwork()
+              : value(ownLastEpochCodes[slot])
+                  / Math.max(
+                      allocator.envelope().total(),
+                      Math.max(expected, (double) heardLastEpoch(slot)));
+      return part * allocator.headStart(allocator.thresholdAtLeast(0, 0));
+    }
     long whole = compiled.sums[slot].countsBytes() ? ownLastEpochBytes : ownLastEpochPackets;
-    double last =
-        allocator.errorBudget(
-            (double) value(ownLastEpochCodes[slot]),
-            (double) whole,
-            Math.max(expected, (double) heardLastEpoch(slot)),
-            switches);
-    return allocator.headStartBeside(last) / (allocator.isAbsolute() ? 1 : PRESUMED_ONE_IN);
+    return allocator.headStart(
+            allocator.thresholdAtLeast((double) value(ownLastEpochCodes[slot]), (double) whole))
+        / PRESUMED_ONE_IN;
+  }
+
+  /** Of the last epoch's bytes. What coordinators tell leaves the largest switch out. */
+  private double ownPartOfNetwork() {
+    return lastKnownNetworkBytes == 0
+        ? 1.0 / Math.max(1, switches)
+        : ownLastEpochBytes / ((double) ownLastEpochBytes + (double) lastKnownNetworkBytes);
+  }
+
+  /**
+   * How many times its traffic so far the switch expects to have before the price of variance
+   * falls. For an absolute threshold that is at the close, and for a share when the presumption is
+   * passed.
+   */
+  double growthAtFixedPrice(int slot, int elapsedMs) {
+    double toClose =
+        presuming && measuredLastEpoch
+            ? (double) ownLastEpochRecords / (double) Math.max(1, own.records)
+            : Epochs.forecastFactor(elapsedMs);
+    if (compiled.sums[slot].isAbsolute()) {
+      return Math.max(1, toClose);
+    }
+    return presuming ? Math.max(1, toClose / PRESUMED_ONE_IN) : 1;
   }
 
   /**
@@ -433,7 +501,7 @@ public final class NetworkVolumeEstimate {
    * Returns the weight below which records are sampled before they are counted, for the strictest
    * query.
    */
-  double samplingThreshold(int slot) {
+  public double samplingThreshold(int slot) {
     double least = EntryValue.MAX_SAMPLING_THRESHOLD;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
       least =

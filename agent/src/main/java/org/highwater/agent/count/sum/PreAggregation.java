@@ -3,6 +3,8 @@ package org.highwater.agent.count.sum;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.FlowCache;
+import org.highwater.agent.count.table.SumUpdates;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.sample.BatchSampler;
 import org.highwater.agent.sample.SampledBatch;
@@ -31,6 +33,11 @@ public final class PreAggregation {
    */
   private static final double MAX_PART = 0.5;
 
+  // A thread's working space, which holds nothing between calls.
+  private static final ThreadLocal<SampledBatch> SELECTION =
+      ThreadLocal.withInitial(SampledBatch::new);
+  private static final ThreadLocal<SumUpdates> UPDATES = ThreadLocal.withInitial(SumUpdates::new);
+
   private final CounterBudget budget;
   private final TrafficTotals totals;
   private final SumCounter sums;
@@ -58,7 +65,8 @@ public final class PreAggregation {
   public void open(CompiledPlan plan, boolean presuming) {
     cache.clear(plan.sumsReadInterface);
     int unfiltered = plan.unfilteredSums[0].length + plan.unfilteredSums[1].length;
-    cached = unfiltered >= MIN_SUMS && !presuming;
+    // The cache does not keep routing fields.
+    cached = unfiltered >= MIN_SUMS && !presuming && !plan.sumsReadRouting;
   }
 
   /** Whether it took the last records, which the sums must then not count yet. */
@@ -88,13 +96,15 @@ public final class PreAggregation {
       return;
     }
     cached = false;
-    SampledBatch selection = SampledBatch.ofThisThread();
+    SampledBatch selection = SELECTION.get();
+    SumUpdates updates = UPDATES.get();
     for (int done = 0; done < cache.size(); ) {
       RecordBatch flows = cache.flowsFrom(done);
       done += flows.size;
       sums.noteCounted((double) done / cache.size());
       sampler.selectCached(flows, rules, selection);
-      sums.count(flows, selection);
+      sums.lookUp(flows, selection, updates);
+      sums.count(flows, selection, updates);
       // Only now, as flows are state until they have been counted.
       sums.reserveForCache(cache.size() - done);
     }

@@ -4,6 +4,10 @@ import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.FlowCache;
+import org.highwater.agent.count.table.SumTable;
+import org.highwater.agent.count.table.SumTables;
+import org.highwater.agent.count.table.SumUpdates;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SampledBatch;
@@ -45,9 +49,9 @@ public final class SumCounter {
    * A fast switch evicts long before its table is full, so that the table stays in the processor's
    * cache: when the counters in use have grown by this part, and by so many more.
    */
-  private static final double FAST_GROWTH = 0.25;
+  private static final double FAST_GROWTH = 0.5;
 
-  private static final int FAST_GROWTH_COUNTERS = 4_096;
+  private static final int FAST_GROWTH_COUNTERS = 8_192;
 
   /** The closing reports are estimated this often. The uplink sends a fifth of them meanwhile. */
   private static final int CLOSE_CHECK_MS = 250;
@@ -89,15 +93,15 @@ public final class SumCounter {
     earlyFlush = new EarlyFlush(errorBudget, reports, reporter, random);
   }
 
-  public void open(CompiledPlan next, SamplingThresholds thresholds) {
+  public void open(CompiledPlan next, int[] previousSlot, SamplingThresholds thresholds) {
     slots = next.sums;
     overflow.open(slots);
     errorBudget.open(slots);
     reports.open(slots);
     earlyFlush.open();
-    evictor.open(next, thresholds);
     tables.open(next);
-    fastEvictAt = FAST_GROWTH_COUNTERS;
+    evictor.open(next, previousSlot, thresholds, network.isPresuming());
+    fastEvictAt = FAST_GROWTH_COUNTERS + evictor.counters();
     limit = budget.entryLimit();
     cacheCounters = 0;
     evictAtRoom = 0;
@@ -113,14 +117,20 @@ public final class SumCounter {
     return raised;
   }
 
-  /** Counts what was selected. The batch is in the totals already. */
-  public void count(RecordBatch batch, SampledBatch selection) {
-    for (int from = 0; from < selection.sumCount; ) {
+  /** Finds the entries of what was selected. It changes nothing, and is for any thread. */
+  public void lookUp(RecordBatch batch, SampledBatch selection, SumUpdates into) {
+    tables.lookUp(batch, selection, into);
+  }
+
+  /** Counts what was looked up. The batch is in the totals already. */
+  public void count(RecordBatch batch, SampledBatch selection, SumUpdates updates) {
+    tables.addFound(batch, selection, updates);
+    for (int from = 0; from < updates.missed(); ) {
       if (room() <= evictAtRoom || (evictor.counters() >= fastEvictAt && network.isFast())) {
         runEvictionPass();
       }
-      int to = Math.min(selection.sumCount, from + Math.min(SumTable.STAGED, room()));
-      tables.add(batch, selection, from, to, evictor);
+      int to = Math.min(updates.missed(), from + Math.min(SumTable.STAGED, room()));
+      tables.addMissed(batch, selection, updates, from, to, evictor);
       from = to;
     }
   }

@@ -5,6 +5,8 @@ import java.util.SplittableRandom;
 import java.util.function.ToLongFunction;
 import org.highwater.agent.count.account.ReportWriter;
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.SumTable;
+import org.highwater.agent.count.table.SumTables;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.bound.ErrorBudgetAllocator;
@@ -35,6 +37,12 @@ final class SumReports {
    * about 1,000 entries of a full table.
    */
   private static final int ESTIMATE_STRIDE = 32;
+
+  /** Sums give up no more than this for a prompt seal. Chosen by judgement. */
+  private static final int LEAST_PROMPT_BYTES = Budgets.CLOSING_BYTES / 2;
+
+  /** About what a sum's summary and the head of its block take. */
+  private static final long FRAMING_BYTES = 20;
 
   private final SumTables tables;
   private final ErrorBudget errorBudget;
@@ -108,8 +116,13 @@ final class SumReports {
     long[] quanta = closingQuanta(roomy ? FEW_ENTRIES : 0);
     long least = (long) (LoadShedding.MIN_PART * Budgets.CLOSING_BYTES);
     long room = Math.max(least, reporter.ownRoom());
+    long prompt =
+        Math.min(
+            room,
+            Math.max(
+                LEAST_PROMPT_BYTES, reporter.promptClosingRoom() - FRAMING_BYTES * slots.length));
     long fair = (long) (LoadShedding.MIN_PART * room);
-    fit(quanta, room, bytes -> errorBudget.spareThoseInside(bytes) - fair);
+    fit(quanta, prompt, bytes -> errorBudget.spareThoseInside(bytes) - fair);
     // Room was kept for the others, by an estimate. They are a little late rather than coarse.
     long late = Math.max(room, reporter.ownRoom() + least);
     long last = (long) (LoadShedding.LAST_PART * room);
@@ -329,6 +342,8 @@ final class SumReports {
           tag,
           table.extra(entry, SumTables.INGRESS),
           table.extra(entry, SumTables.LABELS),
+          key.hasRouting() ? table.extra(entry, SumTables.NETWORKS) : 0,
+          key.hasRouting() ? table.extra(entry, SumTables.EGRESS) : 0,
           table.count(entry));
     } else {
       block.addV6(

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.highwater.agent.count.account.ReportWriter;
+import org.highwater.agent.count.table.SumTables;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.LoadShedding;
@@ -14,7 +15,7 @@ import org.highwater.core.time.Epochs;
  * Makes room in tables that are too full even after evicting. It tries what costs least first:
  *
  * <ol>
- *   <li>it reports measurements early, while the uplink keeps up with that;
+ *   <li>it reports measurements early, while the uplink keeps up and the seal stays prompt;
  *   <li>it degrades those that are beyond their envelope;
  *   <li>it stops spending on accuracy beyond the envelopes, where that overruns a reservation;
  *   <li>it reports early as far as the switch's own limit allows, since late is better than coarse;
@@ -83,7 +84,7 @@ final class TableFullPolicy {
     }
     int[] closing = reports.closingBytesBySlot();
     long kept = Arrays.stream(closing).asLongStream().sum() + reporter.pairBytesToCome();
-    reportEarly(target, reporter.room() - kept, reporter.idleRoom(), (slot, bytes) -> bytes);
+    reportEarly(target, reporter.promptRoom() - kept, reporter.idleRoom(), (slot, bytes) -> bytes);
     long fair = (long) (LoadShedding.MIN_PART * target);
     degrade(target, each -> errorBudget.spareThoseInside(each) - fair);
     if (evictor.counters() > target

@@ -1,7 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import org.highwater.core.flow.Hashing;
-
 /**
  * Absorbs one sum's light keys, so that they need no entry, and keeps any key from losing more than
  * the <em>slack</em>.
@@ -113,6 +111,18 @@ final class TokenBuckets {
     setUnit(firstUnit);
   }
 
+  /** For sampled packets, with a size that is known to suit them. Has no tokens yet. */
+  TokenBuckets(int counters, long samplingThreshold) {
+    depth = Depth.SHALLOW;
+    tokens = new TokenArray(counters - OWN_COUNTERS, depth.bits);
+    setUnit(samplingThreshold);
+  }
+
+  /** Its counters if the constructor above makes buckets like these, or else 0. */
+  int countersForSampled(long samplingThreshold) {
+    return depth == Depth.SHALLOW && unit == samplingThreshold ? counters() : 0;
+  }
+
   /** A sampled record weighs just the sampling threshold, and so takes one token without waste. */
   private long unitFor(double usualWeight, long samplingThreshold, double ofSlack) {
     double wanted = Math.min(depth.unitPart * usualWeight, ofSlack / MIN_UNITS);
@@ -136,6 +146,11 @@ final class TokenBuckets {
   /** The most that any key has lost here. */
   long slack() {
     return slack;
+  }
+
+  /** Whether {@link #takeUnits} can take such a weight. */
+  boolean takesInRuns(long weight) {
+    return weight == unit && tokens.bits() == TokenArray.FEW_BITS;
   }
 
   long unit() {
@@ -162,14 +177,27 @@ final class TokenBuckets {
     tokensUntilRefill -= needed;
     tokensAsked += needed;
     weightsOffered++;
-    weightOffered += (float) Math.min(weight, capacity());
-    int left = tokensOf(keyHash) - needed;
-    if (left < 0) {
-      tokensRefused += needed;
-      return false;
+    weightOffered += (float) (wholeUnits < tokens.capacity() ? weight : capacity());
+    if (tokens.take(firstOf(keyHash), secondOf(keyHash), needed)) {
+      return true;
     }
-    lower(keyHash, left);
-    return true;
+    tokensRefused += needed;
+    return false;
+  }
+
+  /**
+   * As {@link #take}, for as long as each weight is one unit, it succeeds, and no refill is due.
+   * Returns where it stopped.
+   */
+  int takeUnits(long[] keyHashes, long[] weights, int from, int to) {
+    long one = unit;
+    int end = Math.min(to, from + Math.max(0, tokensUntilRefill));
+    int at = tokens.takeOneEach(keyHashes, weights, one, from, end);
+    tokensUntilRefill -= at - from;
+    tokensAsked += at - from;
+    weightsOffered += at - from;
+    weightOffered += (float) one * (at - from);
+    return at;
   }
 
   /** The most that this key has lost here. */
@@ -200,11 +228,11 @@ final class TokenBuckets {
   }
 
   private int firstOf(long keyHash) {
-    return Hashing.index(keyHash, tokens.size());
+    return TokenArray.firstOf(keyHash, tokens.size());
   }
 
   private int secondOf(long keyHash) {
-    return Hashing.index(keyHash << 32, tokens.size());
+    return TokenArray.secondOf(keyHash, tokens.size());
   }
 
   boolean isRefillDue() {
@@ -221,7 +249,8 @@ final class TokenBuckets {
     slackGranted += (float) Math.clamp(granted - remainder, 0, (double) capacity());
     trafficAtRefill = (float) traffic;
     trafficAtReview = weightsOffered == 0 ? trafficAtRefill : trafficAtReview;
-    tokensUntilRefill = Math.min(ENOUGH_TOKENS, tokens.size() * tokens.capacity() / 8);
+    tokensUntilRefill =
+        Math.min(Math.max(ENOUGH_TOKENS, tokens.size() / 2), tokens.size() * tokens.capacity() / 8);
     long units = (long) granted / unit;
     remainder = Math.max(0, granted - (double) (units * unit));
     slack += units * unit;

@@ -51,17 +51,21 @@ class TrafficTotalsTest {
       RecordBatch batch = new RecordBatch();
       boolean single = random.nextInt(4) > 0;
       long mostBytes = 1L << random.nextInt(34);
-      long bytes = 0;
-      long packets = 0;
+      long bytes = totals.bytes;
+      long packets = totals.packets;
       everyRow.hitCount = random.nextInt(RecordBatch.CAPACITY + 1);
       for (int row = 0; row < everyRow.hitCount; row++) {
         batch.add(0, 0, 0, 0, 0, 0, single ? 1 : random.nextInt(3), random.nextLong(mostBytes));
         bytes += batch.bytes[row];
         packets += batch.packets[row];
       }
-      totals.addAll(batch.size, bytes, packets);
-      totals.add(batch, everyRow);
+      BatchTotals all = new BatchTotals();
+      all.addUp(batch, 0, batch.size);
+      totals.addAll(all.records, all.bytes, all.packets);
+      totals.add(batch, all, everyRow);
 
+      assertThat(totals.bytes).isEqualTo(bytes);
+      assertThat(totals.packets).isEqualTo(packets);
       assertThat(totals.matched(plan.sums[0])).isEqualTo(totals.bytes);
       assertThat(totals.matched(plan.sums[1])).isEqualTo(totals.packets);
       assertThat(totals.matchedRecords(0)).isEqualTo(totals.records);

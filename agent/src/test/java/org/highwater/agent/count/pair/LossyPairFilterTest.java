@@ -3,7 +3,6 @@ package org.highwater.agent.count.pair;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import java.util.Arrays;
 import java.util.SplittableRandom;
 import org.highwater.core.bound.CouponCount;
 import org.highwater.core.bound.DistinctBound;
@@ -24,7 +23,7 @@ class LossyPairFilterTest {
     int each = 1_000;
     double[] passed = new double[10];
     for (int trial = 0; trial < trials; trial++) {
-      filter.reset(100, 0, false);
+      filter.reset(100, 0, 0);
       for (int i = 0; i < passed.length * each; i++) {
         if (i == 1_100) {
           filter.grow(300);
@@ -42,7 +41,7 @@ class LossyPairFilterTest {
   void aCouponThatWasHeldBackNeverGetsASecondChance() {
     long[] hashes = random.longs(60_000).toArray();
     boolean[] passed = new boolean[hashes.length];
-    filter.reset(200, 0, false);
+    filter.reset(200, 0, 0);
     for (int seen = 0; seen < hashes.length; seen++) {
       passed[seen] = filter.add(hashes[seen]);
       if (seen == 2_000 || seen == 40_000) {
@@ -57,7 +56,7 @@ class LossyPairFilterTest {
 
   @Test
   void nothingIsSentTwiceUpToTheStatedCapacity() {
-    filter.reset(10_000, 0, false);
+    filter.reset(10_000, 0, 0);
     long[] hashes = random.longs((int) (9_950 * PairSampling.LOSSY.pairsACounter())).toArray();
     for (long hash : hashes) {
       filter.add(hash);
@@ -80,6 +79,7 @@ class LossyPairFilterTest {
     long cut = PairSampling.LOSSY.cut(level);
     int outside = 0;
     double estimates = 0;
+    CouponCount count = new CouponCount();
     for (int trial = 0; trial < trials; trial++) {
       long[] coupons =
           random.longs(items).map(PairSampling.LOSSY::coupon).filter(each -> each < cut).toArray();
@@ -87,11 +87,11 @@ class LossyPairFilterTest {
       int size = 0;
       for (int device = 0; device < 3; device++) {
         long secret = random.nextLong();
-        filter.reset(30, 0, false);
+        filter.reset(30, 0, 0);
         for (int record = 0; record < 5 * coupons.length; record++) {
           long coupon = coupons[record % 5 == 0 ? record / 5 : random.nextInt(record / 5 + 1)];
           if (filter.add(Hashing.draw(secret, coupon))) {
-            arrived[size++] = CouponCount.tagged(PairSampling.LOSSY, coupon, device);
+            arrived[size++] = CouponCount.report(coupon, device);
           }
           filter.add(random.nextLong());
           if (record == 50 && size % 2 == 0) {
@@ -100,10 +100,10 @@ class LossyPairFilterTest {
         }
       }
       int reports = size;
-      Arrays.sort(arrived, 0, size);
-      size = CouponCount.oncePerSwitch(PairSampling.LOSSY, arrived, size);
+      count.setReports(PairSampling.LOSSY, arrived, size, trial);
+      size = count.size();
       assertThat(reports).as("the scene must cause repeats").isGreaterThan(size * 11 / 10);
-      long observed = CouponCount.count(PairSampling.LOSSY, arrived, size, cut, random.nextLong());
+      long observed = count.observation(PairSampling.LOSSY, cut, random.nextLong());
       DistinctBound bound = new DistinctBound(PairSampling.LOSSY, level, level, reports, 0.1);
       outside += items < bound.lower(observed) || items > bound.upper(observed) ? 1 : 0;
       estimates += bound.estimate(observed);
@@ -115,7 +115,7 @@ class LossyPairFilterTest {
   @Test
   void noKeyIsNewTwiceThroughGrowthAndOverflow() {
     long[] keys = random.longs(50_000).toArray();
-    filter.reset(200, 0, true);
+    filter.reset(200, 0, 0.25);
     for (int seen = 0; seen < keys.length; seen++) {
       filter.isNewKey(keys[seen]);
       if (seen == 100) {
@@ -127,7 +127,7 @@ class LossyPairFilterTest {
 
   @Test
   void aFullFilterDoesNotResendAFastFlow() {
-    filter.reset(1_000, 0, false);
+    filter.reset(1_000, 0, 0);
     random.longs(50_000).forEach(filter::add);
     long[] flows = random.longs(3).toArray();
     int sent = 0;

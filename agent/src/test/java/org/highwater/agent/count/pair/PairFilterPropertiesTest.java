@@ -64,7 +64,7 @@ class PairFilterPropertiesTest {
     SplittableRandom random = new SplittableRandom(seed);
     long[] coupons = random.longs(1 + random.nextInt(STEPS)).toArray();
     LossyPairFilter filter = new LossyPairFilter();
-    filter.reset(counters, random.nextInt(counters), random.nextBoolean());
+    filter.reset(counters, random.nextInt(counters), random.nextBoolean() ? 0.25 : 0);
     Map<Long, Boolean> firstOutcomes = new HashMap<>();
     for (int step = 0; step < STEPS; step++) {
       long coupon = coupons[random.nextInt(coupons.length)];

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.TrafficTotals;
+import org.highwater.agent.count.table.FlowCache;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.junit.jupiter.api.Test;

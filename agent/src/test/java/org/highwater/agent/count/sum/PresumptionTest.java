@@ -61,6 +61,34 @@ class PresumptionTest {
     assertThat(network.samplingThreshold(0)).isZero();
   }
 
+  @Test
+  void aSwitchThatHasJustStartedPresumesFromWhatItWasToldOnceItsPaceShows() {
+    open(1);
+    network.recall(Tuning.newBuilder().setPacketsAtLeast(3_000_000_000L).build());
+    totals.addAll(40_000, 4_000_000, 40_000);
+    double unaided = network.samplingThreshold(0);
+
+    network.notePace(40);
+    assertThat(network.samplingThreshold(0)).as("at a million a second").isEqualTo(unaided);
+
+    network.notePace(3);
+    double presumed = network.samplingThreshold(0);
+    network.hear(Tuning.newBuilder().setPacketsAtLeast(3_000_000_000L).build());
+    assertThat(presumed).isCloseTo(network.samplingThreshold(0) / 20, withinPercentage(0.1));
+  }
+
+  @Test
+  void itsPaceDoesNotLetItPresumeFromAnOlderEpoch() {
+    run(1, 60_000_000);
+    open(3);
+    totals.addAll(40_000, 4_000_000, 40_000);
+    double unaided = network.samplingThreshold(0);
+
+    network.notePace(3);
+
+    assertThat(network.samplingThreshold(0)).isEqualTo(unaided);
+  }
+
   private void open(long epoch) {
     network.open(epoch, plan, new int[] {epoch == 1 ? -1 : 0}, SWITCHES);
     totals.open(plan);

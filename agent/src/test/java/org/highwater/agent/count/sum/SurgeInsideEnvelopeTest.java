@@ -46,7 +46,7 @@ class SurgeInsideEnvelopeTest {
     Query query = new Query("", key, Measure.PACKETS, Filter.ALL, threshold, 0.1, 1e-6);
     Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.PACKETS, false);
     Envelope envelope =
-        new Envelope(envelopePackets, 1.25 * RECORDS).withReservation(10_000, 50_000, false);
+        new Envelope(envelopePackets, 1.25 * RECORDS).withReservation(10_000, 50_000, 0);
     PlannedQuery planned =
         new PlannedQuery(1, query, measurement, envelope, 0, PlannedQuery.STANDING, 1, 1);
     Plan plan = new Plan(1, 1, 0, 1, SWITCHES, List.of(planned));

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.LongRange;
+import org.highwater.agent.count.table.EntryValue;
 import org.highwater.core.flow.Hashing;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,7 +33,9 @@ class TokenBucketsTest {
     void offer(int key, long weight) {
       if (entries[key] != 0) {
         entries[key] += weight;
-      } else if (buckets.take(Hashing.scramble(key), weight)) {
+      } else if (buckets.takeUnits(new long[] {Hashing.scramble(key)}, new long[] {weight}, 0, 1)
+              == 1
+          || buckets.take(Hashing.scramble(key), weight)) {
         lost[key] += weight;
       } else {
         entries[key] = EntryValue.of(weight, buckets.mostLost(Hashing.scramble(key)));
@@ -71,7 +74,13 @@ class TokenBucketsTest {
         declared += taken;
         random
             .ints(random.nextInt(500), 0, keys)
-            .forEach(key -> model.offer(key, 1 + random.nextLong(2 * usual)));
+            .forEach(
+                key ->
+                    model.offer(
+                        key,
+                        random.nextInt(3) == 0
+                            ? model.buckets.unit()
+                            : 1 + random.nextLong(2 * usual)));
         int most = model.buckets.counters() + random.nextInt(40);
         switch (random.nextInt(4)) {
           case 0 -> IntStream.range(0, keys).forEach(model::evict);

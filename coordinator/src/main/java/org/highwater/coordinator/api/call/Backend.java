@@ -23,6 +23,7 @@ import org.highwater.state.model.RequestIds;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.NoQuorumException;
+import org.highwater.wire.link.PeerCertificates;
 
 /** The rest of the coordinator, as the API uses it. */
 public record Backend(
@@ -32,6 +33,7 @@ public record Backend(
     CommandSubmitter submitter,
     DeliveryConfirmer confirmer,
     Fleet fleet,
+    PeerCertificates switchCertificates,
     Admission admission,
     PrometheusMeterRegistry metrics) {
 
@@ -66,11 +68,14 @@ public record Backend(
     return state
         .writeError()
         .or(log::waitingFor)
-        .or(() -> Optional.of("the cluster to be formed").filter(why -> !state.isFormed()))
+        .or(
+            () ->
+                Optional.of("waiting for the cluster to be formed")
+                    .filter(why -> !state.isFormed()))
         .or(
             () ->
                 Optional.of(
-                        "the voters' and the switches' clocks to agree on when this cluster begins")
+                        "waiting for the voters' and the switches' clocks to agree on when this cluster begins")
                     .filter(why -> !state.isInService()));
   }
 

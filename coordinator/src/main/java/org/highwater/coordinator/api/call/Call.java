@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.vertx.core.MultiMap;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -46,6 +47,10 @@ public record Call(
     }
   }
 
+  public Call withToken(Token other) {
+    return new Call(other, address, path, parameters, headers, body, clientWaits);
+  }
+
   public Call withBody(byte[] other) {
     return new Call(token, address, path, parameters, headers, other, clientWaits);
   }
@@ -53,6 +58,17 @@ public record Call(
   /** Returns a part of the path that the endpoint names, as in {@code /v1/queries/:id}. */
   public String pathParameter(String name) {
     return requireNonNull(path.get(name), name);
+  }
+
+  /** A parameter that is ignored would make the reply pass for an answer to another question. */
+  public void allowOnly(String... known) {
+    for (String name : parameters.names()) {
+      if (!List.of(known).contains(name)) {
+        throw Problem.malformed(
+            name,
+            "unknown parameter; known: " + (known.length == 0 ? "none" : String.join(", ", known)));
+      }
+    }
   }
 
   public OptionalLong number(String parameter) {

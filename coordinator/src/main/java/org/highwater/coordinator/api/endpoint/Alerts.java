@@ -34,6 +34,10 @@ final class Alerts {
 
   /** As last saved, which is within an epoch of any alert firing or being resolved. */
   Reply firing(Call call) {
+    if (call.parameters().getAll("state").stream().anyMatch(state -> !state.equals("firing"))) {
+      throw Problem.malformed(
+          "state", "must be firing; GET /v1/incidents has the alerts that are resolved");
+    }
     backend.catchUp();
     AlertState alerts = backend.state().alerts();
     return ArrayReply.of(

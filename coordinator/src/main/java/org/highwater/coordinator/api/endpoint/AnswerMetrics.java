@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Problem;
@@ -11,6 +12,7 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.endpoint.CurrentAnswers.Current;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
@@ -84,7 +86,11 @@ final class AnswerMetrics {
     if (!backend.isReady()) {
       throw backend.notReady();
     }
-    List<String> named = call.parameters().getAll("query");
+    // A name may have a comma in it, so a value counts both whole and as a list.
+    List<String> named =
+        call.parameters().getAll("query").stream()
+            .flatMap(value -> Stream.concat(Stream.of(value), Stream.of(value.split(",", -1))))
+            .toList();
     PublicNames names = backend.state().queries().publicNames();
     List<Current> wanted =
         current.all().stream()
@@ -143,6 +149,18 @@ final class AnswerMetrics {
         labels,
         answer.contributors().size());
     text.add("answer_missing_switches", "Switches that it lacks", labels, answer.missing().size());
+    if (query.hasWindow()) {
+      text.add(
+          "answer_window_seconds",
+          "How much of its window it covers so far",
+          labels,
+          (answer.epoch() - answer.windowStartEpoch() + 1) * Epochs.LENGTH_MS / 1000.0);
+      text.add(
+          "answer_gaps",
+          "Its contributors' epochs that it lacks",
+          labels,
+          answer.gaps().values().stream().mapToInt(DeviceSet::size).sum());
+    }
     text.add("answer_keys", "Keys that it lists", labels, answer.keys().size());
     int keys =
         answer.status() == Answer.Status.NO_DATA
@@ -158,37 +176,50 @@ final class AnswerMetrics {
 
   private int addFigures(
       Exposition text, String labels, Query query, Answer answer, long mostKeys, long fullSize) {
-    Measure.Kind measure = query.measure().kind();
-    String unit = unit(measure);
+    String unit = unit(query.measure().kind());
     text.add("answer_epsilon_ratio", "The error bound that it achieved", labels, answer.epsilon());
     text.add(
         "answer_threshold_" + unit,
         "Its threshold",
         labels,
-        Rates.perSecond(measure, answer.threshold()));
+        Rates.perSecond(query, answer.threshold()));
     if (answer.total() != null) {
       text.add(
           "answer_traffic_" + unit,
           "The traffic that its share is taken of",
           labels,
-          Rates.perSecond(measure, answer.total()));
+          Rates.perSecond(query, answer.total()));
+    }
+    if (answer.unlistedUpper() != null) {
+      text.add(
+          "answer_unlisted_upper_" + unit,
+          "The most that a key beyond its limit can have",
+          labels,
+          Rates.perSecond(query, answer.unlistedUpper()));
     }
     int keys = 0;
     while (keys < Math.min(mostKeys, answer.keys().size()) && text.size < fullSize) {
       ListedKey key = answer.keys().get(keys++);
       String all = labels + keyLabels(query, key);
       text.add(
-          "key_" + unit, "A listed key's estimate", all, Rates.perSecond(measure, key.estimate()));
+          "key_" + unit, "A listed key's estimate", all, Rates.perSecond(query, key.estimate()));
       text.add(
           "key_lower_" + unit,
           "The least that its true value can be",
           all,
-          Rates.perSecond(measure, key.lower()));
+          Rates.perSecond(query, key.lower()));
       text.add(
           "key_upper_" + unit,
           "The most that its true value can be",
           all,
-          Rates.perSecond(measure, key.upper()));
+          Rates.perSecond(query, key.upper()));
+      if (key.threshold() != null) {
+        text.add(
+            "key_threshold_" + unit,
+            "Its own threshold, by its label",
+            all,
+            Rates.perSecond(query, key.threshold()));
+      }
     }
     return keys;
   }

@@ -69,6 +69,11 @@ public final class Backups {
   synchronized Reply restore(Call call) {
     Backup whole = TokenState.suspendedIn(parse(call));
     requireAnAdministratorLeftBy(whole);
+    if (whole.getCluster().getWireVersion() > backend.state().wireVersion()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "this backup is of a newer cluster: run \"highwater upgrade finalize\" first");
+    }
     Backup backup =
         whole.toBuilder().setQueries(whole.getQueries().toBuilder().clearRefused()).build();
     Backup.Builder rest =

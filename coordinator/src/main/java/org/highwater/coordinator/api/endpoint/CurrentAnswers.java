@@ -9,10 +9,10 @@ import org.highwater.coordinator.api.call.Backend;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.SplitAnswer;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
-import org.highwater.state.model.StoredQuery;
 
 /**
  * Picks the answer that best describes each standing query now, for the status, for Prometheus and
@@ -43,14 +43,18 @@ final class CurrentAnswers {
     this.backend = backend;
   }
 
-  /** Reads the disk, at most once a second. A query without a kept answer is left out. */
+  /**
+   * Reads the disk, at most once a second. A query without a kept answer is left out, and so are
+   * the follow-ups of incidents.
+   */
   synchronized List<Current> all() {
     long nowMs = backend.fleet().clusterTimeMs();
     if (nowMs / 1000 != cachedSecond) {
+      AnswerJson.HeadReader heads = new AnswerJson.HeadReader();
       cached =
           backend.state().queries().all().stream()
-              .filter(StoredQuery::isStanding)
-              .flatMap(query -> of(query.planned()).stream())
+              .filter(query -> query.isStanding() && !query.isFollowUp())
+              .flatMap(query -> of(query.planned(), heads).stream())
               .toList();
       cachedSecond = nowMs / 1000;
     }
@@ -63,7 +67,7 @@ final class CurrentAnswers {
 
   /** The switches that any current answer lacks. */
   DeviceSet missing() {
-    return union(all().stream().map(current -> current.head().missing()));
+    return union(all().stream().map(current -> current.head().missingInLastEpoch()));
   }
 
   /** The switches that came in a revision of any current answer. */
@@ -77,6 +81,10 @@ final class CurrentAnswers {
 
   /** Reads the disk. Empty if the query has no kept answer. */
   Optional<Current> of(PlannedQuery query) {
+    return of(query, new AnswerJson.HeadReader());
+  }
+
+  private Optional<Current> of(PlannedQuery query, AnswerJson.HeadReader heads) {
     AnswerState stored = backend.state().answers();
     long nowMs = backend.fleet().clusterTimeMs();
     // After an outage, other queries may have far newer answers than this one has yet.
@@ -87,14 +95,14 @@ final class CurrentAnswers {
     List<Answer> newestFirst = new ArrayList<>();
     long delayMs = 0;
     for (int age = 0; age < recentEpochs(); age++) {
-      byte[] json = stored.readLatest(query.number(), newestEpoch - age);
+      SplitAnswer json = stored.readLatestSplit(query.number(), newestEpoch - age);
       if (json != null) {
-        Answer answer = AnswerJson.parseHead(json);
+        Answer answer = heads.read(json);
         newestFirst.add(answer);
         if (answer.revision() > 0) {
           delayMs = Math.max(delayMs, ageMs(answer, answer.publishedAtMs()) + JITTER_MS);
         }
-        if (answer.missing().isEmpty()
+        if (answer.missingInLastEpoch().isEmpty()
             || (newestFirst.size() == 1 && !isAnyRevised(query, newestEpoch))) {
           break;
         }
@@ -105,7 +113,7 @@ final class CurrentAnswers {
         .filter(one -> leastAgeMs == 0 || ageMs(one, nowMs) >= leastAgeMs)
         .findFirst()
         .or(() -> newestFirst.stream().reduce((newer, older) -> older))
-        .map(answer -> new Current(query, answer, lateIn(answer)));
+        .map(answer -> new Current(query, answer, lateIn(answer, heads)));
   }
 
   private int recentEpochs() {
@@ -116,17 +124,21 @@ final class CurrentAnswers {
   private boolean isAnyRevised(PlannedQuery query, long newestEpoch) {
     AnswerState stored = backend.state().answers();
     return LongStream.range(0, recentEpochs())
-        .anyMatch(age -> stored.read(query.number(), newestEpoch - age, 1) != null);
+        .anyMatch(age -> stored.readSplit(query.number(), newestEpoch - age, 1) != null);
   }
 
-  private DeviceSet lateIn(Answer answer) {
-    byte[] first =
+  private DeviceSet lateIn(Answer answer, AnswerJson.HeadReader heads) {
+    SplitAnswer first =
         answer.revision() == 0
             ? null
-            : backend.state().answers().read(answer.query(), answer.epoch(), 0);
+            : backend.state().answers().readSplit(answer.query(), answer.epoch(), 0);
     return first == null
         ? DeviceSet.EMPTY
-        : answer.contributors().minus(AnswerJson.parseHead(first).contributors());
+        : inLastEpoch(answer).minus(inLastEpoch(heads.read(first)));
+  }
+
+  private static DeviceSet inLastEpoch(Answer answer) {
+    return answer.contributors().minus(answer.missingInLastEpoch());
   }
 
   private static long ageMs(Answer answer, long atMs) {

@@ -14,6 +14,7 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Fleet.Device;
+import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
@@ -136,7 +137,7 @@ final class Devices {
         : "its reports come after the deadline: check its load, its input, its link and its clock";
   }
 
-  private static void write(
+  private void write(
       JsonGenerator json,
       Device device,
       @Nullable String name,
@@ -150,6 +151,9 @@ final class Devices {
     }
     json.writeBooleanField("connected", device.connected());
     json.writeStringField("home", device.home());
+    json.writeStringField(
+        "version",
+        backend.fleet().versionOfSwitch(device.id()).map(NodeVersion::version).orElse(null));
     if (problem != null) {
       json.writeStringField("problem", problem);
     }

@@ -12,10 +12,15 @@ import static org.highwater.state.message.Role.VIEWER;
 import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.fleet.Certificates;
+import org.highwater.coordinator.api.fleet.Upgrades;
+import org.highwater.coordinator.api.incident.Incidents;
+import org.highwater.coordinator.api.incident.Mitigations;
 import org.highwater.coordinator.api.query.Batch;
 import org.highwater.coordinator.api.query.Edits;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.Submissions;
+import org.highwater.coordinator.api.signon.SignOn;
 import org.highwater.coordinator.api.stream.Streams;
 
 /** The whole API, and who may call what. A test holds openapi.yaml to this table. */
@@ -41,9 +46,14 @@ public final class Endpoints {
     AnswerMetrics metrics = new AnswerMetrics(backend, current);
     Tokens tokens = new Tokens(backend);
     Membership members = new Membership(backend);
+    Upgrades upgrades = new Upgrades(backend);
+    Certificates certificates = new Certificates(backend);
+    SignOn signOn = new SignOn(backend);
     Backups backups = new Backups(backend);
     Alerts alerts = new Alerts(backend);
     AlertDestinations destinations = new AlertDestinations(backend);
+    Incidents incidents = new Incidents(backend);
+    Mitigations mitigations = new Mitigations(backend);
     return List.of(
         new Endpoint(POST, "/v1/queries", OPERATOR, submissions::submit),
         new Endpoint(POST, BATCH, OPERATOR, call -> new Batch(backend, call).submit()),
@@ -68,6 +78,11 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/alerts/destinations", VIEWER, destinations::list),
         new Endpoint(PUT, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::put),
         new Endpoint(DELETE, "/v1/alerts/destinations/{name}", ADMINISTRATOR, destinations::remove),
+        new Endpoint(GET, "/v1/incidents", VIEWER, incidents::list),
+        new Endpoint(GET, "/v1/incidents/{id}", VIEWER, incidents::show),
+        new Endpoint(GET, "/v1/mitigations", VIEWER, mitigations::list),
+        new Endpoint(POST, "/v1/mitigations/{id}/approve", OPERATOR, mitigations::approve),
+        new Endpoint(POST, "/v1/mitigations/{id}/withdraw", OPERATOR, mitigations::withdraw),
         new Endpoint(GET, "/v1/devices", VIEWER, devices::list),
         new Endpoint(PATCH, "/v1/devices", ADMINISTRATOR, members::nameDevices),
         new Endpoint(GET, "/v1/devices/{ids}", VIEWER, devices::some),
@@ -76,6 +91,10 @@ public final class Endpoints {
         new Endpoint(PUT, "/v1/coordinators/{name}", ADMINISTRATOR, members::put),
         new Endpoint(DELETE, "/v1/coordinators/{name}", ADMINISTRATOR, members::remove),
         new Endpoint(POST, "/v1/seal", ADMINISTRATOR, members::seal),
+        new Endpoint(GET, "/v1/upgrade", VIEWER, upgrades::status),
+        new Endpoint(POST, "/v1/upgrade/finalize", ADMINISTRATOR, upgrades::finalizeUpgrade),
+        new Endpoint(GET, "/v1/certificates", VIEWER, certificates::list),
+        new Endpoint(POST, "/v1/certificates", ADMINISTRATOR, certificates::deliver),
         new Endpoint(GET, "/v1/revocations", VIEWER, members::revocations),
         new Endpoint(PUT, "/v1/revocations/{serial}", ADMINISTRATOR, members::revoke),
         new Endpoint(GET, "/v1/me", VIEWER, tokens::me),
@@ -87,6 +106,10 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/backup", ADMINISTRATOR, backups::take),
         new Endpoint(POST, RESTORE, ADMINISTRATOR, backups::restore),
         new Endpoint(GET, STATUS, VIEWER, health::status),
+        new Endpoint(GET, SignOn.PATH, null, signOn::isOffered),
+        new Endpoint(POST, SignOn.PATH + "/browser", null, signOn::beginInBrowser),
+        new Endpoint(POST, SignOn.PATH + "/device", null, signOn::beginOnDevice),
+        new Endpoint(POST, SignOn.PATH, null, signOn::finish),
         new Endpoint(GET, READY, null, health::ready),
         new Endpoint(GET, "/metrics", null, health::metrics),
         new Endpoint(GET, "/openapi.json", null, call -> Reply.json(OpenApi.DOCUMENT)));

@@ -20,11 +20,13 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.TokenState;
+import org.highwater.wire.build.Build;
 import org.jspecify.annotations.Nullable;
 
 /** How this coordinator is doing. None of it needs a majority, since it matters most without. */
@@ -90,6 +92,8 @@ public final class Health {
     ObjectNode json =
         Json.object()
             .put("name", backend.config().name())
+            .put("version", Build.version())
+            .put("wire_version", backend.state().wireVersion())
             .put("cluster", backend.log().cluster().orElse(null))
             .put("ready", backend.unfitBecause().isEmpty())
             .put("waiting_for", backend.unfitBecause().orElse(null))
@@ -148,7 +152,7 @@ public final class Health {
     ArrayNode incomplete = json.putArray("incomplete");
     current.all().stream()
         .map(CurrentAnswers.Current::head)
-        .filter(answer -> !answer.missing().isEmpty())
+        .filter(answer -> !answer.missingInLastEpoch().isEmpty())
         .limit(MAX_QUERIES_NAMED)
         .forEach(answer -> incomplete.add(QueryIds.of(answer.query())));
     ArrayNode notOk = json.putArray("not_ok");
@@ -179,6 +183,13 @@ public final class Health {
           peers.stream().filter(one -> one.name().equals(member.name())).findAny();
       list.add(
           Membership.view(member)
+              .put(
+                  "version",
+                  backend
+                      .fleet()
+                      .versionOfCoordinator(member.name())
+                      .map(NodeVersion::version)
+                      .orElse(null))
               .put("leader", backend.log().leader().filter(member.name()::equals).isPresent())
               .put("reachable", peer.map(Fleet.Peer::reachable).orElse(false))
               .put("clock_offset_ms", peer.map(Fleet.Peer::clockOffsetMs).orElse(null))

@@ -3,7 +3,6 @@ package org.highwater.coordinator.api.endpoint;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.math.BigInteger;
 import java.util.Set;
 import java.util.TreeSet;
 import org.highwater.coordinator.api.call.Backend;
@@ -23,6 +22,7 @@ import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.NameDevices;
 import org.highwater.state.message.SavedMember;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.tls.Serials;
 
 /** Changing which switches, coordinators and certificates belong. Each can be repeated safely. */
 final class Membership {
@@ -126,7 +126,7 @@ final class Membership {
     if (!serial.matches("\\p{XDigit}{1,42}")) {
       throw Problem.malformed("serial", "must be a certificate's serial number, in hexadecimal");
     }
-    String usual = new BigInteger(serial, 16).toString(16);
+    String usual = Serials.parse(serial).toString(16);
     return onceSecretIsReplaced(
         serials(after(call, Command.newBuilder().setRevokeCertificate(usual))));
   }

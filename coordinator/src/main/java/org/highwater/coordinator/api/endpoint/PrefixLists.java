@@ -2,31 +2,26 @@ package org.highwater.coordinator.api.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
-import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
-import org.highwater.core.query.Prefix;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.PrefixListState;
@@ -82,18 +77,15 @@ public final class PrefixLists {
             json.writeFieldName(field.getKey());
             json.writeTree(field.getValue());
           }
-          json.writeObjectFieldStart("entries");
-          for (var entry : requireNonNull(list.version().content()).entries().entrySet()) {
-            json.writeStringField(entry.getKey().toString(), entry.getValue());
-          }
-          json.writeEndObject();
+          ListBody.write(requireNonNull(list.version().content()), json);
           json.writeEndObject();
         });
   }
 
   Reply put(Call call) {
     String name = name(call);
-    PrefixList content = parse(call);
+    ListBody body = ListBody.parse(call);
+    PrefixList content = body.content();
     ByteString encoded = ByteString.copyFrom(content.encoded());
     if (encoded.size() > ListLimits.MAX_BYTES) {
       throw new Problem(
@@ -110,6 +102,7 @@ public final class PrefixLists {
             .setPutList(SavedList.newBuilder().setName(name).setContent(encoded));
     Outcome outcome = save(call, command, content);
     ObjectNode view = view(outcome.getList(), content);
+    body.unknownLabels().forEach(label -> view.withArrayProperty("unknown_labels").add(label));
     return backend.onceSwitchesHave(
         /* needsLists= */ true,
         () ->
@@ -142,14 +135,14 @@ public final class PrefixLists {
     for (int round = 0; round < ASSESSMENTS; round++) {
       backend.catchUp();
       Catalog catalog = backend.state().catalog();
+      // The log refuses a change of another's list, and puts that in the audit log.
+      boolean isForbidden =
+          savedLists().find(name).filter(list -> !list.mayBeChangedBy(call.token())).isPresent();
       // A retry of what was saved must not be refused because the traffic has grown since.
       ListVerdict verdict =
-          usersOf(name, catalog).isEmpty() || backend.isDecided(call, command)
+          isForbidden || usersOf(name, catalog).isEmpty() || backend.isDecided(call, command)
               ? ListVerdict.CHEAP
-              : backend.admissionWithFreshStats().assessList(name, content, catalog);
-      if (verdict.objection().isPresent()) {
-        throw new Problem(Problem.Kind.DOES_NOT_FIT, verdict.objection().get());
-      }
+              : assess(name, content, catalog);
       command.setListClaim(AdmissionCodec.claim(verdict, catalog.plan().version()));
       Outcome outcome = backend.attempt(call, command);
       if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
@@ -158,6 +151,39 @@ public final class PrefixLists {
     }
     throw new Problem(
         Problem.Kind.UNAVAILABLE, "nothing was saved: other changes kept taking the room");
+  }
+
+  /** Throws the 422 if the content would break a query. */
+  private ListVerdict assess(String name, PrefixList content, Catalog catalog) {
+    for (PlannedQuery user : catalog.plan().standing()) {
+      ListColumn column = user.query().threshold().byLabel();
+      if (column != null && column.list().equals(name)) {
+        KeyThresholds.mismatch(user.query(), content)
+            .ifPresent(
+                why -> {
+                  throw breaks(
+                      user.number(),
+                      "This version would break "
+                          + QueryIds.of(user.number())
+                          + ": "
+                          + why
+                          + ". Edit or cancel that query first.");
+                });
+      }
+    }
+    ListVerdict verdict = backend.admissionWithFreshStats().assessList(name, content, catalog);
+    verdict
+        .objection()
+        .ifPresent(
+            objection -> {
+              throw breaks(objection.query(), objection.detail());
+            });
+    return verdict;
+  }
+
+  private static Problem breaks(long query, String detail) {
+    return new Problem(Problem.Kind.DOES_NOT_FIT, detail)
+        .with(Json.object().put("id", QueryIds.of(query)));
   }
 
   /** The ids of the standing queries that use it. */
@@ -171,59 +197,6 @@ public final class PrefixLists {
   Reply remove(Call call) {
     backend.change(call, Command.newBuilder().setRemoveList(name(call)));
     return Reply.json(Json.object().put("name", name(call)));
-  }
-
-  /** One at a time, since the largest takes some 50 MB while it is read. */
-  private static synchronized PrefixList parse(Call call) {
-    List<Map<Prefix, String>> read = new ArrayList<>();
-    LargeBody.read(call, List.of("entries"), (field, json) -> read.add(entries(json)));
-    if (read.isEmpty()) {
-      throw notAnObject();
-    }
-    return PrefixList.of(read.get(0));
-  }
-
-  private static Map<Prefix, String> entries(JsonParser json) throws IOException {
-    if (!json.isExpectedStartObjectToken()) {
-      throw notAnObject();
-    }
-    Map<Prefix, String> entries = new TreeMap<>(Prefix.WIDEST_FIRST_BY_ADDRESS);
-    for (int count = 1; json.nextFieldName() != null; count++) {
-      if (count > PrefixList.MAX_PREFIXES) {
-        throw Problem.malformed(
-            "entries", "has too many prefixes, and may have " + PrefixList.MAX_PREFIXES);
-      }
-      String text = json.currentName();
-      Prefix prefix =
-          Prefixes.parse(text)
-              .orElseThrow(
-                  () ->
-                      malformed(
-                          text,
-                          "is not an address or prefix such as 192.0.2.0/24 or 2001:db8::/32"));
-      String label = json.nextTextValue();
-      if (label == null || !PrefixList.isLabel(label)) {
-        throw malformed(
-            text,
-            "must have a label: a string of 1 to "
-                + PrefixList.MAX_LABEL_BYTES
-                + " bytes without control characters");
-      }
-      String other = entries.put(prefix, label);
-      if (other != null && !other.equals(label)) {
-        throw malformed(text, "is " + prefix + ", which has the label " + other + " already");
-      }
-    }
-    return entries;
-  }
-
-  private static Problem notAnObject() {
-    return Problem.malformed("entries", "must be an object such as {\"203.0.113.0/24\": \"acme\"}");
-  }
-
-  private static Problem malformed(String prefix, String problem) {
-    return Problem.malformed(
-        "entries." + prefix.substring(0, Math.min(prefix.length(), 60)), problem);
   }
 
   /** A pending version has no first epoch yet, so a reader is told only that it is on its way. */
@@ -249,6 +222,7 @@ public final class PrefixLists {
             .put("prefixes", content.size())
             .put("labels", content.labelCount())
             .put("bytes", content.encoded().remaining());
+    content.columnNames().forEach(json.putArray("column_names")::add);
     usersOf(list.getName(), backend.state().catalog()).forEach(json.putArray("queries")::add);
     return json;
   }

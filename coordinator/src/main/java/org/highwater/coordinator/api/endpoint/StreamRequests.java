@@ -29,6 +29,7 @@ final class StreamRequests {
   Reply open(Call call) {
     LongSet queries = queries(call);
     AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call);
+    boolean early = wantsNotices(call);
     String lastEventId = call.headers().get(LAST_EVENT_ID);
     OptionalLong requested = call.epoch("from");
     long position;
@@ -48,10 +49,18 @@ final class StreamRequests {
         (query, epoch) -> epoch >= fromEpoch && (queries.isEmpty() || queries.contains(query));
     Reply stream =
         response -> {
-          streams.open(response, call.token(), position, selection, excerpt);
+          streams.open(response, call.token(), position, selection, excerpt, early);
           return Future.succeededFuture();
         };
     return stream.withHeader("Highwater-Oldest-Epoch", Long.toString(answers().oldestEpoch()));
+  }
+
+  private static boolean wantsNotices(Call call) {
+    String early = call.parameters().get("early");
+    if (early != null && !early.equals("true") && !early.equals("false")) {
+      throw Problem.malformed("early", "must be true or false");
+    }
+    return "true".equals(early);
   }
 
   /** Empty for all. A query past retention must not keep a client from resuming the others. */

@@ -3,8 +3,8 @@ package org.highwater.coordinator.api.endpoint;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.access.TokenTerms;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -21,12 +21,6 @@ import org.highwater.state.model.QuotaUse;
 
 /** Tokens, and the record of what was done with them. */
 public final class Tokens {
-  /** A tenth of the 500 queries that a cluster is sized for. */
-  private static final int DEFAULT_MAX_QUERIES = 50;
-
-  /** Chosen, not measured: it takes four owners to fill a budget. */
-  private static final double DEFAULT_MAX_SHARE = 0.25;
-
   /** A year, as for certificates. */
   private static final int DEFAULT_LIFE_SECONDS = 365 * 86_400;
 
@@ -73,7 +67,7 @@ public final class Tokens {
             "unlimited",
             "expires_in_seconds",
             "never_expires");
-    if (!body.text("owner").matches("[\\w.@+-]{1,64}")) {
+    if (!body.text("owner").matches(TokenTerms.OWNER)) {
       throw Problem.malformed("owner", "must be up to 64 letters, digits and . @ + - _");
     }
     String salt = call.idempotencyKey().isEmpty() ? "" : Secrets.sha256(Secrets.newToken());
@@ -94,8 +88,8 @@ public final class Tokens {
             .setOwner(body.text("owner"))
             .setRole(role(body.text("role")))
             .setUnlimited(body.flag("unlimited", false))
-            .setMaxQueries(body.count("max_queries", DEFAULT_MAX_QUERIES))
-            .setMaxShare(body.positive("max_share", DEFAULT_MAX_SHARE))
+            .setMaxQueries(body.count("max_queries", TokenTerms.DEFAULT_MAX_QUERIES))
+            .setMaxShare(body.positive("max_share", TokenTerms.DEFAULT_MAX_SHARE))
             .setCreatedAtMs(nowMs)
             .setExpiresByDefault(!lasts && !hasExpiry)
             .setExpiresAtMs(lasts ? 0 : nowMs + lifeSeconds * 1000L)
@@ -148,16 +142,20 @@ public final class Tokens {
     ObjectNode json = Json.object();
     ArrayNode entries = json.putArray("entries");
     for (AuditEntry entry : audit.after(after, limit)) {
-      entries
-          .addObject()
-          .put("sequence", entry.getSequence())
-          .put("time_ms", entry.getTimeMs())
-          .put("owner", entry.getOwner())
-          .put("token_id", entry.getToken())
-          .put("address", entry.getAddress())
-          .put("action", entry.getAction())
-          .put("subject", entry.getSubject())
-          .put("outcome", label(entry.getCode()));
+      ObjectNode row =
+          entries
+              .addObject()
+              .put("sequence", entry.getSequence())
+              .put("time_ms", entry.getTimeMs())
+              .put("owner", entry.getOwner())
+              .put("token_id", entry.getToken())
+              .put("address", entry.getAddress())
+              .put("action", entry.getAction())
+              .put("subject", entry.getSubject())
+              .put("outcome", label(entry.getCode()));
+      if (!entry.getPerson().isEmpty()) {
+        row.put("person", entry.getPerson());
+      }
     }
     return Reply.json(json);
   }
@@ -167,9 +165,7 @@ public final class Tokens {
   }
 
   private static Role role(String text) {
-    return Stream.of(Role.VIEWER, Role.OPERATOR, Role.ADMINISTRATOR)
-        .filter(role -> label(role).equals(text))
-        .findAny()
+    return TokenTerms.role(text)
         .orElseThrow(() -> Problem.malformed("role", "must be viewer, operator or administrator"));
   }
 
@@ -186,6 +182,9 @@ public final class Tokens {
     }
     if (token.getExpiresAtMs() != 0) {
       json.put("expires_at_ms", token.getExpiresAtMs());
+    }
+    if (!token.getPerson().isEmpty()) {
+      json.put("person", token.getPerson());
     }
     if (token.getSuspended()) {
       json.put("suspended", true);

@@ -15,6 +15,7 @@ import org.highwater.core.budget.Offers;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
+import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.Command;
@@ -165,8 +166,20 @@ final class Assessment {
         .register(backend.metrics());
   }
 
-  static Optional<String> lackedList(Query query, Catalog catalog) {
-    return query.effectiveFilter().listNames().stream()
+  /** Whether the catalog lacks a list or a column that the query needs. */
+  static boolean lacksLists(Query query, Catalog catalog) {
+    return lackedList(query, catalog).isPresent() || unsuitableColumn(query, catalog).isPresent();
+  }
+
+  private static Optional<String> unsuitableColumn(Query query, Catalog catalog) {
+    return Optional.ofNullable(query.threshold().byLabel())
+        .flatMap(column -> catalog.plan().newestList(column.list()))
+        .map(ListVersion::content)
+        .flatMap(list -> KeyThresholds.mismatch(query, list));
+  }
+
+  private static Optional<String> lackedList(Query query, Catalog catalog) {
+    return query.listNames().stream()
         .filter(name -> catalog.plan().newestList(name).filter(ListVersion::isStanding).isEmpty())
         .findFirst();
   }
@@ -180,10 +193,17 @@ final class Assessment {
                       ? "filter"
                       : query.key().stream().anyMatch(part -> part.list().equals(name))
                           ? "key"
-                          : "measure.distinct";
+                          : query.effectiveFilter().listNames().contains(name)
+                              ? "measure.distinct"
+                              : "threshold.by_label";
               throw Problem.malformed(
                   field,
                   "there is no prefix list named " + name + "; save it with PUT /v1/lists/" + name);
+            });
+    unsuitableColumn(query, catalog)
+        .ifPresent(
+            why -> {
+              throw Problem.malformed("threshold.by_label", why);
             });
   }
 }

@@ -22,6 +22,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.Query;
 import org.highwater.state.machine.BatchDraft;
+import org.highwater.state.machine.QueryState;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Receipt;
 import org.highwater.state.message.Submit;
@@ -217,6 +218,7 @@ public final class Batch {
           .state()
           .outcomes()
           .kept(RequestIds.ofRefusal(call.token().getOwner(), keyOf(index)))
+          .map(kept -> QueryState.repeatedRefusal(kept.getExceededBudget()))
           .ifPresent(Assessment::unlessDone);
     }
     return saved;

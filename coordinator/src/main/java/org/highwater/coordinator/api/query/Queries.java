@@ -76,7 +76,7 @@ public final class Queries {
         .state()
         .queries()
         .find(number)
-        .filter(query -> !query.planned().query().effectiveFilter().listNames().isEmpty())
+        .filter(query -> !query.planned().query().listNames().isEmpty())
         .isPresent();
   }
 

@@ -97,6 +97,7 @@ public final class QueryViews {
     }
     json.put("first_epoch", stored.planned().firstEpoch());
     json.put("from_epoch", stored.newest().planned().firstEpoch());
+    json.put("gives_early_notices", stored.isStanding() && stored.planned().givesNotices());
     Envelope envelope = stored.planned().envelope();
     json.withObjectProperty("envelope")
         .put("total", envelope.total())

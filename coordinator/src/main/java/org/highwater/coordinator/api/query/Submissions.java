@@ -58,7 +58,7 @@ public final class Submissions {
       if (earlier.isPresent()) {
         return repeated(earlier.get(), query, bodyDigest(call));
       }
-      if (Assessment.lackedList(query, catalog).isPresent() && round == 0) {
+      if (Assessment.lacksLists(query, catalog) && round == 0) {
         backend.catchUp();
         continue;
       }

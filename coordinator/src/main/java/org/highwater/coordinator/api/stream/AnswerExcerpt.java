@@ -60,6 +60,11 @@ public final class AnswerExcerpt {
     return excerpt.toByteArray();
   }
 
+  /** Whether an object that begins as a listed key does is of a key that was asked for. */
+  boolean wantsKey(byte[] json) {
+    return KeyOffsets.holds(json, 0, opening);
+  }
+
   private static byte[] opening(String key) {
     ObjectNode listed = Json.object();
     if (key.startsWith("[")) {

@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.vertx.core.Context;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -18,10 +21,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One client's server-sent events. It has no queue, only a position in the replicated state, which
- * it reads on from whenever the socket has room. So a slow client costs two slices of memory,
- * however large the answers, and misses nothing, and catching up and following live are the same
- * thing.
+ * One client's server-sent events. It has no queue of answers, only a position in the replicated
+ * state, which it reads on from whenever the socket has room. So a slow client costs two slices of
+ * memory, however large the answers, and misses nothing, and catching up and following live are the
+ * same thing.
  */
 final class EventStream {
   private static final Logger LOG = LoggerFactory.getLogger(EventStream.class);
@@ -46,6 +49,9 @@ final class EventStream {
   private final AnswerState.Selection selection;
   private final AnswerExcerpt excerpt;
   private final BooleanSupplier tokenIsValid;
+
+  /** These wait for the end of an answer, or for room in the socket. */
+  private final Queue<EarlyNotices.Event> notices = new ArrayDeque<>(0);
 
   @SuppressWarnings("NullAway.Init")
   private Runnable onEnd;
@@ -129,9 +135,43 @@ final class EventStream {
   }
 
   void beat() {
-    if (!ended && partBytes == 0 && !response.writeQueueFull()) {
-      response.write(": in touch\n\n");
+    if (isBetweenEvents()) {
+      response.write(takeNotices().appendString(": in touch\n\n"));
     }
+  }
+
+  /** Keeps a notice for {@link #sendNotices}, if it is of a query and a key that were asked for. */
+  void offer(EarlyNotices.Event notice) {
+    if (notices.size() < EarlyNotices.MAX_WAITING
+        && selection.includes(notice.query(), notice.epoch())
+        && excerpt.wantsKey(notice.json())) {
+      notices.add(notice);
+    }
+  }
+
+  void sendNotices() {
+    if (!notices.isEmpty() && isBetweenEvents() && tokenIsValid.getAsBoolean()) {
+      Buffer events = takeNotices();
+      if (events.length() > 0) {
+        response.write(events);
+      }
+    }
+  }
+
+  private boolean isBetweenEvents() {
+    return !ended && partBytes == 0 && !response.writeQueueFull();
+  }
+
+  /** A notice never follows its epoch's answer. */
+  private Buffer takeNotices() {
+    Buffer events = Buffer.buffer();
+    for (EarlyNotices.Event notice : notices) {
+      if (notice.epoch() > state.answers().highestEpoch()) {
+        notice.appendTo(events);
+      }
+    }
+    notices.clear();
+    return events;
   }
 
   /** The client learns why when it comes back: 410 or 401. */
@@ -178,6 +218,7 @@ final class EventStream {
       return;
     }
     write(page, slices);
+    sendNotices();
     wake();
   }
 
@@ -188,10 +229,9 @@ final class EventStream {
   private void write(Page page, int slices) {
     Buffer slice = Buffer.buffer();
     for (StreamEvent event : page.events()) {
-      byte[] head = ("id: " + event.position() + "\ndata: ").getBytes(US_ASCII);
       int start = 0;
-      for (byte[] part : List.of(head, excerpt.of(event.json()), END_OF_EVENT)) {
-        while (partBytes < start + part.length) {
+      for (ByteBuffer part : partsOf(event)) {
+        while (partBytes < start + part.remaining()) {
           if (slice.length() == SLICE_BYTES) {
             response.write(slice);
             if (--slices == 0 || response.writeQueueFull()) {
@@ -199,11 +239,12 @@ final class EventStream {
             }
             slice = Buffer.buffer(SLICE_BYTES);
           }
-          int length = Math.min(start + part.length - partBytes, SLICE_BYTES - slice.length());
-          slice.appendBytes(part, partBytes - start, length);
+          int length = Math.min(start + part.remaining() - partBytes, SLICE_BYTES - slice.length());
+          int from = part.arrayOffset() + part.position() + partBytes - start;
+          slice.appendBytes(part.array(), from, length);
           partBytes += length;
         }
-        start += part.length;
+        start += part.remaining();
       }
       position = event.position();
       partBytes = 0;
@@ -213,6 +254,18 @@ final class EventStream {
     if (slice.length() > 0) {
       response.write(slice);
     }
+  }
+
+  private List<ByteBuffer> partsOf(StreamEvent event) {
+    // An excerpt differs only from the keys on, which come after the lists.
+    byte[] rest = excerpt.of(event.answer().rest());
+    int listsAt = event.answer().listsAt();
+    return List.of(
+        ByteBuffer.wrap(("id: " + event.position() + "\ndata: ").getBytes(US_ASCII)),
+        ByteBuffer.wrap(rest, 0, listsAt),
+        ByteBuffer.wrap(event.answer().lists()),
+        ByteBuffer.wrap(rest, listsAt, rest.length - listsAt),
+        ByteBuffer.wrap(END_OF_EVENT));
   }
 
   private void resume() {

@@ -19,7 +19,7 @@ public final class Streams {
   /** The interval that the API promises. */
   private static final long HEARTBEAT_MS = 250;
 
-  private record Open(EventStream stream, Token token) {}
+  private record Open(EventStream stream, Token token, boolean early) {}
 
   private final Context loop;
   private final Turns turns;
@@ -27,6 +27,7 @@ public final class Streams {
   private final TokenLimits limits;
   private final Executor diskReaders;
   private final StreamMeters meters;
+  private final EarlyNotices notices;
   private final Set<Open> open = new LinkedHashSet<>();
   private final AtomicBoolean wakeQueued = new AtomicBoolean();
 
@@ -42,17 +43,30 @@ public final class Streams {
     this.limits = limits;
     this.diskReaders = diskReaders;
     this.meters = meters;
+    notices = new EarlyNotices(backend.state());
+    backend
+        .fleet()
+        .onEarlyNotice(
+            notice -> {
+              notices.offer(notice);
+              wake();
+            });
     backend.state().onPublished(this::wake);
     loop.owner().setPeriodic(HEARTBEAT_MS, timer -> beat());
   }
 
-  /** Sends the selected events after this position, for as long as the client stays. */
+  /**
+   * Sends the selected events after this position, for as long as the client stays.
+   *
+   * @param early whether it also sends early notices
+   */
   public void open(
       HttpServerResponse response,
       Token token,
       long position,
       AnswerState.Selection selection,
-      AnswerExcerpt excerpt) {
+      AnswerExcerpt excerpt,
+      boolean early) {
     if (!limits.tryOpenStream(token)) {
       meters.refused().increment();
       int most = backend.config().api().streamsPerToken();
@@ -74,7 +88,7 @@ public final class Streams {
             selection,
             excerpt,
             () -> backend.isStillValid(token));
-    Open entry = new Open(stream, token);
+    Open entry = new Open(stream, token, early);
     open.add(entry);
     meters.open().incrementAndGet();
     stream.start(
@@ -88,19 +102,26 @@ public final class Streams {
     }
   }
 
-  /** On the log's thread, which a closing event loop must not disturb. */
+  /** On the log's or the report path's thread, which a closing event loop must not disturb. */
   private void wake() {
     if (wakeQueued.compareAndSet(false, true)) {
       try {
         loop.runOnContext(
             nothing -> {
               wakeQueued.set(false);
+              sendNotices();
               open.forEach(entry -> entry.stream().wake());
             });
       } catch (RejectedExecutionException closed) {
         // The flag stays set, so there is no second attempt.
       }
     }
+  }
+
+  private void sendNotices() {
+    List<EventStream> early = open.stream().filter(Open::early).map(Open::stream).toList();
+    notices.drainTo(notice -> early.forEach(stream -> stream.offer(notice)));
+    early.forEach(EventStream::sendNotices);
   }
 
   private void beat() {

@@ -21,6 +21,9 @@ import org.highwater.lab.traffic.Workload;
  * @param offered the queries, in the order of their submission
  */
 record Load(Workload workload, List<Query> offered, double headroom, Roles roles) {
+  /** An epoch of more records takes over ten minutes of processor time. */
+  private static final double MANY_RECORDS = 1e10;
+
   /** The storm or attack, if there is one. */
   Optional<Event> event() {
     return workload.events().stream()
@@ -28,8 +31,21 @@ record Load(Workload workload, List<Query> offered, double headroom, Roles roles
         .findAny();
   }
 
+  /** Whether only one epoch is recorded, which is then played again and again. */
+  boolean isCountedOnce() {
+    return workload.profile().isFullLink()
+        && workload.nominalRecords() > MANY_RECORDS
+        && event().isEmpty();
+  }
+
+  int calmEpochs() {
+    return isCountedOnce() ? 1 : FleetRecording.CALM_EPOCHS;
+  }
+
   long lastEpoch() {
-    return event().isPresent() ? FleetRecording.LAST_EPOCH : FleetRecording.EVENT_EPOCH - 1;
+    return event().isPresent()
+        ? FleetRecording.LAST_EPOCH
+        : FleetRecording.FIRST_CALM_EPOCH + calmEpochs() - 1;
   }
 
   DeviceSet enrolled() {

@@ -37,6 +37,7 @@ import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.mix.WindowMix;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.recording.Playlist;
 import org.highwater.lab.traffic.Workload;
@@ -55,7 +56,7 @@ public final class RecordedBench {
   /**
    * Each has a connection to every holder of its reports, and a process has limited descriptors.
    */
-  private static final int SWITCHES_PER_PLAYER = 2_000;
+  private static final int SWITCHES_PER_PLAYER = 3_400;
 
   private final Bench.Settings settings;
   private final RecordableScenario scenario;
@@ -82,7 +83,7 @@ public final class RecordedBench {
       throws IOException {
     if (!(Scenario.named(settings.scenario()) instanceof RecordableScenario recordable)) {
       throw new IllegalArgumentException(
-          settings.scenario() + " cannot be recorded: choose standard, a storm or botnet");
+          settings.scenario() + " cannot be recorded: choose standard, spread, a storm or botnet");
     }
     this.settings = settings;
     this.store = store;
@@ -90,7 +91,10 @@ public final class RecordedBench {
     List<Query> offered = new ArrayList<>(scenario.watchedQueries(calm));
     watches = offered.size();
     offered.addAll(StandardMix.queries(calm, settings.queries()));
-    load = new Load(scenario.plant(calm, FleetRecording.EVENT_EPOCH - 1), offered, headroom, roles);
+    offered.addAll(WindowMix.queries(calm, settings.windows()));
+    load =
+        new Load(
+            scenario.plantForRecording(calm, FleetRecording.EVENT_EPOCH), offered, headroom, roles);
     cores = CoreAssignment.forThisProcess(roles);
     recording = store.of(load, settings.progress());
     // The coordinators need the memory that recording took.
@@ -108,7 +112,8 @@ public final class RecordedBench {
     }
     String ofPlayers = cores.ofPlayers();
     IntStream.range(0, switches).forEach(id -> spec.pin("switch-" + id, ofPlayers));
-    return spec.switchesPerProcess(SWITCHES_PER_PLAYER);
+    return spec.switchesPerProcess(
+        Math.ceilDiv(switches, Math.ceilDiv(switches, SWITCHES_PER_PLAYER)));
   }
 
   public void drive(Cluster cluster) throws IOException, InterruptedException {
@@ -219,8 +224,11 @@ public final class RecordedBench {
             .map(
                 event ->
                     new Playlist(
-                        firstEpoch, firstEpoch + settings.warmUpEpochs() + 1, event.epochs()))
-            .orElse(new Playlist(firstEpoch, Playlist.NEVER, 0));
+                        firstEpoch,
+                        load.calmEpochs(),
+                        firstEpoch + settings.warmUpEpochs() + 1,
+                        event.epochs()))
+            .orElse(new Playlist(firstEpoch, load.calmEpochs(), Playlist.NEVER, 0));
     playlist.write(playlistFile(cluster.directory()));
     settings.progress().accept("playing from epoch " + firstEpoch);
     return playlist;

@@ -33,7 +33,8 @@ import org.highwater.lab.traffic.Workload;
 
 /**
  * Makes a {@link FleetRecording} with the product's admission, meters and tuner, in virtual time.
- * Two epochs without queries show admission the traffic, and a third warms the meters up.
+ * Two epochs without queries show admission the traffic, and a third warms the meters up. Where
+ * those would take hours, a {@link TrafficPreview} takes their place.
  */
 final class Recorder {
   private static final long FIRST_QUERIED_EPOCH = FleetRecording.FIRST_CALM_EPOCH - 1;
@@ -60,26 +61,38 @@ final class Recorder {
   }
 
   void recordInto(Path directory) throws IOException {
-    admission.refresh(trafficWithoutQueries(), load.catalog(planOf(List.of())));
-    Plan plan = admit();
-    progress.accept(
-        "recording %d of %d queries".formatted(plan.queries().size(), load.offered().size()));
-    long mergeCapacity =
-        admission.capacity(load.catalog(plan)).budgets().get(Budget.MERGE.ordinal()).limit();
-    for (int pass = 0; pass < passes; pass++) {
-      VirtualFleet fleet = fleet(pass);
-      fleet.tuner.setMergeCapacity(mergeCapacity);
-      for (long epoch = FIRST_QUERIED_EPOCH; epoch <= load.lastEpoch(); epoch++) {
-        run(fleet, epoch, plan);
-        if (epoch >= FleetRecording.FIRST_CALM_EPOCH) {
-          append(fleet, FleetRecording.tapeFile(directory, epoch));
-          progress.accept(
-              "recorded epoch %d of %d, in pass %d of %d"
-                  .formatted(epoch, load.lastEpoch(), pass + 1, passes));
-        }
+    Plan plan;
+    if (load.isCountedOnce()) {
+      VirtualFleet fleet = new VirtualFleet(workload, 1, 0, Policy.OURS, random.split());
+      plan = admit(TrafficPreview.run(fleet, workload, FIRST_QUERIED_EPOCH, planOf(List.of())));
+      record(fleet, FleetRecording.FIRST_CALM_EPOCH, plan, directory);
+    } else {
+      plan = admit(trafficWithoutQueries());
+      for (int pass = 0; pass < passes; pass++) {
+        record(fleet(pass), FIRST_QUERIED_EPOCH, plan, directory);
       }
     }
     FleetRecording.writePlan(directory, plan);
+  }
+
+  private void record(VirtualFleet fleet, long firstEpoch, Plan plan, Path directory)
+      throws IOException {
+    progress.accept(
+        "recording %d of %d queries on %,d of %,d switches"
+            .formatted(
+                plan.queries().size(),
+                load.offered().size(),
+                fleet.switches.size(),
+                workload.switches()));
+    fleet.tuner.setMergeCapacity(
+        admission.capacity(load.catalog(plan)).budgets().get(Budget.MERGE.ordinal()).limit());
+    for (long epoch = firstEpoch; epoch <= load.lastEpoch(); epoch++) {
+      run(fleet, epoch, plan);
+      if (epoch >= FleetRecording.FIRST_CALM_EPOCH) {
+        append(fleet, FleetRecording.tapeFile(directory, epoch));
+        progress.accept("recorded epoch %d of %d".formatted(epoch, load.lastEpoch()));
+      }
+    }
   }
 
   private List<TrafficStats> trafficWithoutQueries() {
@@ -99,7 +112,8 @@ final class Recorder {
    * cluster will be given those queries while it is idle, and frames name its measurements. So an
    * idle admission decides which queries share one.
    */
-  private Plan admit() {
+  private Plan admit(List<TrafficStats> traffic) {
+    admission.refresh(traffic, load.catalog(planOf(List.of())));
     AdmissionPolicy idle = new AdmissionPolicy(AdmissionSettings.withHeadroom(load.headroom()));
     List<PlannedQuery> admitted = new ArrayList<>();
     List<PlannedQuery> whenIdle = new ArrayList<>();

@@ -8,10 +8,15 @@ import org.highwater.lab.bench.score.Outcome;
 import org.highwater.lab.traffic.Workload;
 
 /**
- * A scenario that a recording can play: its queries are known beforehand, and it plants at most one
- * event, which begins in the epoch after the one that {@link #plant} is given.
+ * A scenario that a recording can play: its queries are known beforehand, and its events all begin
+ * in one epoch and last equally long.
  */
 public interface RecordableScenario extends Scenario {
+  /** As {@link #plant}, with the events beginning in this epoch. */
+  default Workload plantForRecording(Workload workload, long eventEpoch) {
+    return plant(workload, eventEpoch - 1);
+  }
+
   /** Its own queries, which are submitted before the mix. */
   default List<Query> watchedQueries(Workload workload) {
     return List.of();

@@ -1,12 +1,11 @@
 package org.highwater.lab.bench.scenario;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.query.Query;
 import org.highwater.lab.bench.drive.Operators;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.bench.score.Check;
@@ -18,14 +17,13 @@ import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
 
 /** Attacks that no one switch can see, each beside decoys that stay just below the band. */
-final class SpreadAttack implements Scenario {
+final class SpreadAttack implements RecordableScenario {
   static final List<Event.Kind> FORMS =
       List.of(Event.Kind.SPREAD_EVEN, Event.Kind.SPREAD_PROPORTIONAL, Event.Kind.SPREAD_SCAN);
 
   private static final int EPOCHS = 2;
 
   private final List<Event.Kind> forms;
-  private final Map<Event.Kind, Submission> watches = new EnumMap<>(Event.Kind.class);
 
   SpreadAttack(List<Event.Kind> forms) {
     this.forms = forms;
@@ -46,6 +44,20 @@ final class SpreadAttack implements Scenario {
   }
 
   @Override
+  public Workload plantForRecording(Workload workload, long eventEpoch) {
+    Workload attacked = workload;
+    for (Event.Kind form : forms) {
+      attacked = attacked.with(new Event(form, eventEpoch, EPOCHS));
+    }
+    return attacked;
+  }
+
+  @Override
+  public List<Query> watchedQueries(Workload workload) {
+    return forms.stream().map(form -> Attack.of(form, workload).query()).toList();
+  }
+
+  @Override
   public long lastEpochNeeded(Workload workload) {
     return forms.stream()
         .mapToLong(form -> Criteria.eventOf(workload, form).epoch() + EPOCHS - 1)
@@ -55,10 +67,7 @@ final class SpreadAttack implements Scenario {
 
   @Override
   public void beforeMix(Operators operators, Workload workload) {
-    for (Event.Kind form : forms) {
-      Attack attack = Attack.of(form, workload);
-      watches.put(form, operators.submit(Submission.Purpose.WATCH, 0, attack.query()));
-    }
+    watchedQueries(workload).forEach(query -> operators.submit(Submission.Purpose.WATCH, 0, query));
   }
 
   @Override
@@ -67,11 +76,17 @@ final class SpreadAttack implements Scenario {
     for (Event.Kind form : forms) {
       Attack attack = Attack.of(form, outcome.workload());
       long first = Criteria.eventOf(outcome.workload(), form).epoch();
+      Submission watch = outcome.submitted(Submission.Purpose.WATCH).get(forms.indexOf(form));
+      ToLongFunction<ExpectedAnswer> age =
+          due -> outcome.trafficEpoch().applyAsLong(due.epoch()) - first;
       List<ExpectedAnswer> dues =
-          outcome.between(first, first + EPOCHS - 1).stream()
-              .filter(due -> due.submission() == watches.get(form) && !due.isMissing())
+          outcome.dues().stream()
+              .filter(due -> due.submission() == watch && !due.isMissing())
+              .filter(due -> age.applyAsLong(due) >= 0 && age.applyAsLong(due) < EPOCHS)
               .toList();
-      checks.add(listedAtOnce(form, attack, dues, first));
+      Optional<ExpectedAnswer> atOnce =
+          dues.stream().filter(due -> age.applyAsLong(due) == 0).findFirst();
+      checks.add(listedAtOnce(form, attack, watch, atOnce));
       long decoys =
           dues.stream()
               .flatMap(due -> due.answer().keys().stream())
@@ -85,16 +100,16 @@ final class SpreadAttack implements Scenario {
     return checks;
   }
 
-  private Check listedAtOnce(
-      Event.Kind form, Attack attack, List<ExpectedAnswer> dues, long first) {
+  private static Check listedAtOnce(
+      Event.Kind form, Attack attack, Submission watch, Optional<ExpectedAnswer> first) {
     String what = form + ": listed in its first epoch, in an ok answer";
-    if (!requireNonNull(watches.get(form)).isAdmitted()) {
+    if (!watch.isAdmitted()) {
       return new Check(what, false, "its query was not admitted");
     }
-    if (dues.isEmpty() || dues.get(0).epoch() != first) {
+    if (first.isEmpty()) {
       return new Check(what, false, "no answer for that epoch");
     }
-    ExpectedAnswer due = dues.get(0);
+    ExpectedAnswer due = first.get();
     for (ListedKey listed : due.answer().keys()) {
       if (listed.key().equals(attack.culprit())) {
         return Check.of(

@@ -14,6 +14,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.oracle.AnswerForm;
+import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.oracle.Oracle.Wrong;
@@ -55,7 +56,7 @@ public final class Audit {
     return audit;
   }
 
-  /** With a check that is fast enough to take every answer whole. */
+  /** With a check that is fast enough to take every answer whole, but for windows. */
   public static Audit ofEveryAnswer(
       Workload workload,
       Transcript transcript,
@@ -64,7 +65,7 @@ public final class Audit {
     Audit audit = new Audit(workload);
     List<Claim> claims = audit.checkForms(transcript, dues);
     audit.note(check.apply(claims));
-    audit.exactly = claims.size();
+    audit.exactly = (int) claims.stream().filter(claim -> !claim.query().hasWindow()).count();
     claims.forEach(claim -> audit.exactEpochs.add(claim.answer().epoch()));
     return audit;
   }
@@ -99,7 +100,8 @@ public final class Audit {
       for (Answer answer : due.revisions()) {
         Claim claim = new Claim(due.submission().query(), answer);
         List<String> faults = new ArrayList<>(AnswerForm.faults(claim.query(), answer, enrolled));
-        if (before != null && !answer.contributors().isStrictSupersetOf(before.contributors())) {
+        if (before != null
+            && !CountedReports.of(answer).isStrictSupersetOf(CountedReports.of(before))) {
           faults.add("its contributors are no strict superset of the revision before");
         }
         if (changed.contains(nameOf(answer))) {

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.lab.oracle.Oracle.Scope;
+import org.highwater.lab.oracle.CountedReports;
 
 /**
  * How much of the healthy network is in revision 0, averaged over answers. Nothing is in a missing
@@ -21,7 +21,7 @@ public record Coverage(double switches, double traffic, double busiest) {
             .filter(due -> !due.isMissing())
             .collect(
                 Collectors.groupingBy(
-                    due -> new Scope(due.epoch(), due.answer().contributors()),
+                    due -> new Scope(due.epoch(), CountedReports.of(due.answer()).in(due.epoch())),
                     Collectors.counting()));
     double switches = 0;
     double traffic = 0;
@@ -55,4 +55,6 @@ public record Coverage(double switches, double traffic, double busiest) {
         .sorted()
         .toArray();
   }
+
+  private record Scope(long epoch, DeviceSet contributors) {}
 }

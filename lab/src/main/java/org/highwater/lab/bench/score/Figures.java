@@ -23,7 +23,8 @@ import org.highwater.lab.bench.drive.Submission.Purpose;
  *     wrong or not {@code ok}
  * @param readMs the same for the answers that were read, whatever they said
  * @param proposedMs from the close until a coordinator proposed the answer, by its own clock
- * @param replyMs until a query was acknowledged or refused
+ * @param admitMs until the batch of the whole mix had its reply
+ * @param replyMs until a query that was submitted alone was acknowledged or refused
  * @param churnReplyMs the same for churn's arrivals alone, which meet a loaded cluster
  */
 public record Figures(
@@ -104,7 +105,8 @@ public record Figures(
         admitted(outcome.submitted(Purpose.MIX)),
         admitted(outcome.submitted(Purpose.CHURN)),
         outcome.admitMs(),
-        replies(outcome.submissions()),
+        replies(
+            outcome.submissions().stream().filter(one -> one.purpose() != Purpose.MIX).toList()),
         replies(outcome.submitted(Purpose.CHURN)),
         answers(outcome, dues),
         Coverage.of(outcome, dues),

@@ -106,7 +106,7 @@ final class ScorecardText {
     line(
         "%s admitted=%d/%d ok=%.3f%% switches=%.3f%% traffic=%.3f%% wrong=%d missing=%d"
             + " wait_p50_ms=%.0f wait_p99_ms=%.0f wait_max_ms=%.0f read_p99_ms=%.0f"
-            + " reply_p99_ms=%.0f cpu_ms=%.0f upstream_bytes=%.0f read_max_ms=%.0f"
+            + " admit_ms=%.0f reply_p99_ms=%.0f cpu_ms=%.0f upstream_bytes=%.0f read_max_ms=%.0f"
             + " fewest_switches=%.3f%% reports=%s",
         !report.keptPromises() ? "BROKEN" : report.metCriteria() ? "PASSED" : "FAILED",
         figures.mix().admitted(),
@@ -120,6 +120,7 @@ final class ScorecardText {
         figures.waitMs().p99(),
         figures.waitMs().max(),
         figures.readMs().p99(),
+        figures.admitMs(),
         figures.replyMs().p99(),
         figures.usage().coordinatorCpuMsPerEpoch(),
         figures.usage().upstreamBytesPerEpoch(),

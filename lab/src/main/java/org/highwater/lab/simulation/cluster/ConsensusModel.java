@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -51,6 +53,7 @@ public final class ConsensusModel {
   private @Nullable Host leader;
   private @Nullable Host successor;
   private long electionEndsMs;
+  private long term;
 
   /** When the leader last had a majority. */
   private long ledMs;
@@ -139,6 +142,7 @@ public final class ConsensusModel {
               ? successor
               : candidates.get(random.nextInt(candidates.size()));
       successor = null;
+      term++;
       timeline.tell(() -> leader + " leads the log");
     }
   }
@@ -179,20 +183,45 @@ public final class ConsensusModel {
 
   /** One attempt. It may commit without a reply. */
   void send(Host from, byte[] command, Consumer<byte[]> onReply) {
-    if (!follows(from)) {
+    Host asked = leader;
+    if (asked == null || !network.connects(from, asked)) {
       return;
     }
-    Host asked = leader;
-    timeline.after(
-        transitMs(from, requireNonNull(asked)) + roundToMajorityMs() + random.nextInt(2, 30),
+    Runnable commit =
         () -> {
-          if (leader == asked && canLead(asked, 0)) {
-            byte[] reply = commit(command);
-            if (follows(from) && random.nextInt(LOST_REPLIES_ONE_IN) > 0) {
-              from.after(transitMs(asked, from), () -> onReply.accept(reply));
-            }
+          byte[] reply = commit(command);
+          if (network.connects(from, asked) && random.nextInt(LOST_REPLIES_ONE_IN) > 0) {
+            from.after(transitMs(asked, from), () -> onReply.accept(reply));
           }
-        });
+        };
+    long askedTerm = term;
+    timeline.after(
+        transitMs(from, asked) + roundToMajorityMs() + random.nextInt(2, 30),
+        () -> awaitMajority(askedTerm, new HashSet<>(), commit));
+  }
+
+  /**
+   * The leader must run to read an entry, then enough followers, and then the leader again. They
+   * need not run at the same moment, since a process that stands still reads its sockets when it
+   * wakes.
+   *
+   * @param holders the voters that have the entry
+   */
+  private void awaitMajority(long askedTerm, Set<Host> holders, Runnable commit) {
+    Host asked = leader;
+    if (asked == null || term != askedTerm) {
+      return;
+    }
+    if (asked.isRunning() || !holders.isEmpty()) {
+      voters.stream()
+          .filter(voter -> voter.isRunning() && network.connects(asked, voter))
+          .forEach(holders::add);
+    }
+    if (asked.isRunning() && holders.size() > voters.size() / 2) {
+      commit.run();
+    } else {
+      timeline.after(1, () -> awaitMajority(askedTerm, holders, commit));
+    }
   }
 
   byte[] commit(byte[] command) {

@@ -112,6 +112,7 @@ public final class CoordinatorProcess {
                 disk,
                 TimeBudget.DEFAULT),
             metrics);
+    node.fleet().onEarlyNotice(notice -> seen.noticed(host, notice));
     confirmer = new DeliveryConfirmer(fresh.state, fresh, node.fleet());
     network.listen(member().getPeer(), host, node.peers());
     network.listen(member().getSwitches(), host, node.switches());
@@ -156,7 +157,9 @@ public final class CoordinatorProcess {
           r -> {});
       // The state machine takes this only when a new secret is due. Nothing is revoked here.
       append(
-          Command.newBuilder().setRotateSecret(RotateSecret.newBuilder().setSecret(host.unixMs())),
+          Command.newBuilder()
+              .setRotateSecret(
+                  RotateSecret.newBuilder().setKeepsSecretOfWindows(true).setSecret(host.unixMs())),
           r -> {});
     }
     host.after(MAINTENANCE_MS, this::maintain);

@@ -1,6 +1,9 @@
 package org.highwater.lab.simulation.cluster;
 
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -10,11 +13,15 @@ import org.highwater.state.model.StreamEvent;
 import org.highwater.state.store.Changes;
 import org.highwater.state.store.Table;
 import org.highwater.state.store.Tables;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine's disk, for one whose answers are read from memory as soon as they are published.
+ * It keeps only the panes of windows.
  */
 final class NoTables implements Tables {
+  private final Map<ByteBuffer, byte[]> panes = new HashMap<>();
+
   /** Shows the reader every answer after a position, and returns the new position. */
   static long readOn(ClusterState state, long position, Consumer<StreamEvent> reader) {
     AnswerState answers = state.answers();
@@ -25,7 +32,9 @@ final class NoTables implements Tables {
   }
 
   @Override
-  public void write(Changes changes) {}
+  public void write(Changes changes) {
+    changes.forEachPut(Table.PANES, (key, row) -> panes.put(ByteBuffer.wrap(key), row));
+  }
 
   @Override
   public Optional<String> writeError() {
@@ -33,8 +42,11 @@ final class NoTables implements Tables {
   }
 
   @Override
-  public byte[] get(Table table, byte[] key) {
-    throw unused();
+  public byte @Nullable [] get(Table table, byte[] key) {
+    if (table != Table.PANES) {
+      throw unused();
+    }
+    return panes.get(ByteBuffer.wrap(key));
   }
 
   @Override

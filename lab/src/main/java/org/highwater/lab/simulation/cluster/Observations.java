@@ -13,9 +13,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.state.machine.ClusterState;
@@ -35,8 +38,17 @@ public final class Observations {
   }
 
   /** One revision, with when the log took it and when each coordinator could first show it. */
-  public record Revision(Answer answer, byte[] json, long committedMs, Map<Host, Long> readMs) {}
+  public record Revision(Answer answer, byte[] json, long committedMs, Map<Host, Long> readMs) {
+    /** The switches that count in its own epoch, whatever the rest of its window has. */
+    public DeviceSet contributors() {
+      return CountedReports.of(answer).in(answer.epoch());
+    }
+  }
 
+  /** An early notice that a coordinator gave. */
+  public record Noticed(Host coordinator, EarlyNotice notice, long atMs) {}
+
+  public final List<Noticed> notices = new ArrayList<>();
   public final Map<Long, Asked> queries = new TreeMap<>();
   public final Map<Slot, List<Revision>> answers = new LinkedHashMap<>();
 
@@ -63,6 +75,21 @@ public final class Observations {
 
   public List<Revision> revisions(long query, long epoch) {
     return answers.getOrDefault(new Slot(query, epoch), List.of());
+  }
+
+  /** When that coordinator first gave a notice of the key; {@link Long#MAX_VALUE} if never. */
+  public long noticedMs(Host coordinator, long key) {
+    return notices.stream()
+        .filter(
+            each -> each.coordinator() == coordinator && Question.keyOf(each.notice().key()) == key)
+        .mapToLong(Noticed::atMs)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  void noticed(Host coordinator, EarlyNotice notice) {
+    timeline.tell(() -> coordinator + " gives " + notice);
+    notices.add(new Noticed(coordinator, notice, timeline.nowMs()));
   }
 
   Plan plan() {

@@ -16,6 +16,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.model.StoredQuery;
 
@@ -28,6 +29,7 @@ public final class Operator {
   private final List<Long> cancellable = new ArrayList<>();
   private final Set<String> answered = new HashSet<>();
   private int requests;
+  private long assessedVersion = Timeline.START_MS;
   private boolean awaitsSwitches = true;
 
   public Operator(SimulatedCluster cluster, SplittableRandom random) {
@@ -43,8 +45,22 @@ public final class Operator {
 
   public void workUntil(long endMs) {
     Timeline timeline = cluster.timeline;
+    if (cluster.scenario.hasFloods()) {
+      timeline.after(1_500, () -> submit(Question.FLOODED, false));
+      return;
+    }
     for (Question standing : List.of(Question.SOURCES, Question.UDP_PORTS, distinctCount())) {
       timeline.after(1_500, () -> submit(standing, false));
+    }
+    if (cluster.scenario == Scenario.WINDOWS) {
+      for (Question standing :
+          List.of(
+              Question.SOURCES_OVER_A_WINDOW,
+              Question.PAIRS_OVER_A_WINDOW,
+              Question.THREE_SOURCES)) {
+        timeline.after(1_500, () -> submit(standing, false));
+      }
+      timeline.after(1_500, this::saveListAndItsQuery);
     }
     for (long atMs = timeline.nowMs() + 2_000; atMs < endMs; atMs += random.nextInt(12_000)) {
       timeline.at(atMs, this::change);
@@ -73,17 +89,22 @@ public final class Operator {
   }
 
   private Question distinctCount() {
-    return cluster.scenario == Scenario.STANDARD ? Question.PAIRS : Question.VICTIMS;
+    return cluster.scenario.hasStandardLoad() ? Question.PAIRS : Question.VICTIMS;
   }
 
   private void submit(Question question, boolean temporary) {
+    if (cluster.scenario == Scenario.WINDOWS && !answered.contains(Question.LIST)) {
+      // The log refuses a query that was assessed before a list changed.
+      cluster.timeline.after(RETRY_MS / 10, () -> submit(question, temporary));
+      return;
+    }
 
     ByteString json = ByteString.copyFromUtf8(question.json());
     Submit.Builder submit =
         Submit.newBuilder()
             .setQueryJson(json)
             .setLossyFilter(Planner.wantsLossyFilter(QueryJson.parse(json.toByteArray())))
-            .setAssessedPlanVersion(Timeline.START_MS)
+            .setAssessedPlanVersion(assessedVersion)
             .setEnvelopeTotal(question.envelope(cluster.traffic.mostRecords()))
             .setEnvelopeBusiestSwitch(question.envelope(cluster.traffic.mostRecordsAtOneSwitch()));
     request(
@@ -96,14 +117,39 @@ public final class Operator {
         });
   }
 
+  private void saveListAndItsQuery() {
+    if (answered.contains(Question.LIST)) {
+      return;
+    }
+    SavedList.Builder list =
+        SavedList.newBuilder()
+            .setName(Question.LIST)
+            .setContent(ByteString.copyFrom(Question.list().encoded()));
+    cluster
+        .coordinators
+        .get(random.nextInt(cluster.coordinators.size()))
+        .append(
+            signed(Command.newBuilder().setPutList(list), Question.LIST),
+            reply -> {
+              if (answered.add(Question.LIST)) {
+                assessedVersion = cluster.seen.plan().version();
+                submit(Question.SOURCES_BY_LABEL, false);
+              }
+            });
+    cluster.timeline.after(RETRY_MS, this::saveListAndItsQuery);
+  }
+
   private void request(Command.Builder command, Consumer<PlannedQuery> onSaved) {
     String id = "request-" + requests++;
-    command.setCaller(
+    attempt(id, signed(command, id), onSaved);
+  }
+
+  private Command.Builder signed(Command.Builder command, String id) {
+    return command.setCaller(
         Caller.newBuilder()
             .setRules(ClusterState.RULES)
             .setRequest(id)
             .setToken(cluster.seen.tokenId()));
-    attempt(id, command, onSaved);
   }
 
   private void attempt(String id, Command.Builder command, Consumer<PlannedQuery> onSaved) {

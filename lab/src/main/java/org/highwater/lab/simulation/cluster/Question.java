@@ -3,8 +3,13 @@ package org.highwater.lab.simulation.cluster;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.list.ColumnValue;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.query.Prefix;
 
 /**
  * The queries that the operator asks, each with its meaning written out again for the exact count.
@@ -27,7 +32,25 @@ public enum Question {
 
   /** It needs every pair too, but few keys come near its threshold, so a merge sends little. */
   VICTIMS(
-      "'key':['dst_ip'],'measure':{'distinct':['src_ip']},'threshold':{'absolute':25},'epsilon':0.1");
+      "'key':['dst_ip'],'measure':{'distinct':['src_ip']},'threshold':{'absolute':25},'epsilon':0.1"),
+  FLOODED(
+      "'key':['dst_ip'],'measure':'bytes','threshold':{'absolute':"
+          + Floods.THRESHOLD
+          + "},'epsilon':0.1,'early':true"),
+  SOURCES_OVER_A_WINDOW(
+      "'key':['src_ip'],'measure':'bytes','threshold':{'share':0.05},'epsilon':0.1,"
+          + "'window_seconds':30"),
+  PAIRS_OVER_A_WINDOW(
+      "'key':['src_ip'],'measure':{'distinct':['dst_ip']},'threshold':{'absolute':25},"
+          + "'epsilon':0.25,'window_seconds':15"),
+  THREE_SOURCES(
+      "'key':['src_ip'],'measure':'bytes','threshold':{'share':0.02},'epsilon':0.1,'limit':3"),
+  SOURCES_BY_LABEL(
+      "'key':['src_ip'],'measure':'bytes','epsilon':0.2,"
+          + "'threshold':{'absolute':30000,'by_label':'src_ip@sources.limit'}");
+
+  static final String LIST = "sources";
+  private static final int LISTED_SOURCES = 8;
 
   /** Exact values over some switches in one epoch, and the sum that a share is taken of. */
   public record Truth(Long2LongMap values, long total) {}
@@ -45,9 +68,12 @@ public enum Question {
 
   /** Twice the most that so many records can hold. */
   double envelope(int records) {
+    if (this == FLOODED) {
+      return 30.0 * Floods.THRESHOLD;
+    }
     int perRecord =
         switch (this) {
-          case PAIRS, VICTIMS -> 1;
+          case PAIRS, VICTIMS, PAIRS_OVER_A_WINDOW -> 1;
           case UDP_PORTS -> 15;
           default -> 12_000;
         };
@@ -57,12 +83,12 @@ public enum Question {
   public Truth count(List<Traffic.Flow> flows) {
     Long2LongOpenHashMap values = new Long2LongOpenHashMap();
     long total = 0;
-    if (this == PAIRS || this == VICTIMS) {
+    if (this == PAIRS || this == VICTIMS || this == PAIRS_OVER_A_WINDOW) {
       long[] pairs =
           flows.stream()
               .mapToLong(
                   f ->
-                      this == PAIRS
+                      this != VICTIMS
                           ? f.source() << 32 | f.destination()
                           : f.destination() << 32 | f.source())
               .toArray();
@@ -76,7 +102,8 @@ public enum Question {
     for (Traffic.Flow flow : flows) {
       if (!byPort || flow.udp() == (this == UDP_PORTS)) {
         long amount = this == UDP_PORTS ? flow.packets() : flow.bytes();
-        values.addTo(byPort ? flow.port() : flow.source(), amount);
+        values.addTo(
+            byPort ? flow.port() : this == FLOODED ? flow.destination() : flow.source(), amount);
         total += amount;
       }
     }
@@ -85,10 +112,34 @@ public enum Question {
 
   /** A listed key in the form that {@link #count} uses. */
   public static long keyOf(Answer.ListedKey listed) {
+    return keyOf(listed.key());
+  }
+
+  public static long keyOf(List<Object> parts) {
     long key = 0;
-    for (String part : listed.key().get(0).toString().split("\\.", -1)) {
+    for (String part : parts.get(0).toString().split("\\.", -1)) {
       key = key << 8 | Long.parseLong(part);
     }
     return key;
+  }
+
+  /** The first sources, each with a label and a limit of its own. */
+  static PrefixList list() {
+    Map<Prefix, String> entries = new HashMap<>();
+    Map<String, ColumnValue> limits = new HashMap<>();
+    for (int rank = 0; rank < LISTED_SOURCES; rank++) {
+      long source = Traffic.FIRST_SOURCE + rank;
+      entries.put(new Prefix(false, 0, source, 32), "source-" + rank);
+      limits.put(
+          "source-" + rank,
+          new ColumnValue(SOURCES_BY_LABEL.thresholdOf(source, 0), ColumnValue.Unit.AMOUNT));
+    }
+    return PrefixList.of(entries, Map.of("limit", limits));
+  }
+
+  /** A key's own threshold, given the one that its answer states. */
+  public double thresholdOf(long key, double stated) {
+    long rank = key - Traffic.FIRST_SOURCE;
+    return this == SOURCES_BY_LABEL && rank < LISTED_SOURCES ? 640_000 >> rank : stated;
   }
 }

@@ -18,12 +18,29 @@ public enum Scenario {
    * Sixty switches send about 100 kB/s each. A coordinator can send only 0.4 to 1.2 times what its
    * own switches send to it, where its spare copies would need 1 or 2 times.
    */
-  FULL_LINKS(1);
+  FULL_LINKS(1),
+
+  /** The standard load, with windows, a limit and thresholds by label among the queries. */
+  WINDOWS(1),
+
+  /** Light traffic at 24 switches, with {@link Floods} and a query that gives early notices. */
+  FLOODS(1),
+
+  /** The same at 3,000 switches. */
+  FLOODED_FLEET(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
 
   Scenario(int stormFactor) {
     this.stormFactor = stormFactor;
+  }
+
+  public boolean hasStandardLoad() {
+    return this == STANDARD || this == WINDOWS;
+  }
+
+  public boolean hasFloods() {
+    return this == FLOODS || this == FLOODED_FLEET;
   }
 }

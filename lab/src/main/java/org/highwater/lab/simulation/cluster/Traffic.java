@@ -1,6 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -16,6 +17,8 @@ import org.highwater.traffic.RecordSource;
  * see the same. Keys are skewed so that some lie near every threshold.
  */
 public final class Traffic {
+  static final long FIRST_SOURCE = 0x0a000000L;
+
   private static final int QUIET_RECORDS = 60;
 
   /** With {@link Question#PAIRS}, enough to fill the uplink after any delay. */
@@ -35,6 +38,8 @@ public final class Traffic {
   public record Flow(
       long timeMs, long source, long destination, int port, boolean udp, int packets, int bytes) {}
 
+  public final Floods floods;
+
   private final Scenario scenario;
   private final long seed;
   private final int switches;
@@ -45,8 +50,14 @@ public final class Traffic {
     this.scenario = scenario;
     this.hasStorm = hasStorm;
     this.seed = seed;
-    this.switches = switches;
+    this.switches =
+        switch (scenario) {
+          case FLOODS -> 24;
+          case FLOODED_FLEET -> 3_000;
+          default -> switches;
+        };
     this.hasBusySwitch = hasBusySwitch;
+    floods = new Floods(seed, this.switches);
   }
 
   public int switches() {
@@ -66,8 +77,9 @@ public final class Traffic {
   private boolean isBusy(int device, long epoch) {
     boolean stormy = hasStorm && epoch >= STORM_EPOCH && epoch < STORM_EPOCH + STORM_EPOCHS;
     return switch (scenario) {
-      case STANDARD -> (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
+      case STANDARD, WINDOWS -> (hasBusySwitch && device == 0) || (stormy && device % 2 == 1);
       case FULL_UPLINKS, TENFOLD_STORM, FULL_LINKS -> device < 2;
+      case FLOODS, FLOODED_FLEET -> false;
     };
   }
 
@@ -83,7 +95,7 @@ public final class Traffic {
   }
 
   int mostRecordsAtOneSwitch() {
-    return scenario == Scenario.STANDARD ? mostRecords() : BUSY_RECORDS;
+    return scenario.hasStandardLoad() ? mostRecords() : BUSY_RECORDS;
   }
 
   /** In time order. The first and last fall on the epoch's first and last millisecond. */
@@ -100,12 +112,16 @@ public final class Traffic {
       flows.add(
           new Flow(
               Epochs.startMs(epoch) + (Epochs.LENGTH_MS - 1L) * i / Math.max(1, count - 1),
-              0x0a000000L + skewed(random, 40),
+              FIRST_SOURCE + skewed(random, 40),
               0xc0000000L + 67L * skewed(random, isBusy(device, epoch) ? 4_000_000 : 200),
               50 + skewed(random, 12),
               random.nextInt(3) == 0,
               packets,
               packets * random.nextInt(40, 1_500)));
+    }
+    if (scenario.hasFloods()) {
+      flows.addAll(floods.flows(device, epoch));
+      flows.sort(Comparator.comparingLong(Flow::timeMs));
     }
     return flows;
   }

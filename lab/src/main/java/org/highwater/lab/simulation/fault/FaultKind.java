@@ -64,7 +64,7 @@ public enum FaultKind {
   /** The kinds that a scenario draws from, unless others are asked for. */
   public static List<FaultKind> of(Scenario scenario) {
     // Adding a kind to the standard scenario would make each of its seeds a different run.
-    FaultKind last = scenario == Scenario.STANDARD ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
+    FaultKind last = scenario.hasStandardLoad() ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
     return List.copyOf(EnumSet.range(KILL_COORDINATOR, last));
   }
 

@@ -9,6 +9,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
@@ -31,7 +32,7 @@ public final class Evidence {
     }
   }
 
-  private record Count(Question question, long epoch, DeviceSet contributors) {}
+  private record Count(Question question, CountedReports reports) {}
 
   /** For the answer to reach a coordinator, for that to notice it, and for the write. */
   private static final int WRITTEN_WITHIN_MS = 500;
@@ -84,7 +85,7 @@ public final class Evidence {
     long firstKillMs =
         kills.stream().filter(f -> f.failures() > 0).mapToLong(Fault::startMs).min().orElseThrow();
     DeviceSet contributors =
-        expected.revisions().get(expected.revisions().size() - 1).answer().contributors();
+        expected.revisions().get(expected.revisions().size() - 1).contributors();
     return cluster.switches.stream()
         .filter(each -> each == late || contributors.contains(each.identity().switchId()))
         .filter(each -> isBusy(each) || Faults.impair(kills, each))
@@ -108,12 +109,21 @@ public final class Evidence {
   }
 
   Question.Truth truth(Expected expected, Answer answer) {
+    return truth(expected.asked().question(), CountedReports.of(answer));
+  }
+
+  Question.Truth truth(Question question, CountedReports reports) {
     return truths.computeIfAbsent(
-        new Count(expected.asked().question(), expected.epoch(), answer.contributors()),
+        new Count(question, reports),
         count -> {
           List<Traffic.Flow> flows = new ArrayList<>();
-          count.contributors().stream()
-              .forEach(device -> flows.addAll(cluster.traffic.flows(device, count.epoch())));
+          count
+              .reports()
+              .byEpoch()
+              .forEach(
+                  (epoch, counted) ->
+                      counted.stream()
+                          .forEach(device -> flows.addAll(cluster.traffic.flows(device, epoch))));
           return count.question().count(flows);
         });
   }

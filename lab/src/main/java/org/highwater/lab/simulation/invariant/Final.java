@@ -1,8 +1,9 @@
 package org.highwater.lab.simulation.invariant;
 
 import org.highwater.core.answer.Answer;
+import org.highwater.lab.oracle.CountedReports;
 
-/** No revision changes or differs between coordinators, and each adds contributors to the last. */
+/** No revision changes or differs between coordinators, and each adds reports to the last. */
 final class Final implements Invariant {
   @Override
   public void check(Evidence run, Findings findings) {
@@ -14,9 +15,8 @@ final class Final implements Invariant {
             findings.require(answer.revision() == i, () -> slot + " repeats or skips a revision");
             findings.require(
                 i == 0
-                    || answer
-                        .contributors()
-                        .isStrictSupersetOf(revisions.get(i - 1).answer().contributors()),
+                    || CountedReports.of(answer)
+                        .isStrictSupersetOf(CountedReports.of(revisions.get(i - 1).answer())),
                 () -> slot + " has a revision that adds nobody, or drops somebody");
           }
         });

@@ -20,7 +20,7 @@ final class HealthySwitchesContribute implements Invariant {
           || !faults.stream().allMatch(fault -> isTolerated(run, fault))) {
         continue;
       }
-      DeviceSet contributors = expected.revisions().get(0).answer().contributors();
+      DeviceSet contributors = expected.revisions().get(0).contributors();
       for (Host device : run.cluster.switches) {
         if (!Faults.impair(faults, device)) {
           findings.require(

@@ -1,6 +1,8 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.highwater.lab.simulation.cluster.Scenario;
 
 /** One promise of the contract, checked against a finished run. */
 public interface Invariant {
@@ -13,6 +15,14 @@ public interface Invariant {
    */
   static List<Invariant> ofLateReportsWithoutExcuses() {
     return List.of(new LateReportsRevised(false), new LateNotLost(false));
+  }
+
+  /** Those of every run, and those that only this scenario puts to the test. */
+  static List<Invariant> of(Scenario scenario) {
+    return scenario.hasFloods()
+        ? Stream.concat(all().stream(), Stream.of(new NoticesAreTrue(), new FloodsAreNoticed()))
+            .toList()
+        : all();
   }
 
   static List<Invariant> all() {

@@ -1,7 +1,6 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
-import org.highwater.core.answer.Answer;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Observations;
@@ -40,7 +39,7 @@ final class LateNotLost implements Invariant {
       if (expected.revisions().isEmpty() || expected.closeMs() > run.endMs - 10_000) {
         continue;
       }
-      Answer last = expected.revisions().get(expected.revisions().size() - 1).answer();
+      Observations.Revision last = expected.revisions().getLast();
       for (Host device : run.cluster.switches) {
         if (!isExcused(run, expected, device)) {
           findings.require(

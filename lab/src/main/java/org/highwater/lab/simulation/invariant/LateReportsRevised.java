@@ -87,6 +87,6 @@ final class LateReportsRevised implements Invariant {
         .anyMatch(
             revision ->
                 revision.committedMs() <= byMs
-                    && revision.answer().contributors().contains(device.identity().switchId()));
+                    && revision.contributors().contains(device.identity().switchId()));
   }
 }

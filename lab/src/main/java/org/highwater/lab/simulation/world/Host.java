@@ -35,6 +35,7 @@ public final class Host implements Clock, Executor {
   private int pauses;
   private long pausedAtMs;
   private int life;
+  private int powerLosses;
   private long clockErrorMs;
   private long monotonicOriginMs;
 
@@ -72,6 +73,7 @@ public final class Host implements Clock, Executor {
   void stop(boolean powerLoss) {
     up = false;
     powered = !powerLoss;
+    powerLosses += powerLoss ? 1 : 0;
     life++;
     pauses = 0;
     heldTasks.clear();
@@ -123,6 +125,10 @@ public final class Host implements Clock, Executor {
 
   boolean isPowered() {
     return powered;
+  }
+
+  public int powerLosses() {
+    return powerLosses;
   }
 
   /** Rises each time the process ends. */

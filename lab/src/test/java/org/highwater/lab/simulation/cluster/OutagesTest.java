@@ -117,6 +117,53 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
   }
 
+  /** The longer pause makes the first answer come at once, and the shorter one at the cutoff. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 4_000})
+  void alsoIfALightSwitchAndItsHomeDieForGoodWithTheFirstAnswer(int pausedBeforeCloseMs) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    long epoch = EPOCH + 2;
+    timeline.runUntil(Epochs.closeMs(epoch) - pausedBeforeCloseMs);
+    cluster.switches.get(0).pause(20_000);
+    while (cluster.seen.revisions(1, epoch).isEmpty()) {
+      timeline.runUntil(timeline.nowMs() + 1);
+    }
+    cluster.network.crash(homeOf(1), false);
+    cluster.network.crash(cluster.switches.get(1), false);
+    timeline.runUntil(Epochs.closeMs(epoch) + 30_000);
+
+    assertThat(missingFrom(epoch, epoch)).isEmpty();
+  }
+
+  @Test
+  void lightSwitchesAreNotCopiedWhileEveryAnswerHasThemAll() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH + 1));
+    double before = copiedBytes();
+    timeline.runUntil(Epochs.startMs(EPOCH + 4));
+    assertThat(copiedBytes()).isEqualTo(before);
+
+    cluster.switches.get(0).pause(20_000);
+    timeline.runUntil(Epochs.startMs(EPOCH + 6));
+    assertThat(copiedBytes()).isGreaterThan(before);
+  }
+
+  private double copiedBytes() {
+    return cluster.seen.metrics.stream()
+        .mapToDouble(each -> each.counter("highwater.peer.sent.bytes").count())
+        .sum();
+  }
+
+  private Host homeOf(int device) {
+    return cluster.coordinators.stream()
+        .filter(each -> each.isHomeOf(device))
+        .findAny()
+        .orElseThrow()
+        .host;
+  }
+
   /** Only one of the dead switch's holders returns. */
   @ParameterizedTest
   @ValueSource(ints = {-120_000, 120_000})
@@ -134,23 +181,57 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 4_000})
+  void norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer(int pausedBeforeCloseMs) {
+    assertThat(missingAfterDeathsWithTheFirstAnswer(pausedBeforeCloseMs, false)).isEmpty();
+  }
+
   @Test
   @ExpectedToFail(
-      value = "K-11: a contributor's reports get to the disk only after its first answer",
+      value = "K-11: a contributor's reports are synced only after its first answer",
       withExceptions = AssertionError.class)
-  void norIsItLostIfTheyAreAllKilledInTheMomentOfTheFirstAnswer() {
+  void norIfTheyAllLosePowerInThatMoment() {
+    assertThat(missingAfterDeathsWithTheFirstAnswer(1_000, true)).isEmpty();
+  }
+
+  private List<String> missingAfterDeathsWithTheFirstAnswer(
+      int pausedBeforeCloseMs, boolean powerLoss) {
     start(Scenario.STANDARD);
     submit("src_ip");
-    timeline.runUntil(Epochs.closeMs(EPOCH) - 1_000);
+    timeline.runUntil(Epochs.closeMs(EPOCH) - pausedBeforeCloseMs);
     cluster.switches.get(0).pause(20_000);
     while (cluster.seen.revisions(1, EPOCH).isEmpty()) {
       timeline.runUntil(timeline.nowMs() + 1);
     }
-    cluster.network.crash(cluster.switches.get(1), false);
-    restartAll(3_000);
+    cluster.network.crash(cluster.switches.get(1), powerLoss);
+    for (Host host : cluster.coordinatorHosts()) {
+      cluster.network.crash(host, powerLoss);
+      timeline.after(3_000, host::start);
+    }
     timeline.runUntil(Epochs.closeMs(EPOCH) + 60_000);
+    return missingFrom(EPOCH, EPOCH);
+  }
 
-    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  /** A switch that restarted in the outage has nothing of its epochs, and is awaited in vain. */
+  @Test
+  void aBacklogIsAnsweredThoughTheCoordinatorsKeepStalling() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 2_000);
+    long backMs = timeline.nowMs() + 20_000;
+    for (Host host : cluster.coordinatorHosts()) {
+      host.pause(20_000);
+      for (int stall = 1; stall <= 5; stall++) {
+        timeline.after(19_000 + 4_500L * stall, () -> host.pause(1_000));
+      }
+    }
+    cluster.network.crash(cluster.switches.get(0), false);
+    timeline.after(10_000, cluster.switches.get(0)::start);
+    timeline.runUntil(backMs + 13_000);
+
+    assertThat(cluster.seen.revisions(1, EPOCH)).isNotEmpty();
+    assertThat(cluster.seen.revisions(1, EPOCH).getFirst().answer().missing().size()).isOne();
   }
 
   /** It has had no room to keep what its former home took, and the links have none for copies. */
@@ -638,6 +719,31 @@ class OutagesTest {
     timeline.runUntil(Epochs.closeMs(EPOCH) + 2_500);
   }
 
+  @Test
+  void aWindowIsOnTimeAndWholeAfterAMinutesOutage() {
+    assertThatAWindowIsOnTimeAndWholeAfter(12);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W-1: a window's newest answer waits for its whole backlog",
+      withExceptions = AssertionError.class)
+  void aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage() {
+    assertThatAWindowIsOnTimeAndWholeAfter(360);
+  }
+
+  private void assertThatAWindowIsOnTimeAndWholeAfter(int outageEpochs) {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 300");
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 4_000);
+    restartAll(outageEpochs * Epochs.LENGTH_MS);
+    long epoch = EPOCH + outageEpochs + 2;
+    timeline.runUntil(Epochs.closeMs(epoch) + Epochs.DEADLINE_MS);
+
+    assertThat(cluster.seen.revisions(1, epoch)).isNotEmpty();
+    assertThat(cluster.seen.revisions(1, epoch).getFirst().answer().gaps()).isEmpty();
+  }
+
   private void restartAll(int afterMs) {
     for (Host host : cluster.coordinatorHosts()) {
       cluster.network.crash(host, false);
@@ -738,9 +844,13 @@ class OutagesTest {
   }
 
   private void submit(String key) {
+    submit(key, "");
+  }
+
+  private void submit(String key, String moreFields) {
     String json =
-        "{'key': ['%s'], 'measure': 'bytes', 'threshold': {'share': 0.1}, 'epsilon': 0.1}"
-            .formatted(key);
+        "{'key': ['%s'], 'measure': 'bytes', 'threshold': {'share': 0.1}, 'epsilon': 0.1%s}"
+            .formatted(key, moreFields);
     commit(
         Command.newBuilder()
             .setSubmit(

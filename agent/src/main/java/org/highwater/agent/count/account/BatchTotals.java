@@ -1,0 +1,40 @@
+package org.highwater.agent.count.account;
+
+import org.highwater.core.flow.RecordBatch;
+
+/** The whole traffic of some rows of a batch. */
+public final class BatchTotals {
+  public int records;
+  public long bytes;
+  public long packets;
+
+  /** Every bit that is set in any record's bytes or packets. */
+  long weightBits;
+
+  boolean singlePackets;
+
+  public void addUp(RecordBatch batch, int from, int to) {
+    long packetBits = addBits(batch.packets, from, to);
+    records = to - from;
+    bytes = add(batch.bytes, from, to);
+    packets = add(batch.packets, from, to);
+    weightBits = packetBits | addBits(batch.bytes, from, to);
+    singlePackets = packetBits == 1 && packets == records;
+  }
+
+  private static long add(long[] column, int from, int to) {
+    long sum = 0;
+    for (int row = from; row < to; row++) {
+      sum += column[row];
+    }
+    return sum;
+  }
+
+  private static long addBits(long[] column, int from, int to) {
+    long bits = 0;
+    for (int row = from; row < to; row++) {
+      bits |= column[row];
+    }
+    return bits;
+  }
+}

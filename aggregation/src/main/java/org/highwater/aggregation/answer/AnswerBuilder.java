@@ -1,0 +1,469 @@
+package org.highwater.aggregation.answer;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.DoubleToLongFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.highwater.aggregation.answer.KeyListing.Finding;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.bound.Bound;
+import org.highwater.core.bound.DistinctBound;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.LossMargin;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SampledSumBound;
+import org.highwater.core.bound.SumBound;
+import org.highwater.core.bound.ThresholdRange;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.plan.KeyThresholds;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Measure;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.frame.EpochTrailer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what an epoch's contributors declared and reported into answers. No I/O. */
+public final class AnswerBuilder {
+
+  /**
+   * A degraded answer lists no key that was observed below this part of its threshold. Once the
+   * declared error is near the threshold, the best cutoff falls to 1, and every key of the network
+   * would be counted. The stated epsilon is computed from the cutoff that is used, so it stays
+   * true, and it rises by about this part.
+   */
+  private static final double FLOOR_PART = 0.25;
+
+  /**
+   * A distinct count with fewer pairs has no floor, since counting and listing all of its keys
+   * takes little time.
+   */
+  private static final int MANY_PAIRS = ListingCutoff.MAX_KEYS;
+
+  /**
+   * The range of its floor. A sketch prunes no keys below the one, and nearly all that it can at
+   * the other.
+   */
+  private static final int MIN_FLOOR_COUPONS = 6;
+
+  private static final int MAX_FLOOR_COUPONS = 64;
+
+  /**
+   * One answer that is wanted.
+   *
+   * @param previous the contributors of the revision before; null for revision 0
+   */
+  public record Wanted(PlannedQuery query, int revision, @Nullable DeviceSet previous) {}
+
+  /**
+   * What follows from the contributors' declarations, before any key is counted.
+   *
+   * @param most no key's value in the records is larger
+   * @param bound on the traffic that the switches read; null if there is nothing to look for
+   * @param epsilon what listing from the cutoff achieves; no number if that could not be computed
+   */
+  public record Question(
+      Wanted wanted,
+      Basis basis,
+      ErrorSummary declared,
+      CountedLosses losses,
+      @Nullable Long total,
+      ThresholdRange threshold,
+      double most,
+      @Nullable Bound bound,
+      long cutoff,
+      double epsilon) {
+    public boolean needsKeys() {
+      return cutoff > 0 && isAnswerable() && cutoff != ListingCutoff.NO_KEYS;
+    }
+
+    public boolean isAnswerable() {
+      return !Double.isNaN(epsilon);
+    }
+
+    /** The same question of a distinct count, with another bound. */
+    public Question boundedBy(Bound other) {
+      long from = losses.margin().cutoff(other, threshold, wanted.query().query().epsilon());
+      return new Question(
+          wanted,
+          basis,
+          declared,
+          losses,
+          total,
+          threshold,
+          most,
+          other,
+          from,
+          losses.margin().epsilonAt(other, threshold, from));
+    }
+
+    /** The contributors that make the answer's totals estimates. */
+    public DeviceSet inexact() {
+      return basis.sampled().behind(wanted.query().query()).plus(losses.inexactTotals());
+    }
+  }
+
+  /** One set of contributors. */
+  public record Basis(
+      DeviceSet devices,
+      long bytes,
+      long packets,
+      SampledContributors sampled,
+      List<Contributor> withLosses) {
+    public static Basis of(List<Contributor> contributions) {
+      BitSet devices = new BitSet();
+      long bytes = 0;
+      long packets = 0;
+      SampledContributors sampled = new SampledContributors();
+      for (Contributor each : contributions) {
+        devices.set(each.device());
+        bytes += Math.min(each.seal().bytes(), Long.MAX_VALUE - bytes);
+        packets += Math.min(each.seal().packets(), Long.MAX_VALUE - packets);
+        sampled.add(each.device(), each.seal());
+      }
+      List<Contributor> withLosses =
+          contributions.stream().filter(each -> !each.seal().loss().isNone()).toList();
+      return new Basis(DeviceSet.copyOf(devices), bytes, packets, sampled, withLosses);
+    }
+
+    /** Those that saw only samples, or lost packets. */
+    public List<Contributor> inexact() {
+      return Stream.concat(
+              sampled.all().stream(),
+              withLosses.stream().filter(each -> !each.seal().sampling().isSampled()))
+          .toList();
+    }
+  }
+
+  private final long epoch;
+  private final Catalog catalog;
+  private final LongSupplier unixMs;
+
+  public AnswerBuilder(long epoch, Catalog catalog, LongSupplier unixMs) {
+    this.epoch = epoch;
+    this.catalog = catalog;
+    this.unixMs = unixMs;
+  }
+
+  public long epoch() {
+    return epoch;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  /** With as many keys as any answer may list. */
+  public Answer answer(Question question, KeyTable keys) {
+    return answer(question, keys, ListingCutoff.MAX_KEYS);
+  }
+
+  /**
+   * @param keys what was observed for every key that reaches the question's cutoff
+   * @param maxKeys if more reach it, the cutoff rises
+   */
+  public Answer answer(Question question, KeyTable keys, int maxKeys) {
+    return answer(question, keys::top, maxKeys, textsOf(question.wanted().query()));
+  }
+
+  /** The same from a window's keys, which have their labels already. */
+  public Answer answerOfWindow(Question question, KeyListing.Observations keys, int maxKeys) {
+    return question.isAnswerable()
+        ? answer(question, keys, maxKeys, Optional::of)
+        : withoutBound(question);
+  }
+
+  /** Gives the query's keys their labels of this epoch. It is for one thread. */
+  public KeyListing.KeyTexts textsOf(PlannedQuery query) {
+    return new ActiveListVersions(query, catalog.plan(), epoch)::withLabels;
+  }
+
+  private Answer answer(
+      Question question, KeyListing.Observations keys, int maxKeys, KeyListing.KeyTexts texts) {
+    Finding finding =
+        KeyListing.find(
+            question,
+            keys,
+            maxKeys,
+            texts,
+            KeyThresholds.in(catalog.plan(), epoch, question.wanted().query().query()));
+    if (Double.isNaN(finding.epsilon())) {
+      throw new ArithmeticException("an interval is not a number");
+    }
+    return answer(question, finding, traffic(question.wanted().query(), question.declared()));
+  }
+
+  /** Lists nothing and bounds nothing, which is true whatever the traffic was. */
+  public Answer withoutBound(Question question) {
+    return answer(
+        question,
+        question.basis().devices().isEmpty()
+            ? new Finding(null, 0, List.of(), 0)
+            : new Finding(
+                DegradedReasons.NOT_COMPUTED,
+                Double.POSITIVE_INFINITY,
+                List.of(),
+                Double.POSITIVE_INFINITY),
+        null);
+  }
+
+  /** A revision must have strictly more contributors than the one before. */
+  public static boolean improves(Wanted wanted, DeviceSet devices) {
+    return wanted.previous() == null || devices.isStrictSupersetOf(wanted.previous());
+  }
+
+  /**
+   * Nearly always one group: they differ only by a switch with an old plan, another version of a
+   * prefix list, sampled input, or unknown fields.
+   */
+  public Map<List<Contributor>, List<PlannedQuery>> byContributors(
+      List<PlannedQuery> queries, List<Contributor> complete) {
+    long oldest = complete.stream().mapToLong(each -> each.seal().planVersion()).min().orElse(0);
+    List<Contributor> unusual = complete.stream().filter(each -> !isPlain(each.seal())).toList();
+    // By the few that are left out, or one unusual switch would have every query walk the fleet.
+    Map<BitSet, List<PlannedQuery>> byLeftOut = new LinkedHashMap<>();
+    for (PlannedQuery each : queries) {
+      ActiveListVersions lists = new ActiveListVersions(each, catalog.plan(), epoch);
+      BitSet leftOut = new BitSet();
+      for (Contributor from :
+          lists.isEmpty() && oldest >= each.addedVersion() ? unusual : complete) {
+        if (!measured(from, each) || !lists.wereUsedFor(from.seal())) {
+          leftOut.set(from.device());
+        }
+      }
+      byLeftOut.computeIfAbsent(leftOut, _ -> new ArrayList<>()).add(each);
+    }
+    Map<List<Contributor>, List<PlannedQuery>> groups = new LinkedHashMap<>();
+    byLeftOut.forEach(
+        (leftOut, alike) ->
+            groups.put(
+                complete.stream().filter(from -> !leftOut.get(from.device())).toList(), alike));
+    return groups;
+  }
+
+  private boolean isPlain(EpochTrailer seal) {
+    return seal.planBaseVersion() == catalog.plan().baseVersion()
+        && seal.samplingRate() == 1
+        && seal.unknownFields() == UnknownFields.NONE
+        && hasSecret(seal);
+  }
+
+  /** Pairs that were sampled by different secrets cannot be counted together. */
+  private boolean hasSecret(EpochTrailer seal) {
+    return seal.secretVersion() == catalog.plan().secrets().inForce(epoch).version();
+  }
+
+  /**
+   * A switch is no contributor to a query that it did not know, that needs every packet, or that
+   * reads a field which its input did not show in some uncounted or sampled packets.
+   */
+  private boolean measured(Contributor from, PlannedQuery planned) {
+    EpochTrailer seal = from.seal();
+    Query query = planned.query();
+    boolean needsEveryPacket =
+        query.measure().isDistinct() && query.filter().includesDevice(from.device());
+    int unknown =
+        seal.unknownFields()
+            | (seal.sampling().isSampled() ? seal.loss().unreadFields() : UnknownFields.NONE);
+    return seal.planBaseVersion() == catalog.plan().baseVersion()
+        && seal.planVersion() >= planned.addedVersion()
+        && (hasSecret(seal) || !query.measure().isDistinct())
+        && (seal.samplingRate() == 1 || !needsEveryPacket)
+        && (unknown == UnknownFields.NONE
+            || (unknown & UnknownFields.readBy(query, from.device())) == 0);
+  }
+
+  private Answer answer(Question question, Finding finding, Answer.@Nullable Traffic traffic) {
+    Basis basis = question.basis();
+    DeviceSet missing = catalog.enrolled().minus(basis.devices());
+    Wanted wanted = question.wanted();
+    long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
+    Answer.Status status =
+        basis.devices().isEmpty()
+            ? Answer.Status.NO_DATA
+            : finding.reason() == null ? Answer.Status.OK : Answer.Status.DEGRADED;
+    Query query = wanted.query().query();
+    ActiveListVersions lists = new ActiveListVersions(wanted.query(), catalog.plan(), epoch);
+    return new Answer(
+        wanted.query().number(),
+        epoch,
+        wanted.revision(),
+        status,
+        finding.reason(),
+        now,
+        wanted.revision() == 0 && now > Epochs.closeMs(epoch) + Epochs.DEADLINE_MS,
+        basis.devices(),
+        missing,
+        question.total(),
+        query.threshold().byLabel() == null
+            ? question.threshold().stated()
+            : query.threshold().stated(),
+        finding.epsilon(),
+        query.delta(),
+        finding.keys(),
+        traffic,
+        lists.numbers(),
+        question.inexact(),
+        wanted.query().queryVersion(),
+        epoch,
+        Map.of(),
+        query.hasLimit() ? finding.unlistedUpper() : null,
+        null);
+  }
+
+  /** The same answer, for a proposal at this time and with this reason. */
+  public static Answer proposedAt(long unixMs, Answer answer, @Nullable String reason) {
+    long closeMs = Epochs.closeMs(answer.epoch());
+    return new Answer(
+        answer.query(),
+        answer.epoch(),
+        answer.revision(),
+        answer.status(),
+        reason,
+        Math.max(unixMs, closeMs),
+        answer.revision() == 0 && unixMs > closeMs + Epochs.DEADLINE_MS,
+        answer.contributors(),
+        answer.missing(),
+        answer.total(),
+        answer.threshold(),
+        answer.epsilon(),
+        answer.delta(),
+        answer.keys(),
+        answer.traffic(),
+        answer.lists(),
+        answer.sampled(),
+        answer.version(),
+        answer.windowStartEpoch(),
+        answer.gaps(),
+        answer.unlistedUpper(),
+        answer.pane());
+  }
+
+  public static Answer.Traffic traffic(PlannedQuery planned, ErrorSummary declared) {
+    if (!planned.query().measure().isDistinct()) {
+      return new Answer.Traffic(declared.mass(), declared.busiestMass());
+    }
+    double sampled = PairSampling.of(planned.measurement()).reportedPart(declared.reportedLevel());
+    return new Answer.Traffic(
+        Math.round(declared.mass() / sampled), Math.round(declared.busiestMass() / sampled));
+  }
+
+  public static Question ask(Wanted wanted, Basis basis, ErrorSummary declared) {
+    return ask(wanted, basis, declared, 1);
+  }
+
+  /**
+   * @param deltaPart the part of the query's delta with which the bound may fail
+   */
+  public static Question ask(Wanted wanted, Basis basis, ErrorSummary declared, double deltaPart) {
+    PlannedQuery planned = wanted.query();
+    Query query = planned.query().withDelta(deltaPart * planned.query().delta());
+    boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
+    Long total = total(query, basis, declared);
+    double threshold = query.threshold().value() * (total == null ? 1 : total);
+    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    LossMargin margin = losses.margin();
+    ThresholdRange range = ThresholdRange.exactly(threshold);
+    Bound bound;
+    if (!basis.sampled().behind(query).isEmpty()) {
+      SampledSumBound sampled =
+          basis.sampled().bound(query, declared, bytes ? basis.bytes() : basis.packets());
+      range =
+          new ThresholdRange(sampled.threshold().least(), threshold, sampled.threshold().most());
+      bound = sampled;
+    } else if (margin.missed() == 0
+        && (threshold == 0 || (declared.mass() == 0 && declared.level() == 0))) {
+      return new Question(wanted, basis, declared, losses, total, range, 0, null, 0, 0);
+    } else {
+      bound =
+          boundOf(
+              planned, query, declared, threshold == 0 ? 1 : threshold, (double) declared.mass());
+    }
+    long cutoff = margin.cutoff(bound, range, query.epsilon());
+    double epsilon = margin.epsilonAt(bound, range, cutoff);
+    long floor = floorOf(planned, declared, threshold);
+    if (epsilon > query.epsilon() && cutoff < floor) {
+      cutoff = floor;
+      epsilon = margin.epsilonAt(bound, range, cutoff);
+    }
+    return new Question(
+        wanted,
+        basis,
+        declared,
+        losses,
+        total,
+        range,
+        Math.floor(bound.most()),
+        bound,
+        cutoff,
+        epsilon);
+  }
+
+  /** The lowest cutoff of a degraded answer. */
+  private static long floorOf(PlannedQuery planned, ErrorSummary declared, double threshold) {
+    if (!planned.query().measure().isDistinct()) {
+      return (long) Math.min(ListingCutoff.EXACT_BELOW, FLOOR_PART * threshold);
+    }
+    double sampled = PairSampling.of(planned.measurement()).reportedPart(declared.level());
+    // Where most pairs are sampled, a few coupons do say something about a key.
+    int least = sampled < FLOOR_PART ? MIN_FLOOR_COUPONS : 1;
+    return declared.mass() < MANY_PAIRS
+        ? 1
+        : Math.clamp(Math.round(FLOOR_PART * threshold * sampled), least, MAX_FLOOR_COUPONS);
+  }
+
+  /**
+   * Asks only for keys, and has no bound.
+   *
+   * @param cutoffAt given the threshold that these contributors have
+   */
+  public static Question askForKeys(
+      Wanted wanted, Basis basis, ErrorSummary declared, DoubleToLongFunction cutoffAt) {
+    Question of = unanswerable(wanted, basis, declared);
+    long cutoff = cutoffAt.applyAsLong(of.threshold().stated());
+    return new Question(
+        wanted, basis, declared, of.losses(), of.total(), of.threshold(), 0, null, cutoff, 0);
+  }
+
+  /** In place of a question whose bound could not be computed. */
+  public static Question unanswerable(Wanted wanted, Basis basis, ErrorSummary declared) {
+    Query query = wanted.query().query();
+    Long total = total(query, basis, declared);
+    double threshold = query.threshold().value() * (total == null ? 1 : total);
+    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    ThresholdRange range = ThresholdRange.exactly(threshold);
+    return new Question(wanted, basis, declared, losses, total, range, 0, null, 0, Double.NaN);
+  }
+
+  private static @Nullable Long total(Query query, Basis basis, ErrorSummary declared) {
+    return switch (query.threshold().basis()) {
+      case ABSOLUTE -> null;
+      case MATCHED -> declared.mass();
+      case TOTAL -> query.measure().kind() == Measure.Kind.BYTES ? basis.bytes() : basis.packets();
+    };
+  }
+
+  private static Bound boundOf(
+      PlannedQuery planned, Query query, ErrorSummary declared, double threshold, double mass) {
+    if (query.measure().isDistinct()) {
+      PairSampling sampling = PairSampling.of(planned.measurement());
+      return new DistinctBound(
+          sampling,
+          declared.level(),
+          declared.startLevel(),
+          mass,
+          declared.noise().slack(),
+          declared.droppedCoupons(),
+          query.delta(),
+          threshold);
+    }
+    return new SumBound(declared.noise(), mass, threshold, query.epsilon(), query.delta());
+  }
+}

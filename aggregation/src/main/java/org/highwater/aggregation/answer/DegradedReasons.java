@@ -1,0 +1,100 @@
+package org.highwater.aggregation.answer;
+
+import java.util.Locale;
+import org.highwater.core.bound.ListingCutoff;
+import org.highwater.core.bound.PairLevels;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.PlannedQuery;
+
+/** Says why an answer is degraded: what was exceeded, with the measured figure. */
+public final class DegradedReasons {
+  static final String NOT_COMPUTED =
+      "this answer could not be computed, so it lists no key and has no bound: see the coordinators' logs";
+
+  private static final PairLevels LEVELS = new PairLevels();
+
+  private DegradedReasons() {}
+
+  public static String why(PlannedQuery planned, ErrorSummary declared, boolean tooManyKeys) {
+    if (tooManyKeys) {
+      return format(
+          "more than %d keys are above the %s, so only the largest are listed",
+          ListingCutoff.MAX_KEYS,
+          planned.query().threshold().byLabel() == null ? "threshold" : "least threshold");
+    }
+    return planned.query().measure().isDistinct()
+        ? ofDistinctCount(planned, declared)
+        : ofSum(planned, declared);
+  }
+
+  static String beyondAllowance(int allowed) {
+    return format(
+        "the budget of listed keys was exceeded: more than %d keys are above the threshold, which is"
+            + " this query's reservation and its share of what was spare, so only the largest are listed",
+        allowed);
+  }
+
+  private static String ofDistinctCount(PlannedQuery planned, ErrorSummary declared) {
+    PairSampling sampling = PairSampling.of(planned.measurement());
+    int needed =
+        LEVELS.thrifty(planned.query(), planned.envelope(), (int) declared.noise().slack());
+    if (declared.level() <= needed) {
+      double pairs = declared.mass() / sampling.reportedPart(declared.level());
+      return format(
+          "the envelope was exceeded: about %.0f pairs against an envelope of %.0f",
+          pairs, envelopeOf(planned));
+    }
+    // The fleet follows the second highest level, so a switch that is alone at the top chose it.
+    String cause =
+        declared.coarsestDevice() >= 0
+            ? format("the uplink budget of switch %d was exceeded: it", declared.coarsestDevice())
+            : "the switches' uplinks or the coordinators' capacity were exceeded: switches";
+    return format(
+        "%s reported %.3g%% of pairs, not %.3g%%, with %d pairs reported in all",
+        cause,
+        100 * sampling.reportedPart(declared.level()),
+        100 * sampling.reportedPart(needed),
+        declared.mass());
+  }
+
+  private static String ofSum(PlannedQuery planned, ErrorSummary declared) {
+    String unit = planned.query().measure().kind().name().toLowerCase(Locale.ROOT);
+
+    String cause =
+        declared.mass() > envelopeOf(planned)
+            ? "the envelope was exceeded"
+            : "a switch's budget was exceeded, or much of the traffic was at missing switches";
+    return format(
+        "%s: %d matching %s against an envelope of %.0f; local thresholds dropped up to %.0f %s of a key%s",
+        cause,
+        declared.mass(),
+        unit,
+        envelopeOf(planned),
+        declared.noise().slack(),
+        unit,
+        disproportion(declared));
+  }
+
+  /**
+   * Some switch is always the coarsest, most often the busiest. It is named only if it has most of
+   * the error, and twice its part of the traffic.
+   */
+  private static String disproportion(ErrorSummary declared) {
+    double trafficPart = declared.coarsestTrafficPart();
+    return declared.coarsestDevice() >= 0
+            && declared.coarsestPart() > Math.max(0.5, 2 * trafficPart)
+        ? format(
+            "; switch %d declared %.0f%% of the error, with at most %.0f%% of the traffic",
+            declared.coarsestDevice(), 100 * declared.coarsestPart(), Math.ceil(100 * trafficPart))
+        : "";
+  }
+
+  /** For the whole of its window. */
+  private static double envelopeOf(PlannedQuery planned) {
+    return planned.envelope().total() * planned.query().windowEpochs();
+  }
+
+  private static String format(String pattern, Object... figures) {
+    return String.format(Locale.ROOT, pattern, figures);
+  }
+}

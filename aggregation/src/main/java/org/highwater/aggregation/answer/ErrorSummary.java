@@ -1,0 +1,216 @@
+package org.highwater.aggregation.answer;
+
+import com.google.protobuf.ByteString;
+import org.highwater.core.bound.PairSampling;
+import org.highwater.core.bound.SampledVolume.Stratum;
+import org.highwater.core.bound.SumNoise;
+import org.highwater.wire.codec.ByteSink;
+import org.highwater.wire.codec.ByteSource;
+import org.highwater.wire.codec.ExactSum;
+import org.highwater.wire.codec.LogScale;
+import org.highwater.wire.frame.Summary;
+import org.jspecify.annotations.Nullable;
+
+/** The contributors' summaries of one measurement, added up: all that its bound depends on. */
+public final class ErrorSummary {
+  private long mass;
+  private long busiestMass;
+  private final ExactSum slack = new ExactSum();
+  private final ExactSum variance = new ExactSum();
+  private int recordThresholdCode;
+  private int evictionThresholdCode;
+  private int startLevel;
+  private int level;
+  private double droppedCoupons;
+
+  /**
+   * By how much {@link #startingAt} has raised the level. It does not cross between coordinators.
+   */
+  private int raisedBy;
+
+  private int coarsestDevice = -1;
+  private double coarsest = -1;
+  private long coarsestMass;
+
+  /** By {@link Stratum} number; null while no switch with sampled input has declared any. */
+  private long @Nullable [] sampledMass;
+
+  public void add(Summary summary, int device, int samplingRate) {
+    mass += Math.min(summary.mass(), Long.MAX_VALUE - mass);
+    busiestMass = Math.max(busiestMass, summary.mass());
+    if (samplingRate > 1) {
+      addSampledMass(Stratum.numberOf(samplingRate), summary.mass());
+    }
+    slack.add((double) summary.slack());
+    variance.add(summary.variance());
+    recordThresholdCode = Math.max(recordThresholdCode, summary.recordThresholdCode());
+    evictionThresholdCode = Math.max(evictionThresholdCode, summary.evictionThresholdCode());
+    startLevel = Math.max(startLevel, summary.startLevel());
+    blame(summary.slack() + Math.sqrt(summary.variance()), device, summary.mass());
+  }
+
+  public void add(ErrorSummary others) {
+    mass += Math.min(others.mass, Long.MAX_VALUE - mass);
+    busiestMass = Math.max(busiestMass, others.busiestMass);
+    for (int number = 0; others.sampledMass != null && number < Stratum.LIMIT; number++) {
+      addSampledMass(number, others.sampledMass[number]);
+    }
+    slack.add(others.slack);
+    variance.add(others.variance);
+    recordThresholdCode = Math.max(recordThresholdCode, others.recordThresholdCode);
+    evictionThresholdCode = Math.max(evictionThresholdCode, others.evictionThresholdCode);
+    startLevel = Math.max(startLevel, others.startLevel);
+    level = Math.max(level, others.level);
+    blame(others.coarsest, others.coarsestDevice, others.coarsestMass);
+  }
+
+  /**
+   * Adds one epoch of a window.
+   *
+   * @param floor its pane may have left out so much of any key
+   * @param paneLevel of a distinct count, that of the pane
+   */
+  public void addPane(ErrorSummary epoch, long floor, int paneLevel, boolean isDistinct) {
+    add(epoch);
+    level = Math.max(level, paneLevel);
+    if (isDistinct) {
+      droppedCoupons += (double) floor;
+    } else {
+      slack.add((double) floor);
+    }
+  }
+
+  /** A copy, as if no contributor had begun below this planned level. */
+  public ErrorSummary startingAt(int least) {
+    ErrorSummary copy = new ErrorSummary();
+    copy.add(this);
+    copy.startLevel = Math.max(startLevel(), least);
+    copy.level = Math.max(level, least);
+    copy.raisedBy = copy.level - level;
+    return copy;
+  }
+
+  private void addSampledMass(int stratum, long more) {
+    sampledMass = sampledMass == null ? new long[Stratum.LIMIT] : sampledMass;
+    sampledMass[stratum] += Math.min(more, Long.MAX_VALUE - sampledMass[stratum]);
+  }
+
+  /** The part of the {@link #mass} that came from the switches of this stratum. */
+  long sampledMass(int stratum) {
+    return sampledMass == null ? 0 : sampledMass[stratum];
+  }
+
+  /** As it crosses between coordinators, and as the panes of windows store it. */
+  public ByteString toBytes() {
+    ByteSink sink = new ByteSink().varint(mass).varint(busiestMass);
+    slack.write(sink);
+    variance.write(sink);
+    sink.varint(recordThresholdCode).varint(evictionThresholdCode).varint(startLevel).varint(level);
+    sink.varint(coarsestDevice + 1L)
+        .fixed(Double.doubleToLongBits(coarsest), 8)
+        .varint(coarsestMass);
+    for (int number = 0; sampledMass != null && number < Stratum.LIMIT; number++) {
+      sink.varint(sampledMass[number]);
+    }
+    return sink.toByteString();
+  }
+
+  public static ErrorSummary parse(ByteString bytes) {
+    ByteSource source = new ByteSource(bytes.toByteArray());
+    ErrorSummary read = new ErrorSummary();
+    read.mass = source.varint();
+    read.busiestMass = source.varint();
+    read.slack.read(source);
+    read.variance.read(source);
+    read.recordThresholdCode = (int) source.varint();
+    read.evictionThresholdCode = (int) source.varint();
+    read.startLevel = (int) source.varint();
+    read.level = (int) source.varint();
+    read.coarsestDevice = (int) source.varint() - 1;
+    read.coarsest = Double.longBitsToDouble(source.fixed(8));
+    read.coarsestMass = source.varint();
+    for (int number = 0; source.remaining() > 0; number++) {
+      read.addSampledMass(number, source.varint());
+    }
+    return read;
+  }
+
+  public void raiseLevel(int to, int device) {
+    level = Math.max(level, to);
+    blame(to, device, 0);
+  }
+
+  private void blame(double coarseness, int device, long itsMass) {
+    if (coarseness > coarsest) {
+      coarsest = coarseness;
+      coarsestDevice = device;
+      coarsestMass = itsMass;
+    } else if (coarseness == coarsest && device != coarsestDevice) {
+      coarsestDevice = -1;
+    }
+  }
+
+  /** The matching bytes or packets, or for a distinct count the pairs reported. */
+  public long mass() {
+    return mass;
+  }
+
+  /**
+   * About how much of that a merge counts. In a storm most pairs are sent before the cut has
+   * fallen.
+   *
+   * @param unsampledPairs how many pairs there would have been at level 0
+   */
+  public double countedMass(double unsampledPairs) {
+    return level == 0
+        ? (double) mass
+        : Math.min((double) mass, unsampledPairs * PairSampling.keptPart(level));
+  }
+
+  /** The largest part of the {@link #mass} that one switch declared. */
+  public long busiestMass() {
+    return busiestMass;
+  }
+
+  public SumNoise noise() {
+    return new SumNoise(
+        slack.value(),
+        variance.value(),
+        LogScale.value(recordThresholdCode),
+        LogScale.value(evictionThresholdCode));
+  }
+
+  /** The highest sampling level of any block. */
+  public int level() {
+    return level;
+  }
+
+  /** Of a window's distinct count, how many of a key's coupons its panes may have left out. */
+  double droppedCoupons() {
+    return droppedCoupons;
+  }
+
+  /** The level that the {@link #mass} was reported at. */
+  int reportedLevel() {
+    return level - raisedBy;
+  }
+
+  public int startLevel() {
+    return Math.min(startLevel, level);
+  }
+
+  /** The switch that added most to the error; -1 if several added as much. */
+  public int coarsestDevice() {
+    return coarsestDevice;
+  }
+
+  /** Of a sum's traffic, the part that the coarsest switch has. */
+  double coarsestTrafficPart() {
+    return (double) coarsestMass / Math.max(1, mass);
+  }
+
+  /** Of a sum's declared error, the part that the coarsest switch has. */
+  double coarsestPart() {
+    return coarsest / Math.max(1, slack.value() + Math.sqrt(variance.value()));
+  }
+}

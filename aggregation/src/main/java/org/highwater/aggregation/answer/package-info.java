@@ -1,0 +1,2 @@
+/** Turns what switches declared, and the counts that a merge found, into answers with bounds. */
+package org.highwater.aggregation.answer;

@@ -1,0 +1,72 @@
+package org.highwater.aggregation.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.highwater.aggregation.work.Workers;
+import org.junit.jupiter.api.Test;
+
+class ChunkPoolTest {
+  private final ChunkPool pool = ChunkPool.offHeap(256L * ChunkPool.CHUNK_BYTES);
+
+  @Test
+  void itsReserveIsAsLargeAsItsPeakAndStopsWhereEpochsAreEvicted() {
+    use(32);
+    assertThat(growths()).isEqualTo(1);
+    use(64);
+    assertThat(growths()).isEqualTo(2);
+    use(128);
+    assertThat(growths()).isEqualTo(2);
+    use(192);
+    assertThat(growths()).isZero();
+  }
+
+  @Test
+  void theReserveTakesNothingFromTheLimit() {
+    use(64);
+    growths();
+    assertThat(pool.usedBytes()).isZero();
+    Arena arena = new Arena(pool);
+    assertThat(Stream.generate(arena::take).takeWhile(Objects::nonNull).count()).isEqualTo(256);
+  }
+
+  @Test
+  void busyWorkersRefillAReserveThatIsRunningOutAndIdleOnesCompleteIt() {
+    Deque<Runnable> tasks = new ArrayDeque<>();
+    Workers workers = new Workers(tasks::add, 2, Runnable::run);
+    ReserveGrower grower = new ReserveGrower(pool, workers);
+    Stream.generate(new Arena(pool)::take).limit(96).forEach(Objects::requireNonNull);
+    workers.submit(
+        Workers.Priority.OLDER_EPOCHS,
+        pool::isReserveShort,
+        isShort -> assertThat(isShort).as("by a revision's turn").isFalse());
+
+    assertThat(pool.isReserveShort()).isTrue();
+    grower.growIfNeeded();
+    Stream.generate(tasks::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+    assertThat(pool.isReserveShort()).isFalse();
+
+    grower.growIfNeeded();
+    tasks.remove().run();
+    assertThat(growths()).isEqualTo(1);
+  }
+
+  private void use(int chunks) {
+    Arena arena = new Arena(pool);
+    for (int i = 0; i < chunks; i++) {
+      assertThat(arena.take()).isNotNull();
+    }
+    arena.release();
+  }
+
+  private int growths() {
+    int count = 0;
+    for (; pool.lacksReserve(); count++) {
+      pool.growReserve();
+    }
+    return count;
+  }
+}

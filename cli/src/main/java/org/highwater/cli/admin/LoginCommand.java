@@ -1,0 +1,75 @@
+package org.highwater.cli.admin;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.highwater.cli.print.Column;
+import org.highwater.cli.print.Figures;
+import org.highwater.cli.print.Output;
+import org.highwater.cli.remote.RemoteCommand;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The {@code login} command. */
+@Command(
+    name = "login",
+    description = "Sign on with your organisation's account, in any browser, and print a token.",
+    footerHeading = "%nExample:%n",
+    footer = "  export HIGHWATER_TOKEN=$$(highwater login)")
+public final class LoginCommand extends RemoteCommand {
+  @Option(names = "--team", paramLabel = "NAME", description = "Which of your teams to act for.")
+  String team;
+
+  /** A client needs a token, which these requests do not look at. */
+  @Override
+  protected Map<String, String> environment() {
+    Map<String, String> variables = new HashMap<>(System.getenv());
+    variables.put("HIGHWATER_TOKEN", "none");
+    return variables;
+  }
+
+  @Override
+  protected int run(HighwaterClient hasty, Output output) throws IOException {
+    // A code is good only once, so a slow provider's reply must not be given up and asked for
+    // again.
+    try (HighwaterClient client =
+        HighwaterClient.connect(hasty.settings().withAttemptTimeout(Duration.ofSeconds(12)))) {
+      JsonNode reply = signOn(client, output);
+      output.note(
+          "%s acts for %s until %s."
+              .formatted(
+                  reply.path("person").asText(),
+                  reply.path("owner").asText(),
+                  Figures.time(reply.path("expires_at_ms").asLong())));
+      output.done(reply.path("token").asText(), reply, Column.text("TOKEN", "token"));
+      return 0;
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** The provider ends the wait, when the code expires or the person declines. */
+  private JsonNode signOn(HighwaterClient client, Output output) throws InterruptedException {
+    JsonNode grant = client.call(Request.post("/sign-on/device", object()));
+    output.note(
+        "Open "
+            + grant.path("url").asText()
+            + " and confirm the code "
+            + grant.path("user_code").asText()
+            + ".");
+    JsonNode body =
+        object().put("device_code", grant.path("device_code").asText()).put("team", team);
+    while (true) {
+      Thread.sleep(Duration.ofSeconds(Math.max(1, grant.path("interval_seconds").asLong())));
+      JsonNode reply = client.call(Request.post("/sign-on", body));
+      if (reply.has("token")) {
+        return reply;
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.highwater.cli.fleet;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import org.highwater.agent.config.SwitchConfig;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.names.Spreadsheet;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.DeviceNames;
+import org.jspecify.annotations.Nullable;
+
+/** A spreadsheet with one row for each router. docs/how-to/fleet.md describes its columns. */
+final class FleetFile {
+  private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
+  private static final List<String> OWN_COLUMNS =
+      List.of("id", "name", "collector", "max_sampling_rate");
+
+  /**
+   * @param name empty for none
+   * @param collector the switch process that serves it; empty if it is configured by hand
+   * @param source the keys of {@code source} that its row fills in
+   */
+  record Router(
+      Spreadsheet.Row row,
+      int id,
+      String name,
+      String collector,
+      OptionalInt maxSamplingRate,
+      Map<String, String> source) {}
+
+  private final Spreadsheet sheet;
+  private final List<String> columns;
+  private final SortedMap<Integer, Router> routers = new TreeMap<>();
+
+  FleetFile(Path file) throws IOException {
+    sheet = Spreadsheet.read(file, ID.asMatchPredicate());
+    List<Spreadsheet.Row> rows =
+        sheet.rows().stream().dropWhile(row -> !headings(row).contains("id")).toList();
+    if (rows.size() < 2) {
+      throw sheet.wrong(
+          rows.isEmpty() ? "it needs a row of headings, such as id,name" : "it has no routers");
+    }
+    columns = headings(rows.getFirst());
+    for (String column : columns) {
+      if (isKnown(column) && Collections.frequency(columns, column) > 1) {
+        throw sheet.wrong(rows.getFirst(), "two columns are headed " + column);
+      }
+    }
+    Map<String, Integer> idsByName = new HashMap<>();
+    for (Spreadsheet.Row row : rows.subList(1, rows.size())) {
+      Router router = router(row);
+      if (routers.put(router.id(), router) != null) {
+        throw sheet.wrong(row, "router " + router.id() + " is further up too");
+      }
+      Integer other = idsByName.put(router.name(), router.id());
+      if (other != null && !router.name().isEmpty()) {
+        throw sheet.wrong(row, "router " + other + " is named " + router.name() + " too");
+      }
+    }
+  }
+
+  Collection<Router> routers() {
+    return routers.values();
+  }
+
+  DeviceSet ids() {
+    BitSet ids = new BitSet();
+    routers.keySet().forEach(ids::set);
+    return DeviceSet.copyOf(ids);
+  }
+
+  /** Without that column, names stay as they are. */
+  boolean hasNames() {
+    return columns.contains("name");
+  }
+
+  List<String> ignoredColumns() {
+    return columns.stream().filter(column -> !isKnown(column) && !column.isEmpty()).toList();
+  }
+
+  CommandException wrong(Router router, String problem) {
+    return sheet.wrong(router.row(), problem);
+  }
+
+  private static boolean isKnown(String column) {
+    return OWN_COLUMNS.contains(column) || SwitchConfig.SOURCE_KEYS.contains(column);
+  }
+
+  private static List<String> headings(Spreadsheet.Row row) {
+    return row.cells().stream()
+        .map(cell -> cell.toLowerCase(Locale.ROOT).replace(' ', '_'))
+        .toList();
+  }
+
+  private Router router(Spreadsheet.Row row) {
+    if (row.cells().size() > columns.size()) {
+      throw sheet.wrong(
+          row, "it has more cells than there are headings: put spaces between the items of a list");
+    }
+    Map<String, String> cells = new LinkedHashMap<>();
+    for (int at = 0; at < columns.size(); at++) {
+      if (!row.cell(at).isEmpty()) {
+        cells.put(columns.get(at), row.cell(at));
+      }
+    }
+    String id = cells.getOrDefault("id", "");
+    if (!ID.matcher(id).matches() || Integer.parseInt(id) >= DeviceSet.ID_LIMIT) {
+      throw sheet.wrong(
+          row, "\"" + id + "\" is not a switch's id, from 0 to " + (DeviceSet.ID_LIMIT - 1));
+    }
+    String name =
+        checked(
+            row,
+            cells.get("name"),
+            DeviceNames.NAME,
+            "a name: up to 64 letters, digits and .:/_- with a letter among them");
+    String collector =
+        checked(
+            row,
+            cells.get("collector"),
+            "\\w[\\w.-]*",
+            "a collector's name: letters, digits and ._-");
+    String rate =
+        checked(
+            row,
+            cells.getOrDefault("max_sampling_rate", cells.get("sampling_rate")),
+            "[1-9][0-9]{0,6}",
+            "a sampling rate, such as 4096");
+    cells.keySet().retainAll(SwitchConfig.SOURCE_KEYS);
+    if (collector.isEmpty() == cells.containsKey("from")) {
+      throw sheet.wrong(row, "collector and from go together");
+    }
+    return new Router(
+        row,
+        Integer.parseInt(id),
+        name,
+        collector,
+        rate.isEmpty() ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(rate)),
+        cells);
+  }
+
+  private String checked(
+      Spreadsheet.Row row, @Nullable String cell, String pattern, String expected) {
+    if (cell != null && !cell.matches(pattern)) {
+      throw sheet.wrong(row, "\"" + cell + "\" is not " + expected);
+    }
+    return cell == null ? "" : cell;
+  }
+}

@@ -1,0 +1,130 @@
+package org.highwater.cli.names;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.highwater.cli.names.Spreadsheet.Row;
+import org.highwater.core.list.ColumnValue;
+import org.highwater.core.query.ListColumn;
+import org.highwater.language.QueryText;
+
+/** A spreadsheet's column of thresholds, with numbers as any locale writes them. */
+final class LimitColumn {
+  private static final String UNIT = "(?:[kmgt]?(?:bps|bit/s|pps|pkt/s))";
+  private static final Pattern RATE = Pattern.compile("(?i)[0-9][0-9.,'\\h]*" + UNIT);
+  private static final Pattern USUAL_HEADING = Pattern.compile("(?i)limit|threshold");
+
+  /** As in {@code Limit (Gbps)} and {@code limit_gbps}. */
+  private static final Pattern HEADING_UNIT =
+      Pattern.compile("(?i)\\h*[(\\[](.*)[)\\]]$|(?<![a-z])(" + UNIT + ")$");
+
+  private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
+  private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
+  private static final Pattern GROUPED =
+      Pattern.compile("[1-9][0-9]{0,2}([.,'’\\h])[0-9]{3}(\\1[0-9]{3})*((?!\\1)[.,][0-9]+)?");
+
+  private final Spreadsheet sheet;
+  private final Row headings;
+  private final int column;
+
+  /** What the heading says of bare numbers; empty if nothing. */
+  private final String unit;
+
+  private final String name;
+
+  LimitColumn(Spreadsheet sheet, Row headings, int column) {
+    this.sheet = sheet;
+    this.headings = headings;
+    this.column = column;
+    String heading = headings.cell(column);
+    Matcher stated = HEADING_UNIT.matcher(heading);
+    boolean hasUnit = stated.find();
+    boolean inBrackets = hasUnit && stated.group(1) != null;
+    unit = hasUnit ? stated.group(inBrackets ? 1 : 2) : "";
+    name =
+        (inBrackets ? heading.substring(0, stated.start()) : heading)
+            .toLowerCase(Locale.ROOT)
+            .replaceAll("[^a-z0-9_-]+", "_");
+    if (!name.matches(ListColumn.NAME)) {
+      throw sheet.wrong(
+          "column "
+              + (column + 1)
+              + " needs a heading such as \"limit\", in a row above the entries");
+    }
+  }
+
+  /** Whether a column is surely one of thresholds, so that a mistake in it must stop the import. */
+  static boolean isMeant(Row headings, List<Row> entries, int column) {
+    String heading = headings.cell(column);
+    // With nothing else to be the names, rates are the names of tiers.
+    boolean hasOthers = Math.max(headings.cells().size(), entries.getFirst().cells().size()) > 2;
+    return hasOthers
+        && !heading.equalsIgnoreCase("label")
+        && (USUAL_HEADING.matcher(heading).find()
+            || entries.stream().anyMatch(row -> RATE.matcher(row.cell(column)).matches()));
+  }
+
+  /** What queries call it. */
+  String name() {
+    return name;
+  }
+
+  /** By label, as the API takes them. A label needs its value in only one of its rows. */
+  Map<String, String> values(List<Row> entries, int labelColumn) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (Row row : entries) {
+      if (row.cells().size() > headings.cells().size()) {
+        throw sheet.wrong(
+            row,
+            "it has more cells than there are headings; put quotes around a value with a comma");
+      }
+      if (!row.cell(column).isEmpty()) {
+        String value = QueryText.printColumnValue(valueOf(row));
+        String other = values.put(row.cell(labelColumn), value);
+        if (other != null && !other.equals(value)) {
+          throw sheet.wrong(
+              row, "%s has the %s %s further up".formatted(row.cell(labelColumn), name, other));
+        }
+      }
+    }
+    return values;
+  }
+
+  private ColumnValue valueOf(Row row) {
+    String text = row.cell(column);
+    Matcher digits = LEADING_DIGITS.matcher(text);
+    if (digits.lookingAt()) {
+      text = plain(digits.group(), row) + text.substring(digits.end());
+    }
+    String withUnit =
+        Character.isDigit(text.charAt(text.length() - 1)) ? (text + " " + unit).strip() : text;
+    return QueryText.parseColumnValue(withUnit)
+        .orElseThrow(
+            () ->
+                sheet.wrong(
+                    row,
+                    "\""
+                        + withUnit
+                        + "\" is not a positive number, or a rate such as 2 Gbps or 100 kpps"));
+  }
+
+  /** Without marks for thousands, and with a decimal point. */
+  private String plain(String number, Row row) {
+    if (ONE_MARK.matcher(number).matches()) {
+      // Only where the decimal mark is a point do spreadsheets separate cells with commas.
+      if (!sheet.separator().equals(",")) {
+        throw sheet.wrong(
+            row,
+            "the mark in "
+                + number
+                + " may be for thousands or for decimals; leave it out, or use another number of decimals");
+      }
+      return number.replace(",", "");
+    }
+    Matcher grouped = GROUPED.matcher(number);
+    return (grouped.matches() ? number.replace(grouped.group(1), "") : number).replace(',', '.');
+  }
+}

@@ -1,0 +1,137 @@
+package org.highwater.cli.names;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.remote.ExitCodes;
+
+/**
+ * A table as spreadsheets save it in UTF-8: CSV (RFC 4180) with commas, semicolons or tabs, or the
+ * separator that a first line such as {@code sep=|} names. Rows without text, and lines that begin
+ * with {@code #}, are left out. Titles and headings are rows like any other.
+ */
+public record Spreadsheet(Path file, String separator, List<Row> rows) {
+  private static final Pattern NAMED_SEPARATOR = Pattern.compile("\"?sep=(.)\"?(?=\\R)");
+
+  /** The separator is chosen by the first rows, as telling a key can be slow. */
+  private static final int ROWS_JUDGED = 1_000;
+
+  /** Cells have no spaces around them, and the last is not empty. */
+  public record Row(long line, List<String> cells) {
+    /** Empty if the row is shorter. */
+    public String cell(int column) {
+      return column < cells.size() ? cells.get(column) : "";
+    }
+  }
+
+  /**
+   * Takes the separator that sets a key apart in the most rows.
+   *
+   * @param file {@code -} is standard input
+   * @param isKey tells a cell of the column that identifies a row
+   */
+  public static Spreadsheet read(Path file, Predicate<String> isKey) throws IOException {
+    String text = textOf(file);
+    Matcher named = NAMED_SEPARATOR.matcher(text);
+    boolean isNamed = named.lookingAt();
+    List<Spreadsheet> readings = new ArrayList<>();
+    String mistake = null;
+    for (String separator : isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t")) {
+      try {
+        readings.add(
+            new Spreadsheet(
+                file, separator, parse(text.substring(isNamed ? named.end() : 0), separator)));
+      } catch (UncheckedIOException e) {
+        // Quotes are out of place with any separator but the right one.
+        mistake = mistake == null ? requireNonNull(e.getCause()).getMessage() : mistake;
+      }
+    }
+    Optional<Spreadsheet> best =
+        readings.stream()
+            .max(
+                Comparator.<Spreadsheet>comparingLong(one -> one.splitRowsWith(isKey))
+                    .thenComparingLong(one -> one.splitRowsWith(any -> true)));
+    if (mistake != null && best.filter(one -> one.splitRowsWith(isKey) > 0).isEmpty()) {
+      throw malformed(file, mistake);
+    }
+    return best.orElseThrow();
+  }
+
+  public CommandException wrong(Row row, String problem) {
+    return wrong("line " + row.line() + ": " + problem);
+  }
+
+  public CommandException wrong(String problem) {
+    return malformed(file, problem);
+  }
+
+  private long splitRowsWith(Predicate<String> cell) {
+    return rows.stream()
+        .limit(ROWS_JUDGED)
+        .map(Row::cells)
+        .filter(cells -> cells.size() > 1 && cells.stream().anyMatch(cell))
+        .count();
+  }
+
+  private static List<Row> parse(String text, String separator) throws IOException {
+    CSVFormat format =
+        CSVFormat.RFC4180
+            .builder()
+            .setDelimiter(separator)
+            .setCommentMarker('#')
+            .setIgnoreEmptyLines(true)
+            .setIgnoreSurroundingSpaces(true)
+            .get();
+    List<Row> rows = new ArrayList<>();
+    try (CSVParser parser = CSVParser.parse(text, format)) {
+      for (CSVRecord record : parser) {
+        List<String> cells =
+            record.toList().reversed().stream()
+                .map(cell -> cell.replace('\u00a0', ' ').strip())
+                .dropWhile(String::isEmpty)
+                .toList()
+                .reversed();
+        if (!cells.isEmpty()) {
+          rows.add(new Row(parser.getCurrentLineNumber(), cells));
+        }
+      }
+    }
+    return rows;
+  }
+
+  /** Spreadsheets begin a file with a byte order mark. */
+  private static String textOf(Path file) throws IOException {
+    byte[] bytes =
+        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    try {
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
+    } catch (CharacterCodingException e) {
+      throw malformed(file, "it is not UTF-8: save it as \"CSV UTF-8\"");
+    }
+  }
+
+  private static CommandException malformed(Path file, String problem) {
+    return new CommandException(ExitCodes.MALFORMED, file + ": " + problem);
+  }
+}

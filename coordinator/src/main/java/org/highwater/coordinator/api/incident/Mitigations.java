@@ -1,0 +1,136 @@
+package org.highwater.coordinator.api.incident;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.highwater.coordinator.alert.Payloads;
+import org.highwater.coordinator.api.call.ArrayReply;
+import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.core.query.QueryIds;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.RouteDecision;
+import org.highwater.state.message.RouteReport;
+
+/**
+ * The routes of firing alerts, as {@code highwater mitigate} last reported them, and operators'
+ * word on them.
+ */
+public final class Mitigations {
+  private record Mitigation(AlertRule rule, AlertProgress progress, AlertTrack track) {
+    String id() {
+      return Payloads.idOf(rule, track);
+    }
+  }
+
+  private final Backend backend;
+
+  public Mitigations(Backend backend) {
+    this.backend = backend;
+  }
+
+  public Reply list(Call call) {
+    call.allowOnly();
+    return ArrayReply.of("mitigations", all().map(this::view).iterator());
+  }
+
+  public Reply approve(Call call) {
+    return decide(call, true);
+  }
+
+  public Reply withdraw(Call call) {
+    return decide(call, false);
+  }
+
+  private Reply decide(Call call, boolean approved) {
+    String id = call.pathParameter("id");
+    Mitigation mitigation =
+        all()
+            .filter(one -> one.id().equals(id))
+            .findAny()
+            .orElseThrow(
+                () ->
+                    new Problem(
+                        Problem.Kind.NOT_FOUND,
+                        "no mitigation " + id + "; its alert may have been resolved"));
+    backend.change(
+        call,
+        Command.newBuilder()
+            .setDecideRoute(
+                RouteDecision.newBuilder()
+                    .setRule(mitigation.rule().getNumber())
+                    .setKey(mitigation.track().getKey())
+                    .setSinceEpoch(mitigation.track().getSinceEpoch())
+                    .setTraffic(mitigation.track().getTraffic())
+                    .setApproved(approved)));
+    backend.catchUp();
+    return Reply.json(view(mitigation));
+  }
+
+  private Stream<Mitigation> all() {
+    backend.catchUp();
+    return backend.state().alerts().rules().stream().flatMap(this::of);
+  }
+
+  /** With those whose end has yet to be delivered, since their routes may still stand. */
+  private Stream<Mitigation> of(AlertRule rule) {
+    AlertState alerts = backend.state().alerts();
+    AlertProgress progress = alerts.progressOf(rule);
+    boolean announces =
+        alerts
+            .destination(rule.getDestination())
+            .filter(to -> RouteRules.announcesRoutes(to.getKind()))
+            .isPresent();
+    Map<String, AlertTrack> byKey = new LinkedHashMap<>();
+    Stream.concat(progress.getTracksList().stream(), progress.getPresent().getTracksList().stream())
+        .filter(track -> track.getFiring() && track.getKind() == AlertTrack.Kind.KEY)
+        .filter(track -> announces || progress.containsRoutes(track.getKey()))
+        .forEach(track -> byKey.put(track.getKey(), track));
+    return byKey.values().stream().map(track -> new Mitigation(rule, progress, track));
+  }
+
+  private ObjectNode view(Mitigation mitigation) {
+    AlertRule rule = mitigation.rule();
+    AlertProgress progress = mitigation.progress();
+    String key = mitigation.track().getKey();
+    Optional<RouteReport> report = Optional.ofNullable(progress.getRoutesMap().get(key));
+    ObjectNode json =
+        Json.object()
+            .put("id", mitigation.id())
+            .put("key", key)
+            .put(
+                "state",
+                report
+                    .map(one -> IncidentViews.nameOf(one.getState()))
+                    .orElse(progress.containsRefusals(key) ? "refused" : "undelivered"))
+            .put("since", IncidentViews.time(Epochs.startMs(mitigation.track().getSinceEpoch())))
+            .put("rule", AlertState.idOf(rule.getNumber()))
+            .put("owner", rule.getOwner())
+            .put("query", QueryIds.of(rule.getQuery()))
+            .put("destination", rule.getDestination());
+    ArrayNode routes = json.putArray("routes");
+    report.ifPresent(one -> one.getRoutesList().forEach(routes::add));
+    backend
+        .state()
+        .alerts()
+        .decisionOn(rule, mitigation.track())
+        .ifPresent(
+            decision ->
+                json.put("decision", decision.getApproved() ? "approved" : "withdrawn")
+                    .put("decided_by", decision.getDecidedBy()));
+    String trouble = progress.getRefusalsOrDefault(key, progress.getDeliveryError());
+    return trouble.isEmpty() ? json : json.put("trouble", trouble);
+  }
+}

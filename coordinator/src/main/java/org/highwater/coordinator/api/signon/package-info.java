@@ -1,0 +1,2 @@
+/** Sign-on by OpenID Connect. */
+package org.highwater.coordinator.api.signon;

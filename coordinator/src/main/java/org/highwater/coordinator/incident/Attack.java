@@ -1,0 +1,68 @@
+package org.highwater.coordinator.incident;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.highwater.core.query.Prefix;
+import org.highwater.state.message.IncidentAlert;
+
+/**
+ * The sightings of one epoch that have one cause.
+ *
+ * @param direct of the target, or of its parts; never empty
+ * @param indirect of wider keys that pass their thresholds only because of it. More are added while
+ *     an epoch is being grouped
+ */
+record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
+  static Attack on(Target target, List<Sighting> own, List<Attack> parts) {
+    Attack whole = new Attack(target, new ArrayList<>(own), new ArrayList<>());
+    for (Attack part : parts) {
+      whole.direct.addAll(part.direct);
+      whole.indirect.addAll(part.indirect);
+    }
+    return whole;
+  }
+
+  Prefix prefix() {
+    return requireNonNull(target.prefix());
+  }
+
+  /** For each query, the sum of what it lists. */
+  Collection<Sighting> totals() {
+    return direct.stream()
+        .collect(Collectors.toMap(Sighting::queryNumber, one -> one, Sighting::plus, TreeMap::new))
+        .values();
+  }
+
+  /** Its traffic in the other's unit, by the query that sees most of it. */
+  Optional<Sighting> sizeBeside(Sighting other) {
+    return totals().stream()
+        .filter(other::isComparableTo)
+        .max(Comparator.comparingDouble(Sighting::estimate));
+  }
+
+  Stream<IncidentAlert> directAlerts() {
+    return direct.stream().flatMap(sighting -> sighting.alerts().stream());
+  }
+
+  Stream<IncidentAlert> alerts() {
+    return Stream.concat(
+        directAlerts(),
+        indirect.stream()
+            .flatMap(sighting -> sighting.alerts().stream())
+            .map(alert -> alert.toBuilder().setIndirect(true).build()));
+  }
+
+  /** Of its first alert; empty if it has raised none. */
+  OptionalLong sinceEpoch() {
+    return alerts().mapToLong(IncidentAlert::getSinceEpoch).min();
+  }
+}

@@ -1,0 +1,115 @@
+package org.highwater.coordinator.incident;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.highwater.admission.decision.Admission;
+import org.highwater.consensus.ReplicatedLog;
+import org.highwater.coordinator.alert.Alerter;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.submit.CommandSubmitter;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Records incidents while this coordinator leads. It has a thread of its own, so that no alert ever
+ * waits for it.
+ */
+public final class IncidentRecorder implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(IncidentRecorder.class);
+
+  /** Follow-ups that are submitted within 2.5 s of a close begin with the next epoch. */
+  private static final long POLL_MS = 400;
+
+  private static final Duration SAVE_TIMEOUT = Duration.ofMillis(1_500);
+
+  private final String name;
+  private final ClusterState state;
+  private final ReplicatedLog log;
+  private final Fleet fleet;
+  private final Admission admission;
+  private final Function<AlertRule, AlertProgress> progressOf;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "incidents"));
+  private @Nullable IncidentSession session;
+
+  private IncidentRecorder(
+      String name,
+      ClusterState state,
+      ReplicatedLog log,
+      Fleet fleet,
+      Admission admission,
+      Alerter alerter) {
+    this.name = name;
+    this.state = state;
+    this.log = log;
+    this.fleet = fleet;
+    this.admission = admission;
+    progressOf = alerter::progressOf;
+  }
+
+  /**
+   * @param name this coordinator's
+   */
+  public static IncidentRecorder start(
+      String name,
+      ClusterState state,
+      ReplicatedLog log,
+      Fleet fleet,
+      Admission admission,
+      Alerter alerter) {
+    IncidentRecorder recorder = new IncidentRecorder(name, state, log, fleet, admission, alerter);
+    var unused =
+        recorder.thread.scheduleWithFixedDelay(recorder::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
+    return recorder;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+  }
+
+  private void poll() {
+    try {
+      admission.keepRoomForFollowUps(
+          state.alerts().rules().stream().anyMatch(AlertRule::getOnKeys));
+      if (log.leader().filter(name::equals).isEmpty()) {
+        session = null;
+      } else if (log.inTouch()
+          && log.recovered()
+          && fleet.knowsClusterTime()
+          && !state.awaitsBegin()
+          && !state.isSealed()) {
+        if (session == null || !session.isCurrent()) {
+          session = new IncidentSession(state, admission, this::apply, fleet.clusterTimeMs());
+        }
+        session.step(KnownAlerts.in(state, progressOf), fleet.clusterTimeMs());
+      }
+    } catch (CompletionException e) {
+      LOG.debug("Could not save incidents; starting again from what was saved", e);
+      session = null;
+    } catch (RuntimeException e) {
+      LOG.error("Recording incidents failed; starting again from what was saved", e);
+      session = null;
+    }
+  }
+
+  private Outcome apply(Command.Builder command) {
+    command.setTimestampMs(fleet.clusterTimeMs()).setCaller(CommandSubmitter.TERMS);
+    try {
+      return Outcome.parseFrom(log.append(command.build().toByteArray(), SAVE_TIMEOUT).join());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.highwater.coordinator.incident;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.highwater.admission.decision.Admission;
+import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Incident;
+import org.highwater.state.message.Outcome;
+import org.highwater.state.message.RecordIncidents;
+import org.highwater.state.model.IncidentArchive;
+import org.highwater.state.model.StoredQuery;
+
+/**
+ * One leader's work on incidents, from what was saved when it began. If a step throws, the session
+ * is dropped, and the next reads the same answers again.
+ */
+final class IncidentSession {
+  /** For each epoch. About a hundred incidents, and small beside that epoch's answers. */
+  private static final int SAVE_BYTES = 128 << 10;
+
+  private final ClusterState state;
+  private final Function<Command.Builder, Outcome> log;
+  private final IncidentTracker tracker;
+  private final UnreadEpochs unread;
+  private final FollowUpQueries followUps;
+
+  /** The one that was saved longest ago is first. */
+  private final LinkedHashMap<Long, Incident> saved = new LinkedHashMap<>();
+
+  private ListLabels labels = new ListLabels(Plan.NONE);
+  private long version;
+  private long savingEpoch;
+  private int savedBytes;
+
+  /**
+   * @param log returns once the command has been applied here
+   */
+  IncidentSession(
+      ClusterState state, Admission admission, Function<Command.Builder, Outcome> log, long nowMs) {
+    this.state = state;
+    this.log = log;
+    IncidentArchive archive = state.incidents();
+    version = archive.version();
+    List<Incident> recent =
+        archive
+            .newestFirst()
+            .filter(
+                entry ->
+                    entry.isOpen()
+                        || entry.hasRoutes()
+                        || entry.closedEpoch() + IncidentTracker.REOPEN_EPOCHS >= Epochs.at(nowMs))
+            .map(IncidentArchive.Entry::incident)
+            .toList();
+    recent.forEach(incident -> saved.put(incident.getNumber(), incident));
+    tracker = new IncidentTracker(recent, archive.lastNumber());
+    unread =
+        new UnreadEpochs(
+            state,
+            recent.stream()
+                .filter(incident -> incident.getClosedEpoch() == 0)
+                .mapToLong(Incident::getLastEpoch)
+                .min()
+                .orElse(Long.MAX_VALUE),
+            nowMs);
+    followUps = new FollowUpQueries(state, admission, log);
+  }
+
+  /** False once somebody else has changed the incidents, as a restore does. */
+  boolean isCurrent() {
+    return version == state.incidents().version();
+  }
+
+  void step(KnownAlerts known, long nowMs) {
+    long present = Epochs.at(nowMs);
+    LongPredicate matters =
+        query ->
+            known.queries().contains(query)
+                || state.queries().find(query).filter(StoredQuery::isFollowUp).isPresent();
+    for (UnreadEpochs.Whole whole : unread.take(known, matters, nowMs)) {
+      labels = labels.in(state.catalog().plan());
+      for (LiveIncident seen :
+          tracker.accept(
+              whole.epoch(), AttackGrouping.of(sightingsIn(whole, known), labels), known)) {
+        followUps.read(seen, whole.epoch());
+      }
+    }
+    tracker.incidents().forEach(incident -> incident.follow(known, nowMs));
+    FollowUpSchedule.update(tracker.incidents(), present);
+    save(present);
+    followUps.reconcile(
+        tracker.incidents().stream()
+            .filter(incident -> incident.record.getRound().getRunning())
+            .toList(),
+        present);
+  }
+
+  /** The keys of every rule's query count, so the order in which alerts fire decides nothing. */
+  private List<Sighting> sightingsIn(UnreadEpochs.Whole whole, KnownAlerts known) {
+    long epoch = whole.epoch();
+    List<Sighting> sightings = new ArrayList<>();
+    if (known.queries().stream().allMatch(query -> known.of(query, epoch).isEmpty())) {
+      return sightings;
+    }
+    for (long number : known.queries()) {
+      byte[] json = whole.read(state.answers(), number);
+      Optional<StoredQuery> query = state.queries().find(number);
+      if (json != null && query.isPresent()) {
+        sightings.addAll(
+            Sighting.allIn(
+                AnswerJson.parse(json), query.get().at(epoch).query(), known.of(number, epoch)));
+      }
+    }
+    return sightings;
+  }
+
+  /** Those with follow-ups are always saved. The rest take turns, with new ones first. */
+  private void save(long present) {
+    if (present != savingEpoch) {
+      savingEpoch = present;
+      savedBytes = 0;
+    }
+    Map<Long, Incident> now = new LinkedHashMap<>();
+    tracker.incidents().forEach(incident -> now.put(incident.number(), incident.record.build()));
+    RecordIncidents.Builder command = RecordIncidents.newBuilder().setVersion(version);
+    for (long number :
+        Stream.concat(
+                now.keySet().stream().filter(one -> !saved.containsKey(one)),
+                saved.keySet().stream())
+            .toList()) {
+      Incident incident = requireNonNull(now.get(number));
+      if (!incident.equals(saved.get(number))
+          && (savedBytes < SAVE_BYTES || incident.getRound().getRunning())) {
+        command.addIncidents(incident);
+        savedBytes += incident.getSerializedSize();
+      }
+    }
+    if (command.getIncidentsCount() > 0) {
+      Outcome outcome = log.apply(Command.newBuilder().setRecordIncidents(command));
+      if (outcome.getCode() != Outcome.Code.DONE) {
+        throw new CompletionException("the log did not take them", null);
+      }
+      version++;
+      command.getIncidentsList().forEach(incident -> saved.putLast(incident.getNumber(), incident));
+    }
+    tracker
+        .incidents()
+        .removeIf(
+            incident ->
+                IncidentTracker.isPast(incident, present)
+                    && saved.remove(incident.number(), now.get(incident.number())));
+  }
+}

@@ -1,0 +1,219 @@
+package org.highwater.coordinator.incident;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.highwater.core.query.Measure;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Amount;
+import org.highwater.state.message.Incident;
+import org.highwater.state.message.IncidentAlert;
+import org.highwater.state.message.IncidentRoute;
+import org.highwater.state.message.IncidentRule;
+import org.highwater.state.message.IncidentSeries;
+
+/** An incident that may still change. Nothing is counted, so any step may be repeated. */
+final class LiveIncident {
+  /** A carpet-bombed /20 raises 16 for each rule. Alerts that have routes are kept beyond this. */
+  static final int MAX_ALERTS = 40;
+
+  /** Three states for each route that {@code mitigate} announces by default. */
+  private static final int MAX_ROUTES = 60;
+
+  /** The target is that of the last epoch with this part of the peak, and not that of a tail. */
+  private static final double NEAR_PEAK = 2 / 3.0;
+
+  final Incident.Builder record;
+  private Target target;
+
+  LiveIncident(Incident saved) {
+    record = saved.toBuilder();
+    target = Target.of(saved.getTargetFieldsList(), saved.getTargetValuesList());
+  }
+
+  static LiveIncident opening(long number, Attack attack, long epoch) {
+    return new LiveIncident(
+        Incident.newBuilder()
+            .setNumber(number)
+            .setQuery(attack.direct().getFirst().queryNumber())
+            .addAllTargetFields(attack.target().fields())
+            .addAllTargetValues(attack.target().values())
+            .setFirstEpoch(epoch)
+            .setLastEpoch(epoch)
+            .build());
+  }
+
+  long number() {
+    return record.getNumber();
+  }
+
+  Target target() {
+    return target;
+  }
+
+  boolean isOpen() {
+    return record.getClosedEpoch() == 0;
+  }
+
+  void add(Attack attack, long epoch, KnownAlerts known) {
+    Collection<Sighting> totals = attack.totals();
+    // A new incident is first measured in what most exceeds its threshold.
+    for (Sighting total :
+        totals.stream()
+            .sorted(Comparator.comparingDouble(one -> one.threshold() / one.estimate()))
+            .toList()) {
+      Measure.Kind kind = total.query().measure().kind();
+      // The highest estimate would be that of the least accurate query.
+      addAmount(
+          kind.name(),
+          totals.stream()
+              .filter(one -> one.query().measure().kind() == kind)
+              .map(one -> one.amountIn(epoch))
+              .max(Comparator.comparingDouble(Amount::getLower))
+              .orElseThrow());
+      record.setExcess((float) Math.max(record.getExcess(), total.estimate() / total.threshold()));
+    }
+    if (epoch >= record.getLastEpoch()) {
+      IncidentSeries lead = record.getSeries(0);
+      totals.stream()
+          .filter(total -> total.query().measure().kind().name().equals(lead.getMeasure()))
+          .filter(
+              total ->
+                  total.amountIn(epoch).getEstimate() >= NEAR_PEAK * lead.getPeak().getEstimate())
+          .min(Comparator.comparing(total -> total.queryNumber() != record.getLeadQuery()))
+          .ifPresent(total -> aimAt(attack.target(), total.queryNumber()));
+    }
+    record.setFirstEpoch(Math.min(record.getFirstEpoch(), epoch));
+    record.setLastEpoch(Math.max(record.getLastEpoch(), epoch));
+    boolean isNewest = epoch == record.getLastEpoch();
+    attack.alerts().forEach(alert -> addAlert(alert, known.rule(alert.getRule()), isNewest, known));
+  }
+
+  private void aimAt(Target other, long query) {
+    target = other;
+    record
+        .setLeadQuery(query)
+        .clearTargetFields()
+        .clearTargetValues()
+        .addAllTargetFields(other.fields())
+        .addAllTargetValues(other.values());
+  }
+
+  private void addAmount(String measure, Amount amount) {
+    int i =
+        record.getSeriesList().stream().map(IncidentSeries::getMeasure).toList().indexOf(measure);
+    if (i < 0) {
+      record.addSeries(PeakSeries.add(IncidentSeries.newBuilder().setMeasure(measure), amount));
+    } else {
+      record.setSeries(i, PeakSeries.add(record.getSeries(i).toBuilder(), amount));
+    }
+  }
+
+  private void addAlert(
+      IncidentAlert alert, IncidentRule rule, boolean isNewest, KnownAlerts known) {
+    KnownAlerts.Name name = KnownAlerts.Name.of(alert);
+    for (int i = 0; i < record.getAlertsCount(); i++) {
+      IncidentAlert held = record.getAlerts(i);
+      if (KnownAlerts.Name.of(held).equals(name)) {
+        record.setAlerts(
+            i,
+            held.toBuilder()
+                .setSinceEpoch(Math.min(held.getSinceEpoch(), alert.getSinceEpoch()))
+                .setIndirect(isNewest ? alert.getIndirect() : held.getIndirect()));
+        return;
+      }
+    }
+    boolean isOfNewRule =
+        record.getRulesList().stream().noneMatch(held -> held.getNumber() == rule.getNumber());
+    boolean matters = isOfNewRule || !known.routesOf(name).isEmpty();
+    if (record.getAlertsCount() >= (matters ? 2 : 1) * MAX_ALERTS) {
+      record.setMoreAlerts(true);
+      return;
+    }
+    record.addAlerts(alert);
+    if (isOfNewRule) {
+      record.addRules(rule);
+    }
+  }
+
+  /** Takes over the history of an incident that has turned out to be a part of this one. */
+  void absorb(LiveIncident part, long epoch, KnownAlerts known) {
+    Incident other = part.record.build();
+    record.setFirstEpoch(Math.min(record.getFirstEpoch(), other.getFirstEpoch()));
+    other.getSeriesList().forEach(series -> addAmount(series.getMeasure(), series.getPeak()));
+    for (IncidentRule rule : other.getRulesList()) {
+      other.getAlertsList().stream()
+          .filter(alert -> alert.getRule() == rule.getNumber())
+          .forEach(alert -> addAlert(alert, rule, false, known));
+    }
+    other.getRoutesList().forEach(this::addRoute);
+    part.record
+        .setMergedInto(number())
+        .setClosedEpoch(epoch)
+        .clearSeries()
+        .clearRules()
+        .clearAlerts()
+        .clearRoutes()
+        .clearRound()
+        .clearBreakdowns();
+  }
+
+  /**
+   * Follows its alerts and their routes. It is open while an alert about the target is firing. An
+   * indirect one keeps it open only while the attack is seen, since another may be its cause by
+   * now.
+   */
+  void follow(KnownAlerts known, long nowMs) {
+    long epoch = Epochs.at(nowMs);
+    boolean isSeen = record.getLastEpoch() >= epoch - Epochs.revisableEpochs(0);
+    boolean open = false;
+    Map<IncidentRoute, IncidentRoute> routes = new LinkedHashMap<>();
+    for (int i = 0; i < record.getAlertsCount(); i++) {
+      IncidentAlert alert = record.getAlerts(i);
+      KnownAlerts.Name name = KnownAlerts.Name.of(alert);
+      long resolvedEpoch =
+          known
+              .resolvedEpoch(name)
+              .orElse(alert.getResolvedEpoch() == 0 ? epoch : alert.getResolvedEpoch());
+      // If it fires again, that is this incident's business only once the target is seen again.
+      if (alert.getResolvedEpoch() <= record.getLastEpoch()) {
+        alert = alert.toBuilder().setResolvedEpoch(resolvedEpoch).build();
+        record.setAlerts(i, alert);
+      }
+      open |= alert.getResolvedEpoch() == 0 && (isSeen || !alert.getIndirect());
+      if (alert.getResolvedEpoch() == resolvedEpoch) {
+        known.routesOf(name).forEach(route -> routes.putIfAbsent(textAndStateOf(route), route));
+      }
+    }
+    if (open != isOpen()) {
+      record.setClosedEpoch(open ? 0 : epoch);
+    }
+    for (int i = 0; i < record.getRoutesCount(); i++) {
+      IncidentRoute held = record.getRoutes(i);
+      if (held.getUntilMs() == 0 && routes.remove(textAndStateOf(held)) == null) {
+        record.setRoutes(i, held.toBuilder().setUntilMs(nowMs));
+      }
+    }
+    routes.values().forEach(route -> addRoute(route.toBuilder().setFromMs(nowMs).build()));
+  }
+
+  private static IncidentRoute textAndStateOf(IncidentRoute route) {
+    return route.toBuilder().clearFromMs().clearDecidedBy().build();
+  }
+
+  private void addRoute(IncidentRoute route) {
+    if (record.getRoutesCount() < MAX_ROUTES) {
+      record.addRoutes(route);
+    } else {
+      record.setMoreAlerts(true);
+    }
+  }
+
+  /** Whether its alerts and routes have all ended, so that there is nothing more to follow. */
+  boolean isSettled() {
+    return record.getAlertsList().stream()
+            .allMatch(alert -> alert.getResolvedEpoch() != 0 || alert.getIndirect())
+        && record.getRoutesList().stream().allMatch(route -> route.getUntilMs() != 0);
+  }
+}

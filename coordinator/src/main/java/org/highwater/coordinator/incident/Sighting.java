@@ -1,0 +1,105 @@
+package org.highwater.coordinator.incident;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.highwater.coordinator.alert.AlertKeys;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.query.Query;
+import org.highwater.state.message.Amount;
+import org.highwater.state.message.IncidentAlert;
+
+/**
+ * What one query's answer says about one target. The figures are for the query's whole window.
+ *
+ * @param estimate 0 if the answer does not list it, so that only its upper bound is known
+ * @param alerts those of its keys whose times include the answer's epoch
+ */
+record Sighting(
+    long queryNumber,
+    Query query,
+    Target target,
+    double estimate,
+    double lower,
+    double upper,
+    double threshold,
+    List<IncidentAlert> alerts) {
+
+  /**
+   * One for each target that the answer lists, or that has an alert in its hold-down.
+   *
+   * @param alerts the query's, by key
+   */
+  static List<Sighting> allIn(Answer answer, Query asked, Map<String, List<IncidentAlert>> alerts) {
+    // A window that is still filling is as long as what it covers.
+    Query query = asked.withWindowEpochs((int) (answer.epoch() - answer.windowStartEpoch() + 1));
+    AlertKeys keys = new AlertKeys(query);
+    Map<Target, Sighting> byTarget = new LinkedHashMap<>();
+    for (ListedKey listed : answer.keys()) {
+      Target target = Target.of(query, listed.key());
+      Sighting sighting =
+          new Sighting(
+              answer.query(),
+              query,
+              target,
+              listed.estimate(),
+              listed.lower(),
+              listed.upper(),
+              AlertKeys.thresholdOf(listed, answer),
+              alerts.getOrDefault(keys.of(listed.key()), List.of()));
+      byTarget.merge(target, sighting, Sighting::plus);
+    }
+    if (query.key().size() == 1) {
+      double upper =
+          Objects.requireNonNullElse(
+              answer.unlistedUpper(), (1 + query.epsilon()) * answer.threshold());
+      for (String key : alerts.keySet()) {
+        Target target = Target.of(query, List.of(key));
+        byTarget.putIfAbsent(
+            target,
+            new Sighting(
+                answer.query(), query, target, 0, 0, upper, answer.threshold(), List.of()));
+      }
+    }
+    return List.copyOf(byTarget.values());
+  }
+
+  boolean isListed() {
+    return estimate > 0;
+  }
+
+  boolean isComparableTo(Sighting other) {
+    return query.measure().equals(other.query.measure())
+        && query.windowEpochs() == other.query.windowEpochs();
+  }
+
+  /** Together with other traffic in the same answer, which may have the same distinct values. */
+  Sighting plus(Sighting other) {
+    boolean isDistinct = query.measure().isDistinct();
+    return new Sighting(
+        queryNumber,
+        query,
+        target,
+        isDistinct ? Math.max(estimate, other.estimate) : estimate + other.estimate,
+        isDistinct ? Math.max(lower, other.lower) : lower + other.lower,
+        Math.min(Double.MAX_VALUE, upper + other.upper),
+        threshold,
+        other.alerts.isEmpty()
+            ? alerts
+            : Stream.concat(alerts.stream(), other.alerts.stream()).toList());
+  }
+
+  /** A sum is averaged over the window. */
+  Amount amountIn(long epoch) {
+    int epochs = query.measure().isDistinct() ? 1 : query.windowEpochs();
+    return Amount.newBuilder()
+        .setEpoch(epoch)
+        .setEstimate(estimate / epochs)
+        .setLower(lower / epochs)
+        .setUpper(upper / epochs)
+        .build();
+  }
+}

@@ -1,0 +1,95 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import org.highwater.state.message.Amount;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.Incident;
+import org.highwater.state.message.IncidentAlert;
+import org.highwater.state.message.IncidentSeries;
+import org.highwater.state.message.RecordIncidents;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IncidentsTest extends TwoNodes {
+  @BeforeEach
+  void recordThreeAndAPartOfTheFirst() {
+    RecordIncidents.Builder incidents =
+        RecordIncidents.newBuilder()
+            .setVersion(a.backend.state().incidents().version())
+            .addIncidents(incident(1, "198.18.16.0/20").setClosedEpoch(150))
+            .addIncidents(incident(2, "198.18.17.0/24").setClosedEpoch(200).setMergedInto(1))
+            .addIncidents(
+                incident(3, "203.0.113.9")
+                    .setClosedEpoch(350)
+                    .addAlerts(IncidentAlert.newBuilder().setKey("acme")))
+            .addIncidents(incident(4, "2001:db8::1"));
+    a.log()
+        .append(
+            Command.newBuilder().setRecordIncidents(incidents).build().toByteArray(), Duration.ZERO)
+        .join();
+  }
+
+  private static Incident.Builder incident(long number, String target) {
+    return Incident.newBuilder()
+        .setNumber(number)
+        .addTargetFields("dst_ip")
+        .addTargetValues(target)
+        .setFirstEpoch(100 * number)
+        .setLastEpoch(100 * number + 9)
+        .addSeries(
+            IncidentSeries.newBuilder()
+                .setMeasure("BYTES")
+                .setPeak(Amount.newBuilder().setEstimate(625e6)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "limit=100, i-4 i-3 i-1",
+    "state=open, i-4",
+    "state=ended&limit=1, i-3",
+    "before=i-3, i-1",
+    "target=198.18.31.7, i-1",
+    "target=203.0.0.0/8, i-3",
+    "target=acme, i-3",
+    "from_epoch=109&to_epoch=300, i-3 i-1",
+    "from_epoch=9999, i-4"
+  })
+  void aListingSelects(String parameters, String ids) {
+    assertThat(b.get("/v1/incidents?" + parameters).json().findValuesAsText("id"))
+        .containsExactly(ids.split(" ", -1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "incidents?state=resolved, 400",
+    "incidents?since=1, 400",
+    "incidents?before=3, 400",
+    "incidents?from_epoch=2&to_epoch=1, 400",
+    "alerts?state=resolved, 400",
+    "incidents/i-5, 404",
+    "incidents/5, 404"
+  })
+  void aMistakeIsAnError(String path, int status) {
+    assertThat(b.get("/v1/" + path).status()).isEqualTo(status);
+  }
+
+  @Test
+  void aBackupHasThemAndTheIdOfAPartLeadsToTheWhole() throws IOException {
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      fresh.send(Node.ADMIN, "POST", "/v1/restore", b.get("/v1/backup").raw().body());
+      JsonNode restored = fresh.get("/v1/incidents/i-2").json();
+      assertThat(restored).isEqualTo(a.get("/v1/incidents/i-1").json());
+      assertThat(restored.at("/peak/value").asDouble()).isEqualTo(1e9);
+      assertThat(fresh.backend.state().incidents().lastNumber())
+          .as("past any id of the lost history")
+          .isGreaterThan(1_000_000);
+    }
+  }
+}

@@ -1,0 +1,302 @@
+package org.highwater.coordinator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.KeyPart;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.language.QueryText;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.Breakdown;
+import org.highwater.state.message.Incident;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** From traffic, through answers with an error of 5% and alerts with a hold-down, to incidents. */
+class IncidentTrackerTest {
+  private static final String HOST = "198.18.200.7";
+  private static final String CARPET = "198.18.16.0/20";
+  private static final Prefix CUSTOMER = prefix("198.18.0.0/16");
+  private static final int HOLD_DOWN = 12;
+
+  /** Spread evenly over 256 of the prefix's addresses, if it has so many. */
+  private record Flood(String target, double amount) {}
+
+  private final Map<KnownAlerts.Name, AlertTrack> firing = new LinkedHashMap<>();
+  private List<String> keys =
+      List.of("dst_ip", "dst_ip/24", "dst_ip/20", "dst_ip/16", "dst_ip@customers", "src_port");
+  private IncidentTracker tracker = new IncidentTracker(List.of(), 0);
+  private long epoch = 1_000;
+
+  @Test
+  void aFloodOnOneHostIsOneIncidentHoweverManyRulesItTrips() {
+    run(1, new Flood(HOST, 300));
+    run(5, new Flood(HOST, 100_000));
+    assertThat(only().getAlertsList())
+        .hasSize(6)
+        .filteredOn(alert -> !alert.getIndirect())
+        .hasSize(1);
+    assertThat(only().getRound().getRunning()).isTrue();
+
+    run(HOLD_DOWN + 1);
+    assertThat(targets()).containsExactly(HOST);
+    assertThat(only().getLastEpoch() - only().getFirstEpoch()).isEqualTo(5);
+    assertThat(only().getSeries(0).getPeak().getEstimate()).isEqualTo(100_000);
+    assertThat(only().getClosedEpoch()).isPositive();
+    assertThat(only().getRound().getRunning()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "198.18.200.7, 0",
+    "198.18.200.7, 3",
+    "198.18.200.7, -3",
+    "198.18.17.7, 0",
+    "198.18.17.7, 3",
+    "198.18.17.7, -3",
+    "198.18.17.7, 10",
+    "198.18.17.7, -12"
+  })
+  void aHostAndACarpetOfOneCustomerAreTwoWhicheverIsFirst(String host, int carpetAfter) {
+    for (int step = -12; step < 20; step++) {
+      run(
+          1,
+          new Flood(host, step >= 0 && step < 10 ? 2_000 : 0),
+          new Flood(CARPET, step >= carpetAfter && step < carpetAfter + 10 ? 3_000 : 0));
+    }
+    assertThat(targets()).containsExactlyInAnyOrder(host, CARPET);
+  }
+
+  @Test
+  void aLargeFloodDoesNotHideASmallCarpetBesideIt() {
+    run(3, new Flood(HOST, 5_000), new Flood(CARPET, 900));
+    assertThat(incidents())
+        .extracting(one -> one.getTargetValues(0) + " " + one.getSeries(0).getPeak().getEstimate())
+        .containsExactlyInAnyOrder(HOST + " 5000.0", CARPET + " 900.0");
+  }
+
+  @Test
+  void aCarpetIsOneIncidentThoughNoRuleHasItsLength() {
+    keys = List.of("dst_ip/24");
+    run(1, new Flood("198.18.16.0/24", 200), new Flood("198.18.29.0/24", 200));
+    run(3, new Flood(CARPET, 3_200), new Flood(HOST, 2_000));
+    run(1, new Flood("198.18.17.0/24", 200), new Flood("198.18.28.0/24", 200));
+    assertThat(targets()).containsExactlyInAnyOrder(CARPET, "198.18.200.0/24");
+  }
+
+  @Test
+  void aWideAlertThatComesFirstIsNarrowedDownAndOneThatLingersIsNoSecondIncident() {
+    Flood usual = new Flood("198.18.0.0/16", 70);
+    run(4, usual, new Flood(HOST, 60));
+    run(4, usual, new Flood(HOST, 900));
+    run(4, usual, new Flood(HOST, 60));
+    run(30, usual);
+    assertThat(targets()).containsExactly(HOST);
+  }
+
+  @Test
+  void itStartsWithAnEarlyAlertWhoseAnswerLackedTheSwitch() {
+    keys = List.of("dst_ip");
+    long noticed = epoch;
+    firing.put(
+        new KnownAlerts.Name(0, HOST + "/32"),
+        AlertTrack.newBuilder()
+            .setKey(HOST + "/32")
+            .setFiring(true)
+            .setSinceEpoch(noticed)
+            .setListedEpoch(noticed)
+            .build());
+    run(2);
+    run(1, new Flood(HOST, 900));
+    assertThat(only().getFirstEpoch()).isEqualTo(noticed);
+  }
+
+  @Test
+  void neighboursMayHaveTheSameDistinctSources() {
+    Query query =
+        QueryText.parse("SELECT dst_ip/24 HAVING COUNT(DISTINCT src_ip) > 100 WITHIN 20%");
+    Answer answer = answer(0, query.key().getFirst(), new Flood(CARPET, 3_200));
+    Sighting all =
+        Sighting.allIn(answer, query, Map.of()).stream().reduce(Sighting::plus).orElseThrow();
+    assertThat(List.of(all.lower(), all.estimate(), all.upper()))
+        .containsExactly(190.0, 200.0, 3_360.0);
+  }
+
+  @Test
+  void pulsesAreOneIncidentAndAnAttackMuchLaterIsAnother() {
+    for (int pulse = 0; pulse < 3; pulse++) {
+      run(2, new Flood(HOST, 900));
+      run(40);
+    }
+    assertThat(only().getLastEpoch() - only().getFirstEpoch()).isEqualTo(85);
+    run(IncidentTracker.REOPEN_EPOCHS);
+    run(2, new Flood(HOST, 900));
+    assertThat(incidents())
+        .extracting(one -> one.getClosedEpoch() == 0)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aFloodIsFollowedUpAtOnceBesideKeysThatAreAlwaysHeavyAndAllFollowUpsEnd() {
+    keys = List.of("dst_ip");
+    Flood[] floods =
+        IntStream.rangeClosed(1, 10)
+            .mapToObj(i -> new Flood("10." + i + ".0.1", i == 10 ? 0 : 150))
+            .toArray(Flood[]::new);
+    run(1, floods);
+    floods[9] = new Flood(HOST, 900);
+    run(1, floods);
+    assertThat(incidents())
+        .filteredOn(one -> one.getRound().getRunning())
+        .hasSize(FollowUpSchedule.AT_ONCE)
+        .anyMatch(one -> one.getTargetValues(0).equals(HOST));
+
+    run(FollowUpSchedule.MAX_EPOCHS + 5 * FollowUpSchedule.MIN_EPOCHS, floods);
+    assertThat(incidents())
+        .hasSize(10)
+        .allMatch(one -> one.hasRound() && !one.getRound().getRunning());
+    assertThat(incidents().getFirst().getSeries(0).getValuesList())
+        .hasSizeBetween(PeakSeries.MAX_VALUES / 2, PeakSeries.MAX_VALUES)
+        .containsOnly(150f);
+  }
+
+  /** A new leader takes over in every epoch, and reads that epoch again. */
+  private void run(int epochs, Flood... floods) {
+    for (int i = 0; i < epochs; i++, epoch++) {
+      KnownAlerts known = new KnownAlerts();
+      List<Sighting> sightings = new ArrayList<>();
+      for (int number = 0; number < keys.size(); number++) {
+        Query query =
+            QueryText.parse("SELECT " + keys.get(number) + " HAVING SUM(bytes) > 100 WITHIN 20%");
+        Answer answer = answer(number, query.key().getFirst(), floods);
+        known.add(
+            AlertRule.newBuilder()
+                .setNumber(number)
+                .setQuery(number)
+                .setLastEpoch(PlannedQuery.STANDING)
+                .build(),
+            "",
+            alertsAfter(answer),
+            List.of());
+        sightings.addAll(Sighting.allIn(answer, query, known.of(number, epoch)));
+      }
+      for (int leader = 0; leader < 2; leader++) {
+        List<Incident> saved = tracker.incidents().stream().map(one -> one.record.build()).toList();
+        tracker = new IncidentTracker(saved, saved.size());
+        for (LiveIncident seen :
+            tracker.accept(
+                epoch,
+                AttackGrouping.of(sightings, (list, label, prefix) -> CUSTOMER.covers(prefix)),
+                known)) {
+          if (seen.record.getRound().getRunning()) {
+            Breakdowns.add(seen.record, Breakdown.getDefaultInstance());
+          }
+        }
+        tracker.incidents().forEach(one -> one.follow(known, Epochs.closeMs(epoch)));
+        FollowUpSchedule.update(tracker.incidents(), epoch + 1);
+      }
+    }
+  }
+
+  private Answer answer(long query, KeyPart part, Flood... floods) {
+    Map<String, Double> amounts = new TreeMap<>();
+    for (Flood flood : floods) {
+      Prefix target = prefix(flood.target());
+      long size = 1L << (32 - target.length());
+      long hosts = Math.min(256, size);
+      for (long i = 0; i < hosts; i++) {
+        Prefix key = new Prefix(false, 0, target.low() + i * size / hosts, part.v4Length());
+        amounts.merge(
+            part.isLabel() ? "acme" : part.field().isAddress() ? key.toString() : "123",
+            flood.amount() / hosts,
+            Double::sum);
+      }
+    }
+    List<ListedKey> listed =
+        amounts.entrySet().stream()
+            .filter(one -> one.getValue() > 100)
+            .map(
+                one ->
+                    new ListedKey(
+                        List.of(one.getKey()),
+                        one.getValue(),
+                        0.95 * one.getValue(),
+                        1.05 * one.getValue()))
+            .toList();
+    return new Answer(
+        query,
+        epoch,
+        0,
+        Answer.Status.OK,
+        null,
+        0,
+        false,
+        DeviceSet.EMPTY,
+        DeviceSet.EMPTY,
+        null,
+        100,
+        0.1,
+        1e-6,
+        listed);
+  }
+
+  private AlertProgress alertsAfter(Answer answer) {
+    for (ListedKey listed : answer.keys()) {
+      String key = listed.key().getFirst().toString();
+      AlertTrack fresh =
+          AlertTrack.newBuilder()
+              .setKey(key)
+              .setFiring(true)
+              .setSinceEpoch(epoch)
+              .setListedEpoch(epoch)
+              .build();
+      firing.merge(
+          new KnownAlerts.Name(answer.query(), key),
+          fresh,
+          (old, same) -> old.toBuilder().setListedEpoch(epoch).build());
+    }
+    firing.values().removeIf(track -> track.getListedEpoch() + HOLD_DOWN <= epoch);
+    return AlertProgress.newBuilder()
+        .addAllTracks(
+            firing.entrySet().stream()
+                .filter(one -> one.getKey().rule() == answer.query())
+                .map(Map.Entry::getValue)
+                .toList())
+        .build();
+  }
+
+  private List<Incident> incidents() {
+    return tracker.incidents().stream()
+        .map(one -> one.record.build())
+        .filter(one -> one.getMergedInto() == 0)
+        .toList();
+  }
+
+  private List<String> targets() {
+    return incidents().stream().map(one -> one.getTargetValues(0)).toList();
+  }
+
+  private Incident only() {
+    assertThat(targets()).hasSize(1);
+    return incidents().getFirst();
+  }
+
+  private static Prefix prefix(String text) {
+    return Prefixes.parse(text).orElseThrow();
+  }
+}

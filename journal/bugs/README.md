@@ -1,0 +1,238 @@
+# Bugs
+
+Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md) list those that are still open.
+
+## The log and its recovery
+
+- [L-1](L-1-forced-start-reuses-ids.md). After a forced start, a standing query was `ok` with no keys, and ids were given out twice
+- [L-2](L-2-revoked-coordinator-takes-over.md). A revoked coordinator took over the cluster at the next restart
+- [L-3](L-3-forced-start-undone.md). A coordinator that missed a forced start undid it
+- [L-4](L-4-stale-crash-record.md). A stale crash record lost acknowledged entries
+- [L-5](L-5-epochs-published-again.md). A forced start or a restored snapshot published epochs again, with other content
+- [L-6](L-6-log-ends-before-snapshot.md). A coordinator whose log ended before its snapshot restarted for ever
+- [L-7](L-7-changing-voters-stops-answers.md). Adding or removing a voter while one is down stopped all answers
+- [L-8](L-8-passing-error-stops-the-store.md). One passing I/O error stopped the store for good
+- [L-9](L-9-no-room-for-a-snapshot.md). A coordinator whose store was at its default limit could not catch up by snapshot
+- [L-10](L-10-non-voter-stops-elections.md). A non-voter with the newest log stopped every election
+- [L-11](L-11-snapshot-sent-for-ever.md). A snapshot that was slow to copy, or damaged on the leader, was sent again for ever
+- [L-12](L-12-restore-revives-a-revoked-token.md). A restored backup made a revoked administrator's token valid again
+- [L-13](L-13-wrong-clock-sets-time-ahead.md). One wrong clock at a restart of all coordinators set the state's time ahead for good
+- [L-14](L-14-no-leader-on-slow-disks.md). No leader was elected on disks that took 250 ms to sync
+- [L-15](L-15-crash-in-a-forced-start.md). A crash during a forced start left the only disk without a log
+- [L-16](L-16-no-query-after-a-forced-start.md). A coordinator that was forced to start admitted no query
+- [L-17](L-17-passing-error-deletes-the-open-segment.md). A passing error in reading the open segment deleted its entries
+- [L-18](L-18-forced-start-on-a-fast-clock.md). A forced start on a fast clock closed epochs that were still to come
+- [L-19](L-19-slow-clock-in-a-bare-majority.md). A slow clock in a bare majority gave a query a first epoch that had begun
+- [L-20](L-20-honest-voters-wait-for-each-other.md). Three honest voters waited for each other for good
+- [L-21](L-21-former-lists-pile-up.md). Former versions of prefix lists piled up until the first query
+- [L-22](L-22-open-stream-crosses-lost-epochs.md). An open stream went on across the epochs that a forced start had lost
+- [L-23](L-23-stale-reliance-loses-the-only-log.md). The only holder of saved entries gave up its log, after a certificate was replaced
+- [L-24](L-24-machine-put-back-with-its-memory.md). A machine that is put back with its memory can lose saved entries
+- [L-25](L-25-removed-voters-revive-an-old-log.md). Removed voters and a very old disk revive an old log
+- [L-26](L-26-proxy-forges-a-crash-record.md). A proxy between coordinators can forge a crash record
+- [L-27](L-27-sole-voters-old-disk.md). A disk from when a coordinator was the only voter splits the cluster
+- [L-28](L-28-restart-after-a-move.md). After a coordinator's address has changed, the next one to restart waits for ever
+- [L-29](L-29-crash-record-not-kept.md). A machine that was put back does not keep the crash record that admitted it
+- [L-30](L-30-non-voter-loses-the-log.md). A non-voter that is down while another member is added is never sent the log again
+- [L-31](L-31-put-back-machine-is-not-heard.md). A coordinator that is put back with its memory is not listened to
+- [L-32](L-32-replaced-machine-still-votes.md). A replaced machine that comes back still votes
+- [L-34](L-34-first-snapshot-reuses-ids.md). Restoring a young cluster's snapshot gave out its ids again
+- [L-35](L-35-snapshot-revives-a-revoked-token.md). Restoring a snapshot made a revoked token valid again
+- [L-36](L-36-restore-on-a-newer-coordinator.md). A coordinator that was newer than the snapshot which it restored never became ready
+- [L-37](L-37-restore-takes-an-unchecked-copy.md). `coordinator restore` took a directory that it could not check
+- [L-38](L-38-slow-forced-start.md). A slow forced start was taken for a wrong clock, and lost the epochs after it
+- [L-39](L-39-replayed-log-changes-its-outcome.md). An earlier build's log had another outcome when it was replayed
+- [L-40](L-40-new-history-at-a-replaced-address.md). Nobody joins a history that begins at a replaced address
+- [L-41](L-41-move-back-is-refused.md). A voter that missed a move back kept the mover out
+- [L-42](L-42-pending-query-at-a-forced-start.md). A query that was pending at a forced start lost its first epoch, or stopped all expiry
+- [L-43](L-43-second-restore-after-an-upgrade.md). After the restore of a snapshot of `71beb445`, the restore of a later one split the cluster
+- [L-44](L-44-stream-read-across-a-reload.md). A stream could skip events while its coordinator loaded an older snapshot
+- [L-45](L-45-removed-voter-cannot-be-added-again.md). A member whose removal spanned an election could not be added again
+- [L-46](L-46-dead-voters-clock-still-counts.md). A dead voter's fast clock helps another to publish epochs that are still to come
+- [L-47](L-47-failed-transfer-of-the-lead.md). A leader can refuse every write after a failed transfer of the lead
+- [L-48](L-48-no-leader-amid-a-change-of-voters.md). An election amid a change of voters can stall for good
+- [L-49](L-49-third-voter-added-unseen.md). A third voter can be added without an old voter's knowing, and one lost disk then loses data
+
+## Input
+
+- [I-1](I-1-pipe-backlog-read-as-idle.md). A pipe's backlog was taken for an idle link
+- [I-2](I-2-paused-listener.md). A paused listener finalized epochs whose datagrams the kernel had dropped
+- [I-3](I-3-stalled-writer-read-as-idle.md). A stalled writer, and drops that the switch caused, read as no traffic
+- [I-4](I-4-sampling-rate-changes.md). Records were scaled by a sampling rate that no longer held
+- [I-5](I-5-silent-line-card.md). A line card that stopped exporting was taken to be idle after a minute
+- [I-6](I-6-biflows-and-egress.md). Biflows lost a direction, and flows from ingress and egress counted twice
+- [I-7](I-7-exporter-stalls.md). An exporter that stalled gave short `ok` answers
+- [I-8](I-8-router-clock-behind.md). A router's slow clock hid the start of an attack
+- [I-9](I-9-unreadable-frames-in-a-pipe.md). A pipe's switch counted frames that it could not read, and still contributed
+- [I-10](I-10-active-timeout.md). The active timeout was forgotten, or learnt from evidence that showed none
+- [I-11](I-11-repeated-flow-start.md). With `repeats_flow_start`, the end of a long flow read as a rise
+- [I-12](I-12-unseen-lost-datagrams.md). Two kinds of lost IPFIX datagrams went unseen
+- [I-13](I-13-guessed-sampling-rates.md). A sampling rate was guessed in two ways
+- [I-14](I-14-empty-fields-hold-the-listener.md). One router could stop every router that shared its port
+- [I-15](I-15-stale-stated-timeout.md). A long timeout that was once stated kept the switch out for ever
+- [I-16](I-16-stragglers-at-a-close.md). A pipe dropped packets that were slightly out of order across a close
+- [I-17](I-17-softflowd-on-a-quiet-link.md). softflowd keeps its switch `missing` on a quiet link
+- [I-18](I-18-losses-inside-an-exporter.md). An exporter can lose packets before it counts them
+- [I-19](I-19-samples-have-no-time.md). Packet samples are counted when they arrive
+- [I-20](I-20-drops-before-a-capture.md). pcap does not record what was dropped before the capture
+- [I-21](I-21-losses-unseen-at-further-samplers.md). Losses went unseen once an sFlow agent had 1,024 samplers
+- [I-22](I-22-traffic-that-comes-and-goes.md). sFlow traffic that comes and goes keeps a healthy switch `missing`
+- [I-23](I-23-variable-length-stops-a-trace.md). Another element of variable length could stop a trace
+- [I-24](I-24-flags-of-flow-records.md). Filters on TCP flags gave wrong answers on flow records
+- [I-25](I-25-capture-restarts-in-a-pipe.md). A capture that restarted into the same pipe was taken for an idle link
+- [I-26](I-26-icmp-under-a-port.md). ICMP in IPFIX and NetFlow v9 was counted under a port
+- [I-27](I-27-frames-cut-before-their-ports.md). A frame that was cut before its ports was counted with ports of 0
+- [I-28](I-28-sflow-from-egress.md). sFlow samples from egress were counted a second time
+- [I-29](I-29-exports-in-a-live-pipe.md). IPFIX in a live pipe was taken at face value
+- [I-30](I-30-netflow-v9-placed-early.md). NetFlow v9's flows were placed up to a second early
+- [I-31](I-31-bundles-at-the-edge.md). With `edge_interfaces`, sFlow from a bundle's members was left out
+- [I-32](I-32-another-monitors-rate.md). An unsampled monitor's flows took another monitor's sampling rate
+- [I-33](I-33-flows-in-whole-seconds.md). Flows with times in whole seconds were counted in the wrong epoch
+- [I-34](I-34-netflow-v5-has-no-ipv6.md). Answers from NetFlow v5 lack all IPv6
+- [I-35](I-35-softflowd-counts-padding.md). softflowd's bytes include padding and MPLS labels
+- [I-36](I-36-receive-offload-merges-packets.md). Receive offload merged packets before a probe counted them
+- [I-37](I-37-unknown-interface-taken-for-transit.md). Flows from an unknown interface were left out as transit
+- [I-38](I-38-flows-only-from-egress.md). With `edge_interfaces`, flows that were exported only on egress were left out
+- [I-39](I-39-captures-on-the-any-device.md). Captures on Linux's `any` device lost traffic
+- [I-40](I-40-pcapng-without-directions.md). dumpcap's outgoing packets count as having entered
+
+## The switch
+
+- [S-1](S-1-clock-step-seals-empty-epochs.md). A step of the switch's clock sealed short and empty epochs as whole
+- [S-2](S-2-filters-that-stop-every-switch.md). Forty-eight trivial queries stopped every switch
+- [S-4](S-4-cancelled-queries-run-for-ever.md). A switch that was away ran cancelled queries for ever
+- [S-6](S-6-switch-stays-out-after-clock-is-right.md). A switch stayed out after its clock had been put right
+- [S-7](S-7-burst-before-the-close.md). A burst of pairs just before the close was not shed
+- [S-8](S-8-ipv6-hosts-searched-one-by-one.md). A filter with many hosts of one IPv6 network cost 8 µs a packet
+- [S-9](S-9-huge-threshold-is-degraded.md). A sum with a threshold above 2^61 was admitted, and always degraded
+- [S-10](S-10-filters-that-cross.md). Filters that cross each other cost far more than admission allows
+- [S-11](S-11-steadily-wrong-clock.md). A live switch with a steadily wrong clock put traffic in the wrong epochs
+- [S-12](S-12-progress-too-long.md). A switch's progress could be longer than a coordinator reads
+- [S-13](S-13-burst-degrades-a-quiet-count.md). One late burst degraded a small count that it did not match
+- [S-14](S-14-ipv6-flood-makes-its-switch-late.md). A flood with forged IPv6 addresses made its switch late
+
+## Reports and the merge
+
+- [R-1](R-1-stale-coordinator-gives-wrong-labels.md). A coordinator whose log was behind put the wrong labels into an `ok` answer
+- [R-2](R-2-flood-hides-its-switch.md). A scan or a flood took the switch where it entered out of every answer
+- [R-3](R-3-one-victim-on-one-core.md). A spread flood on one victim was merged on one core
+- [R-4](R-4-high-ids-stop-answers-after-an-outage.md). With high switch ids, an outage of some minutes stopped all answers for good
+- [R-5](R-5-one-answer-fails-its-group.md). One answer that could not be made left other queries without answers for ever
+- [R-6](R-6-backlog-holds-up-revisions.md). While the epochs of a long outage were published, new epochs got no revisions
+- [R-7](R-7-retiring-a-switch-ends-revisions.md). Retiring a switch ended the revisions of the last 40 s
+- [R-8](R-8-switches-forget-the-last-copy.md). Switches forgot an epoch of which only one copy was left
+- [R-10](R-10-cold-switches-starve-coordinators.md). Coordinators that are short of processors miss the deadline
+- [R-11](R-11-overtaken-merge-ends-revisions.md). An answer of the last resort was never revised
+- [R-12](R-12-last-resort-just-after-an-outage.md). The last resort emptied an epoch that had closed in an outage
+- [R-13](R-13-large-plan-fills-the-heap.md). A large plan for many switches at once ended the coordinator
+- [R-14](R-14-hurried-merge-drops-the-busiest.md). A merge that was short of time left out the busiest switch
+- [R-15](R-15-high-ids-fill-the-links.md). High switch ids filled the links between coordinators
+- [R-16](R-16-backlog-with-high-ids-fills-the-heap.md). With high switch ids, an outage's backlog could fill the heap
+- [R-17](R-17-slow-merges-forgotten-too-soon.md). Slow merges were forgotten too soon, and the last resort was needed again
+- [R-18](R-18-dead-non-voters-keep-a-stuck-coordinator.md). While a non-voter was down, a coordinator whose log was stuck stayed in the view
+- [R-19](R-19-hurried-merge-after-an-outage.md). A merge that began just after an outage published `no_data`, though it had every switch
+
+## Windows
+
+- [W-1](W-1-window-waits-for-its-backlog.md). A window's newest answer waits for its backlog
+- [W-2](W-2-window-degraded-inside-its-envelope.md). A window is degraded inside its envelope
+
+## Admission and the clients
+
+- [Q-1](Q-1-abandoned-request-undoes-a-later-one.md). A request that was given up undid a later change
+- [Q-2](Q-2-too-many-measurements.md). Admission accepted more measurements than a switch can hold, and every switch crashed
+- [Q-4](Q-4-no-limit-on-an-epochs-keys.md). Nothing limited an epoch's keys, and the coordinators ran out of memory
+- [Q-6](Q-6-same-envelope-for-all.md). Queries that reached an idle network together all got the first one's envelope
+- [Q-7](Q-7-too-many-keys-inside-the-envelope.md). An answer with too many keys is degraded inside its envelope
+- [Q-8](Q-8-other-shape-inside-the-envelope.md). Traffic of another shape, or at another switch, is degraded inside its envelope
+- [Q-9](Q-9-fallen-traffic-is-degraded.md). Answers are degraded because traffic has fallen
+- [Q-10](Q-10-watch-skips-answers.md). `query watch` skipped answers after an outage
+- [Q-11](Q-11-cancel-overbooks-switches.md). A query that was to share a cancelled measurement overbooked the switches
+- [Q-12](Q-12-lost-output-exits-with-0.md). Commands exited with 0 when their output was not written
+- [Q-13](Q-13-plain-requests-refused-under-churn.md). An administrator's plain requests were refused under heavy churn
+- [Q-15](Q-15-restarted-coordinator-forgets-absent-switches.md). A restarted coordinator admits queries as if absent switches did not exist
+- [Q-16](Q-16-offer-is-refused.md). An offer can be refused when it is submitted
+- [Q-17](Q-17-old-picture-after-a-pause.md). A coordinator that was out of touch admits on its old picture of the traffic
+
+## The API and alerts
+
+- [A-2](A-2-cancelled-queries-fill-the-heap.md). One operator's cancelled queries filled every coordinator's heap
+- [A-3](A-3-cost-of-nan-disables-admission.md). One query with tiny figures switched admission off for everyone
+- [A-4](A-4-backup-too-large-to-restore.md). A backup could be too large to restore
+- [A-5](A-5-malformed-lists-fill-the-heap.md). Four malformed prefix lists killed a coordinator
+- [A-6](A-6-revoked-key-holds-connections.md). A revoked coordinator's key could hold any number of connections to the log's port
+- [A-7](A-7-revisions-raise-no-alert.md). A key that only revisions show raised no alert
+- [A-8](A-8-busy-rules-starve-others.md). One operator's busy rules kept another's alerts back
+- [A-9](A-9-ended-attack-is-blackholed.md). After an outage, an attack that had ended long ago was blackholed
+- [A-10](A-10-stranger-shuts-out-mitigate.md). A stranger could shut coordinators out of `mitigate`
+- [A-11](A-11-removed-rule-never-resolved.md). An alert was never resolved if its rule was removed just before a failover
+- [A-12](A-12-console-cannot-resubmit.md). The console could not submit a query again after a 422
+- [A-13](A-13-replies-too-long-to-send.md). Some replies were too long to be sent, or to be made
+- [A-14](A-14-old-lists-keep-their-labels.md). Old versions of prefix lists filled the heap with their labels
+- [A-15](A-15-mapped-source-damages-a-rule.md). A forged source made `mitigate` announce a damaged rule
+- [A-16](A-16-rule-of-a-postponed-query.md). An alert rule stood still if its query was postponed
+- [A-17](A-17-late-revisions-make-no-run.md). After an outage, late revisions could fail to raise an alert
+- [A-18](A-18-restore-undoes-acknowledged-changes.md). A restore undid what the new cluster had acknowledged
+- [A-19](A-19-restore-leaves-alerts-firing.md). Alerts that were firing at a backup were never resolved
+- [A-20](A-20-restored-query-begins-before-its-list.md). A restored query began before its list had reached the switches
+- [A-21](A-21-apply-takes-over-alert-rules.md). `query apply` changed whose alert rule it was
+- [A-22](A-22-cancelled-query-loses-late-alerts.md). A flood in the revisions of a cancelled query raised no alert
+- [A-23](A-23-two-labels-share-an-alert.md). Two keys with two labels could share one alert
+- [A-24](A-24-late-revision-and-the-hold-down.md). An alert was resolved before its hold-down
+- [A-25](A-25-removed-destination-keeps-firing.md). Removing a rule and then its destination left alerts firing
+- [A-26](A-26-locale-mangles-a-label.md). Without a UTF-8 locale, another query was saved than was typed
+- [A-27](A-27-retry-after-a-renaming.md). The retry of a saved query was refused once a switch had been renamed
+- [A-28](A-28-flowspec-drops-all-of-sctp.md). A Flowspec rule for one port of SCTP dropped all its ports
+- [A-29](A-29-abandoned-list-outlives-its-removal.md). A list that was given up was created after its removal
+- [A-30](A-30-late-revision-raises-an-ended-flood.md). A late revision raised a flood again that had been resolved
+- [A-31](A-31-stale-names-of-switches.md). A cut-off coordinator gave old names of switches, and queries were saved with the wrong one
+- [A-32](A-32-members-list-from-a-cut-off-coordinator.md). `members list` showed an old list from a coordinator that was cut off
+- [A-33](A-33-alerts-from-a-snapshot.md). A restored snapshot's alerts went on firing, and hid new attacks
+- [A-34](A-34-route-outlasts-five-minutes.md). A route could outlast the coordinators by a second more than five minutes
+- [A-35](A-35-late-keys-beyond-the-room.md). A late revision's keys beyond a rule's room raised no alert
+- [A-36](A-36-ended-flood-raised-for-want-of-room.md). A late revision raised an ended flood again for want of room
+
+## Promises under faults
+
+- [PF-2](PF-2-rolling-restart-loses-late-reports.md). A rolling restart keeps late reports out of some epochs for good
+- [PF-3](PF-3-outage-after-a-list-change.md). An outage just after a list's change left its queries without data
+- [PF-4](PF-4-healthy-switch-misses-revision-0.md). A healthy switch misses revision 0 through one failure
+- [PF-5](PF-5-nothing-sent-without-a-majority.md). Without a majority switches send nothing, and the busiest lose epochs
+- [PF-6](PF-6-envelopes-low-on-flow-exports.md). With flow exports, 4 to 8% of first envelopes are below the traffic
+- [PF-7](PF-7-over-2-mbps-on-the-wire.md). A switch could pass 2 Mbps on the wire
+- [PF-8](PF-8-alert-outlives-its-answers.md). After an outage longer than the retention, an alert that had fired was never resolved
+- [PF-9](PF-9-revoked-stream-gets-later-answers.md). A revoked token's stream was sent answers from after the revocation
+- [PF-10](PF-10-slow-clock-shown-as-right.md). A switch whose clock was two hours slow was shown with an offset of 0
+- [PF-11](PF-11-filter-of-4096-prefixes.md). A filter with the documented 4,096 prefixes was refused
+- [PF-12](PF-12-restarted-coordinator-stores-nothing.md). A coordinator that restarts during an outage stores nothing, and the busiest switches lose epochs
+- [PF-13](PF-13-reply-names-an-epoch-that-moves.md). The reply for a large list could name a first epoch from which the list did not hold
+- [PF-14](PF-14-small-change-waits-behind-a-delivered-list.md). A small change of a list could get a 503 after a large one had been delivered
+- [PF-15](PF-15-list-shown-with-an-epoch-that-moves.md). Reading a list could give a first epoch from which it did not hold
+- [PF-16](PF-16-latest-answer-absent-after-an-outage.md). Just after a long outage, some queries had no latest answer
+- [PF-17](PF-17-new-sampling-unknown-to-admission.md). Admission can be slow to learn that a switch samples
+- [PF-18](PF-18-cut-off-switch-loses-the-secret.md). A switch that was cut off for minutes came back to sums, but not to distinct counts
+- [PF-19](PF-19-change-of-secret-waits-through-an-outage.md). A change of secret that waited through an outage left distinct counts without data
+- [PF-20](PF-20-wrong-key-does-not-stop-the-start.md). A key that was not its certificate's did not stop the start
+- [PF-21](PF-21-runbook-upgrade-stops-the-cluster.md). The runbook's upgrade to another wire version stopped the cluster
+- [PF-22](PF-22-builds-sample-differently.md). Switches of two builds counted each pair twice
+- [PF-23](PF-23-three-lines-for-a-wrong-address.md). A wrong `api.listen` stopped a coordinator with three lines, not one
+
+## Gaps that the docs had admitted
+
+- [K-1](K-1-keys-and-answers-expire-early.md). Idempotency keys, refusals and answers expired early
+- [K-2](K-2-input-that-reads-too-low.md). Six kinds of input gave `ok` answers that were too low
+- [K-3](K-3-full-links-stop-answers.md). Full links between coordinators stopped all answers
+- [K-4](K-4-a-merge-has-no-deadline.md). A merge had no deadline
+- [K-6](K-6-stalls-and-growth-unexplained.md). Stalls and growth whose fix was only inferred
+- [K-7](K-7-stolen-switch-key.md). One switch's key degrades all answers, and its frames outlived its revocation
+- [K-8](K-8-leftover-work-and-wrong-routes.md). A viewer left minutes of work behind, and alerts and routes can be wrong
+- [K-9](K-9-full-links-carry-no-whole-switch.md). On full links revision 0 had almost no switches
+- [K-11](K-11-late-reports-miss-their-revision.md). Late reports can miss their revision
+- [K-12](K-12-other-ways-to-degrade-inside.md). Other ways in which answers are degraded inside their envelope
+- [K-13](K-13-first-epochs-lack-switches.md). A new query's first epochs could lack switches for good
+- [K-16](K-16-time-budgets-exceeded.md). A switch's processor, the log's commit and first epochs can exceed their time
+- [K-17](K-17-eased-tests.md). Tests and checkers had been eased
+- [K-18](K-18-tests-that-fail-by-chance.md). Some tests have failed now and then
+- [K-19](K-19-untrue-sentences.md). Seven sentences in the documents were untrue
+- [K-20](K-20-old-answers-go-too-slowly.md). A store that was over its limit dropped too little, and filled the disk
+- [K-21](K-21-huge-pages-stop-a-coordinator.md). The first touch of a huge page stopped a coordinator

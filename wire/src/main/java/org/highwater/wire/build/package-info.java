@@ -1,0 +1,2 @@
+/** The running build's version. */
+package org.highwater.wire.build;
