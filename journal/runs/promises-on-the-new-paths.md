@@ -37,6 +37,8 @@ These 15 gave none: `chaos-5`, `chaos-storms`, `recorder-3`, `recorder-5`, `reco
 Open bugs break 13 of [the 98](../../lab/promises/PROMISES.md): P8, P9, P13, P14, P15, P33, P35, P41, P48, P56, P67, P92 and P98. They are about time, contributors, envelopes, the uplink's budget and a stolen key. P61 is withdrawn for voters.
 These runs broke P8, P13, P14, P15, P33, P56, P92 and P98.
 
+Ids above P75 on this page are those of the list at `43ab4b1a`. In the present list they are: P76 → P117; P77 → P118, P133; P78 → P119, P120; P79 → P121; P80 → P122, P123; P81 → P124, P125; P82 → P101, P126; P83 → P101; P84 → P127, P128; P85 → P129; P86 → P100; P87 → P141; P88 → P143; P89 → P147; P90 → P82; P91 → P79; P92 → P95; P93 → P162; P94 → P112, P161; P95 → P153, P159; P96 → P88; P97 → P151; P98 → P130.
+
 ## Before the last changes
 
 | run | commit | seed | cores; busy | load | verdict |

@@ -106,7 +106,7 @@ class Queries(Scenario):
         self.expect(self.all_ready(), "all are ready after the loss of %s%s, in epoch %d" % (",".join(p["name"] for p in processes), " with its disk" * disks, now() // 5000))
 
     def batch(self):
-        """P86. A coordinator, or all, die at a random moment of each batch. The retries give one result, and save each query once."""
+        """P100. A coordinator, or all, die at a random moment of each batch. The retries give one result, and save each query once."""
         path, saved = "/v1/queries/batch", {}
         for n in range(6):
             good = [dict(STANDING["plain"], name="batch-%d-%d" % (n, i), threshold=share(0.05, "matched"), filter={"src_port": [53, 5000 + i], "in_if": [0, n]}) for i in range(40)]
@@ -136,7 +136,7 @@ class Queries(Scenario):
             self.verify_all(name, saved[name], last)
 
     def edits(self):
-        """P80 and P83. A query with a firing alert is edited as coordinators die. Edits and lists that are refused change nothing."""
+        """P101, P122 and P123. A query with a firing alert is edited as coordinators die. Edits and lists that are refused change nothing."""
         def delivered():
             self.file.flush()
             hooks = [json.loads(line) for line in open(self.file.name) if '"kind": "hook"' in line]
@@ -193,7 +193,7 @@ class Queries(Scenario):
         return {name: self.add(name, spec) for name, spec in specs.items()}
 
     def long_windows(self):
-        """P76 to P78. Every coordinator in turn loses its disk at a close, twice over, while a switch is late. Then all are killed."""
+        """P117 to P120. Every coordinator in turn loses its disk at a close, twice over, while a switch is late. Then all are killed."""
         firsts = self.add_windows()
         for p in self.nodes * 2:
             self.at(4000)
@@ -208,7 +208,7 @@ class Queries(Scenario):
         self.verify_windows(firsts)
 
     def aggregators(self):
-        """P93. The voters take no reports. Each aggregator and each voter in turn loses its disk at a close. Then all aggregators are killed."""
+        """P162. The voters take no reports. Each aggregator and each voter in turn loses its disk at a close. Then all aggregators are killed."""
         firsts = self.add_windows()
         for p in self.random.sample(self.nodes, len(self.nodes)):
             self.at(self.random.randrange(-100, 200))
@@ -224,7 +224,7 @@ class Queries(Scenario):
             self.verify_all(name, first, last)
 
     def sparse_traces(self):
-        """P23, P24 and P84. Traces of each format have a few packets, with idle epochs between. Switches pause and restart. Some records lack fields."""
+        """P23, P24 and P127. Traces of each format have a few packets, with idle epochs between. Switches pause and restart. Some records lack fields."""
         routing = dict(key=["src_as", "out_if"], measure="bytes", threshold=share(0.05, "matched"), epsilon=0.1)
         specs = {"sizes": dict(key=["device", "dst_ip"], measure="bytes", threshold=share(0.02), epsilon=0.1),
                  "slow-sum": dict(key=["dst_ip"], measure="packets", threshold=share(0.05), epsilon=0.1, window_seconds=30),
