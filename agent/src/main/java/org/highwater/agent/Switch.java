@@ -115,6 +115,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private boolean open;
   private long observedMs;
   private long restUntilMs;
+  private long batchBeganNanos;
 
   /** A live source's epochs up to this one were touched by a step of the clock. */
   private long steppedEpoch = Long.MIN_VALUE;
@@ -280,6 +281,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
     boolean mayWait = pollSchedule.mayWaitForTuning(now - Epochs.startMs(epoch));
     BooleanSupplier paused = () -> mayWait && meter.wantsTuningFirst();
+    batchBeganNanos = clock.monotonicNanos();
     boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now, paused);
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
@@ -318,6 +320,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       meter.early().setInputSampling(source.qualitySoFar(epoch).sampling());
     }
     meter.measure(batch, from, to, cursor.prepared());
+    long nowNanos = clock.monotonicNanos();
+    meter.spend(nowNanos - batchBeganNanos, elapsedMs());
+    batchBeganNanos = nowNanos;
     uplink.setAside(meter.queuedBytes());
     if (cursor.readUntilMs() - observedMs >= OBSERVE_MS) {
       observe();

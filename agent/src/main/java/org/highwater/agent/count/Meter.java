@@ -79,6 +79,7 @@ public final class Meter {
   private final FlowSample flows;
   private final PreAggregation preAggregation;
   private final BatchSampler sampler;
+  private final SampleThrottle throttle;
   private final EarlyMeter early;
   private final IntSupplier sumsNeed;
   private final IntConsumer shrinkSums = this::shrinkSumsTo;
@@ -132,6 +133,7 @@ public final class Meter {
     sample = new RecordSample(random);
     flows = new FlowSample(random);
     sampler = new BatchSampler(random);
+    throttle = new SampleThrottle(totals, network, pairs, samplesRecords);
     early = new EarlyMeter(device, random);
     preAggregation = new PreAggregation(budget, totals, sums, sampler, random);
   }
@@ -163,6 +165,7 @@ public final class Meter {
     retuneAtRecords = 0;
     outOfRange = false;
     absent.open();
+    throttle.open();
     frames.open(epoch);
     budget.open(next, sampleCounters(next));
     helperCounters = countersForHelpers();
@@ -205,7 +208,9 @@ public final class Meter {
 
   private boolean isDegraded(int index) {
     int firstPair = compiled.sums.length;
-    return index < firstPair ? sums.isDegraded(index) : pairs.isDegraded(index - firstPair);
+    return index < firstPair
+        ? sums.isDegraded(index) || throttle.hasThinnedSum(rules, index)
+        : pairs.isDegraded(index - firstPair);
   }
 
   /** Measures rows {@code [from, to)}, which all belong to the open epoch. */
@@ -295,6 +300,17 @@ public final class Meter {
     sums.count(batch, selection, prepared.updates);
     pairs.take(batch, selection);
     pairs.divideCounters(sumsNeed, shrinkSums);
+  }
+
+  /**
+   * Tells how long the last batch took to read and measure, and how far into the epoch it reached.
+   * If the switch is short of time, it samples less.
+   */
+  public void spend(long nanos, int elapsedMs) {
+    SamplingRules next = throttle.spend(nanos, elapsedMs, rules);
+    if (next != rules) {
+      rules = next;
+    }
   }
 
   private void retune() {

@@ -31,15 +31,17 @@ public final class PairShapes {
   public final KeyLayout[] hashed;
 
   /** For each of those: whether its counts serve windows, which have a secret of their own. */
-  public final boolean[] hashedForWindows = new boolean[MOST];
+  public final boolean[] hashedForWindows;
 
   /** By slot: its place among those, or {@link #NONE}. */
   public final int[] ofSlot;
 
-  /** By slot: its planned cut, on the top 62 bits of a hash. */
+  /** By slot: its cut, on the top 62 bits of a hash. */
   public final long[] cuts;
 
   public final Sieve sieve;
+
+  private final SlotLists lists;
 
   PairShapes(PairSlot[] pairs, boolean[] ofWindows, int unfiltered, SlotLists lists) {
     Map<List<Long>, List<Integer>> slotsOfShape = new LinkedHashMap<>();
@@ -64,16 +66,41 @@ public final class PairShapes {
     cuts = Arrays.stream(pairs).mapToLong(slot -> slot.cut(slot.level())).toArray();
     ofSlot = new int[pairs.length];
     Arrays.fill(ofSlot, NONE);
-    int[] tests = new int[pairs.length];
-    Arrays.setAll(tests, slot -> Sieve.test(slot, 0, 0));
+    hashedForWindows = new boolean[MOST];
     for (int shape = 0; shape < hashed.length; shape++) {
       for (int slot : mostUsed.get(shape)) {
         ofSlot[slot] = shape;
         hashedForWindows[shape] = ofWindows[slot];
-        tests[slot] = Sieve.test(slot, Byte.SIZE * shape, level(Math.max(0, cuts[slot] - 1) << 2));
       }
     }
-    sieve = new Sieve(lists, Byte.SIZE, tests);
+    this.lists = lists;
+    sieve = sieveOf(lists, ofSlot, cuts);
+  }
+
+  private PairShapes(PairShapes shapes, long[] cuts) {
+    hashed = shapes.hashed;
+    hashedForWindows = shapes.hashedForWindows;
+    ofSlot = shapes.ofSlot;
+    lists = shapes.lists;
+    this.cuts = cuts;
+    sieve = sieveOf(lists, ofSlot, cuts);
+  }
+
+  /** The same with other cuts than the planned ones. */
+  public PairShapes withCuts(long[] lower) {
+    return Arrays.equals(lower, cuts) ? this : new PairShapes(this, lower);
+  }
+
+  private static Sieve sieveOf(SlotLists lists, int[] shapeOf, long[] cuts) {
+    int[] tests = new int[cuts.length];
+    Arrays.setAll(
+        tests,
+        slot ->
+            shapeOf[slot] == NONE
+                ? Sieve.test(slot, 0, 0)
+                : Sieve.test(
+                    slot, Byte.SIZE * shapeOf[slot], level(Math.max(0, cuts[slot] - 1) << 2)));
+    return new Sieve(lists, Byte.SIZE, tests);
   }
 
   private static List<Long> bitsOf(KeyLayout pair, boolean ofWindows) {

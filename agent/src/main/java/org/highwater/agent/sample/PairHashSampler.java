@@ -15,7 +15,7 @@ import org.highwater.wire.frame.KeyLayout;
 
 /**
  * Picks, for each distinct count, the matching records whose (key, item) pair hashes below the
- * planned cut.
+ * rules' cut.
  *
  * <p>A pair's hash is a scrambled sum of {@link Hashing#term}s, one for each of its words. The
  * short methods at the end define those terms, and both ways of hashing add the same ones up: a
@@ -48,7 +48,7 @@ public final class PairHashSampler {
   /** After the records have been classified. */
   void select(RecordBatch batch, int from, int to, SampledBatch into) {
     SamplingRules rules = requireNonNull(into.rules);
-    PairShapes shapes = rules.compiled.shapes;
+    PairShapes shapes = rules.shapes;
     Arrays.fill(levels, 0);
     int v6 = shapes.hashed.length == 0 ? 0 : listV6(batch.header, from, to, v6Rows);
     for (int shape = 0; shape < shapes.hashed.length; shape++) {
@@ -119,8 +119,8 @@ public final class PairHashSampler {
   }
 
   private int pick(RecordBatch batch, SamplingRules rules, int[] pairs, long[] hashes) {
-    int[] shapeOf = rules.compiled.shapes.ofSlot;
-    long[] cuts = rules.compiled.shapes.cuts;
+    int[] shapeOf = rules.shapes.ofSlot;
+    long[] cuts = rules.shapes.cuts;
     int[] items = candidates.items;
     int end = 0;
     for (int i = 0, count = candidates.size; i < count; i++) {

@@ -30,7 +30,7 @@ public final class SampledBatch {
 
   public int sumCount;
 
-  /** {@code slot << 8 | row}, for the pairs whose hash is below the planned cut. */
+  /** {@code slot << 8 | row}, for the pairs whose hash is below the rules' cut. */
   public int[] pairs = {};
 
   public long[] hashes = {};

@@ -1,6 +1,7 @@
 package org.highwater.agent.sample;
 
 import org.highwater.agent.plan.CompiledPlan;
+import org.highwater.agent.plan.PairShapes;
 
 /**
  * All that a {@link BatchSampler} goes by. It never changes, so other threads may select with it
@@ -12,6 +13,9 @@ public final class SamplingRules {
 
   public final CompiledPlan compiled;
   public final SamplingThresholds thresholds;
+
+  /** With the planned cuts, unless the switch is short of time. */
+  public final PairShapes shapes;
 
   /** Of the pairs' hash. Every switch has the same ones in an epoch. */
   final long[] secrets;
@@ -29,6 +33,18 @@ public final class SamplingRules {
       long[] secrets,
       long[] windowSecrets,
       boolean cached) {
+    this(device, compiled, thresholds, compiled.shapes, secrets, windowSecrets, cached);
+  }
+
+  private SamplingRules(
+      int device,
+      CompiledPlan compiled,
+      SamplingThresholds thresholds,
+      PairShapes shapes,
+      long[] secrets,
+      long[] windowSecrets,
+      boolean cached) {
+    this.shapes = shapes;
     this.device = device;
     this.compiled = compiled;
     this.thresholds = thresholds;
@@ -38,12 +54,18 @@ public final class SamplingRules {
   }
 
   public SamplingRules with(SamplingThresholds newThresholds, boolean nowCached) {
-    return new SamplingRules(device, compiled, newThresholds, secrets, windowSecrets, nowCached);
+    return new SamplingRules(
+        device, compiled, newThresholds, shapes, secrets, windowSecrets, nowCached);
+  }
+
+  public SamplingRules withPairCuts(long[] cuts) {
+    return new SamplingRules(
+        device, compiled, thresholds, shapes.withCuts(cuts), secrets, windowSecrets, cached);
   }
 
   /**
-   * Whether a selection by these is right under the later ones too. Lower sampling thresholds only
-   * cost time.
+   * Whether a selection by these is right under the later ones too. Lower sampling thresholds and
+   * higher cuts only cost time.
    */
   @SuppressWarnings("ArrayEquals")
   public boolean holdUnder(SamplingRules later) {

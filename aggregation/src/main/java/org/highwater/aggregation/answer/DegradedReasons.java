@@ -47,8 +47,10 @@ public final class DegradedReasons {
     // The fleet follows the second highest level, so a switch that is alone at the top chose it.
     String cause =
         declared.coarsestDevice() >= 0
-            ? format("the uplink budget of switch %d was exceeded: it", declared.coarsestDevice())
-            : "the switches' uplinks or the coordinators' capacity were exceeded: switches";
+            ? format(
+                "the processor or uplink budget of switch %d was exceeded: it",
+                declared.coarsestDevice())
+            : "the switches' processors or uplinks, or the coordinators' capacity, were exceeded: switches";
     return format(
         "%s reported %.3g%% of pairs, not %.3g%%, with %d pairs reported in all",
         cause,

@@ -66,7 +66,7 @@ final class PairCardinalityEstimator {
     return (int) (((hash >>> 2) - limits[slot]) >>> 63);
   }
 
-  /** Due for every pair below the planned cut, whatever the present one. */
+  /** Due for every pair that is picked, whatever the present cut. With fewer it reads low. */
   void see(int slot, long hash) {
     if (maps(slot, hash) == 1) {
       int bit = (int) ((hash >>> 2) / widths[slot]);

@@ -122,7 +122,7 @@ public final class PairSampler {
   }
 
   /**
-   * Takes the pairs that were picked by the plan's cuts, and are below the present ones too. On a
+   * Takes the pairs that were picked by the rules' cuts, and are below the present ones too. On a
    * fast link nearly all are repeats. Each step is a short loop over 64 pairs, which marks those
    * for the next in a word. So no branch or address depends on a repeat, and cache misses overlap.
    */
@@ -280,6 +280,20 @@ public final class PairSampler {
    */
   public void follow(int slot, int levelsAbovePlan) {
     sender.follow(slot, levelsAbovePlan);
+  }
+
+  /** Samples a count with at most this probability, and returns its cut. */
+  public long lowerCut(int slot, double probability) {
+    while ((double) slots[slot].cut(sender.level(slot)) > probability * 0x1p62
+        && sender.level(slot) < PairSampling.MAX_LEVEL) {
+      sender.sampleLess(slot);
+    }
+    return slots[slot].cut(sender.level(slot));
+  }
+
+  /** How much of its envelope a count has used in this epoch, at least. */
+  public double envelopePart(int slot) {
+    return cardinalities.used(slot);
   }
 
   /** Whether it has raised a level that coordinators have not been told of. */

@@ -340,7 +340,7 @@ public final class NetworkVolumeEstimate {
    * may stop at any moment. It takes the widest envelope among the measurement's queries, since
    * degrading it degrades them all.
    */
-  double envelopePart(int slot) {
+  public double envelopePart(int slot) {
     SumSlot sum = compiled.sums[slot];
     return partOfEnvelope(sum, own.matched(sum), heardOfNetwork(slot));
   }

@@ -110,7 +110,7 @@ public final class SumCounter {
     nextCloseCheckMs = CLOSE_CHECK_MS;
   }
 
-  /** As high as what is known of the epoch's traffic allows. The proof needs them free of coins. */
+  /** As high as what is known of the epoch's traffic allows. */
   public SamplingThresholds raise(SamplingThresholds thresholds) {
     SamplingThresholds raised = thresholds.raised(network::samplingThreshold);
     evictor.follow(raised);
