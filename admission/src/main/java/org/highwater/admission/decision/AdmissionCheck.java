@@ -421,6 +421,13 @@ final class AdmissionCheck {
           MAX_ENTRIES_A_QUERY,
           "Its filter needs %,.0f entries in the plan, and one query may have %,.0f.");
     }
+    if (query.threshold().value() < Threshold.LEAST) {
+      return Shortage.of(
+          Budget.ACCURACY,
+          query.threshold().value(),
+          Threshold.LEAST,
+          "Its threshold is %.3g, and below %.0e an answer could not state its bound.");
+    }
     // Whatever switches its filter names, and however much uplink is spare.
     if (addsMeasurement() && isPlanFull()) {
       return Shortage.of(

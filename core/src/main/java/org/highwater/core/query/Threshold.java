@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * @param stated what the query says, which by label is for the keys that have no value there
  */
 public record Threshold(Basis basis, double value, @Nullable ListColumn byLabel, double stated) {
+  /**
+   * An answer's epsilon is a count of up to 2⁶³ over its threshold. Below this, that may not fit a
+   * double, and no true bound could be stated.
+   */
+  public static final double LEAST = 1e-280;
+
   /** What {@code value} is relative to. */
   public enum Basis {
     ABSOLUTE,
