@@ -22,7 +22,7 @@ final class Builds {
   }
 
   /**
-   * Compiles a release that also speaks wire version 8. In that, a switch's status has a kind of
+   * Compiles a release that also speaks wire version 9. In that, a switch's status has a kind of
    * its own, on which this build hangs up. The switch counts them as the event {@code
    * new_statuses}.
    */
@@ -36,7 +36,7 @@ final class Builds {
       }
     }
     Files.writeString(lib.resolve("version"), NEXT_VERSION);
-    change(lib, "wire", "tls/WireVersion", "List.of(7)", "List.of(7, 8)");
+    change(lib, "wire", "tls/WireVersion", "List.of(8)", "List.of(8, 9)");
     change(
         lib,
         "wire",
@@ -49,7 +49,7 @@ final class Builds {
         "uplink/Uplink",
         "sender.write(route, bytes);",
         """
-        if (route.greeting.getWireVersion() >= 8) {
+        if (route.greeting.getWireVersion() >= 9) {
           bytes[0] = 99;
           events.count("new_statuses");
         }

@@ -91,7 +91,7 @@ class SwitchPortIT extends SwitchPortAttack {
 
   @Test
   void anotherWireVersionIsRefusedAndTheLogSaysWhy() throws Exception {
-    for (String[] offered : new String[][] {{}, {"highwater/999"}}) {
+    for (String[] offered : new String[][] {{}, {"highwater/7"}, {"highwater/999"}}) {
       try (HostileSwitch visitor = new HostileSwitch(switch2(), port, offered)) {
         assertThat(visitor.isServed()).isFalse();
       }

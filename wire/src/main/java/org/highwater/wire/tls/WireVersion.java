@@ -16,9 +16,9 @@ import javax.net.ssl.SSLHandshakeException;
  */
 public final class WireVersion {
   /** That of a state which names none. No earlier wire could share a cluster with another. */
-  public static final int FIRST = 7;
+  public static final int FIRST = 8;
 
-  private static final List<Integer> SPOKEN = List.of(7);
+  private static final List<Integer> SPOKEN = List.of(8);
   private static final String PREFIX = "highwater/";
 
   /** Lets the handshake finish without a match, so that the refusal can name the other end. */
