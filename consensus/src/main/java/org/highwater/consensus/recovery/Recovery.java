@@ -250,18 +250,32 @@ public final class Recovery {
         onDisk == null
             ? ClusterChoice.decide(self.name(), configuredVoters, ordered, answers)
             : RollCall.decide(seats.cluster(), answers);
+    if (witnessOfHolder(seats.cluster(), replies).isPresent()) {
+      seats.onHolderHeard();
+    }
     if (!(decision instanceof StartDecision.Admit admit)) {
       return decision;
     }
-    for (NodeStatus reply : replies) {
-      if (reply.cluster().equals(admit.cluster()) && reply.heard().contains(self.name())) {
-        return new StartDecision.Wait(
-            "its seat: %s still hears another process named %s"
-                .formatted(reply.name(), self.name()));
-      }
+    Optional<NodeStatus> witness = witnessOfHolder(admit.cluster(), replies);
+    if (witness.isPresent()) {
+      return new StartDecision.Wait(
+          "its seat: %s still hears another process named %s"
+              .formatted(witness.get().name(), self.name()));
+    }
+    seats.onHolderSilent();
+    if (onDisk != null && seats.awaitsSuccessor()) {
+      return new StartDecision.Wait("its seat: a later disk holds it, and may only be pausing");
     }
     claim(admit, replies);
     return new StartDecision.Wait("the other voters to learn of this start");
+  }
+
+  /** A node that still hears the holder of this node's seat in that cluster. */
+  private Optional<NodeStatus> witnessOfHolder(ClusterIdentity cluster, List<NodeStatus> replies) {
+    String seat = seats.table().name();
+    return replies.stream()
+        .filter(reply -> reply.cluster().equals(cluster) && reply.heard().contains(seat))
+        .findFirst();
   }
 
   private void claim(StartDecision.Admit admit, List<NodeStatus> replies) throws IOException {

@@ -17,6 +17,12 @@ public final class Seats {
   /** A live holder is heard five times in this. It only avoids duels, and was chosen by hand. */
   public static final int HEARD_FOR_MS = 1_000;
 
+  /**
+   * A machine that has been replaced leaves the seat to its successor for this long, which outlasts
+   * a pause or a restart of that one's process. Chosen by hand.
+   */
+  private static final int VACANT_AFTER_MS = 15_000;
+
   /** Stands for the echo in a message whose sender has had none from the receiver. */
   public static final long NO_ECHO = Long.MIN_VALUE;
 
@@ -31,6 +37,11 @@ public final class Seats {
 
   /** Whether this process speaks as {@link #own}. */
   private boolean seated;
+
+  /** For how long others have vouched that this seat's holder is silent, and when they last did. */
+  private long silenceMs;
+
+  private long silenceToldMs;
 
   public Seats(String self, Clock clock) {
     this.self = self;
@@ -92,6 +103,26 @@ public final class Seats {
                     && holds(seat.getKey(), seat.getValue().run()))
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
+  }
+
+  /** Another node still hears the holder of this node's seat. */
+  public synchronized void onHolderHeard() {
+    silenceMs = 0;
+  }
+
+  /**
+   * Nodes that could admit this one do not hear the holder of its seat. Their word covers only the
+   * last {@link #HEARD_FOR_MS}, so time in which they or this node slept counts for nothing.
+   */
+  public synchronized void onHolderSilent() {
+    long nowMs = clock.monotonicMs();
+    silenceMs += Math.clamp(nowMs - silenceToldMs, 0, HEARD_FOR_MS);
+    silenceToldMs = nowMs;
+  }
+
+  /** Whether this disk has been replaced, by one that may only be pausing. */
+  public synchronized boolean awaitsSuccessor() {
+    return hasLaterDisk() && condition != DiskCondition.BLANK && silenceMs < VACANT_AFTER_MS;
   }
 
   /** The run that this process speaks as, or {@link Run#NONE}. */
@@ -173,6 +204,7 @@ public final class Seats {
     Run highest = runs.getOrDefault(self, own);
     own = hasLaterDisk() ? highest.nextOnAnotherDisk(random) : highest.nextOnThisDisk(random);
     runs.replace(self, own);
+    silenceMs = 0;
     resume(address);
   }
 

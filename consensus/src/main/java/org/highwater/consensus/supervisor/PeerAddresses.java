@@ -59,13 +59,9 @@ final class PeerAddresses {
             .toList();
     Set<String> heard = new HashSet<>(self.heard());
     guides.forEach(guide -> heard.addAll(guide.heard()));
-    Map<String, SeatTable.Location> locations = locations();
-    for (NodeStatus reply : poll.replies()) {
-      SeatTable.Location holder = locations.get(reply.name());
-      if (holder != null && heard.contains(reply.name()) && !holder.run().equals(reply.run())) {
-        context.links().hangUpUnlessAt(reply.name(), holder.address());
-      }
-    }
+    Map<String, SeatTable.Location> holders = new HashMap<>(locations());
+    holders.keySet().retainAll(heard);
+    holders.forEach(context.links()::hangUpOnPredecessor);
   }
 
   private Map<String, SeatTable.Location> locations() {

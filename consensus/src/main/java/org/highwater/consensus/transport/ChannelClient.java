@@ -63,6 +63,8 @@ final class ChannelClient implements Connection.Listener {
   /** No call is made before, so that each one echoes a time of the other end's. */
   private volatile boolean answered;
 
+  private volatile Run peerRun = Run.NONE;
+
   /**
    * @param onMet is told of a certificate with the expected name, even of one that is refused
    */
@@ -109,6 +111,11 @@ final class ChannelClient implements Connection.Listener {
 
   boolean ready() {
     return answered && fault.get() == null;
+  }
+
+  /** Whether the other end last spoke as an earlier run than this, or as none. */
+  boolean speaksBelow(Run run) {
+    return ready() && peerRun.compareTo(run) < 0;
   }
 
   /** Returns why the channel ended, or null if it has not. */
@@ -165,6 +172,7 @@ final class ChannelClient implements Connection.Listener {
       return;
     }
     LinkMessage message = end.receive(bytes);
+    peerRun = message.vector().sender();
     answered = true;
     Call call = calls.get(message.call());
     if (message.kind() == MessageKind.KEEPALIVE) {

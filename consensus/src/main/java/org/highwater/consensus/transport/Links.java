@@ -1,5 +1,6 @@
 package org.highwater.consensus.transport;
 
+import org.highwater.consensus.seats.SeatTable;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
@@ -81,10 +82,17 @@ public final class Links implements AutoCloseable {
     }
   }
 
-  /** Tries that coordinator's next address, unless this is the one that was dialled. */
-  public void hangUpUnlessAt(String name, String address) {
-    Peer peer = peers.get(name);
-    if (peer != null && !address.equals(peer.address)) {
+  /**
+   * Tries that seat's next address if an earlier machine than its holder was dialled. Keepalives
+   * show that, even of a machine that can answer nothing else.
+   */
+  public void hangUpOnPredecessor(String seat, SeatTable.Location holder) {
+    Peer peer = peers.get(seat);
+    if (peer == null || holder.address().equals(peer.address)) {
+      return;
+    }
+    ChannelClient control = peer.channels.get(ChannelKind.CONTROL);
+    if (control != null && control.speaksBelow(holder.run())) {
       controlLoop.execute(peer::drop);
     }
   }

@@ -133,6 +133,52 @@ class ScriptedFaultsTest {
     cluster.assertAllServe();
   }
 
+  /** D-3. */
+  @Test
+  void aReplacedMachineLeavesTheSeatToASuccessorThatPausesAgainAndAgain() {
+    SimulatedMachine successor = replaceCAndWakeIt();
+    for (int i = 0; i < 10; i++) {
+      successor.pause();
+      cluster.run(8_000);
+      assertKeepsTheSeat(successor);
+    }
+  }
+
+  /** D-3. */
+  @Test
+  void theTimeThatAVoterSleptIsNoPartOfTheSuccessorsSilence() {
+    SimulatedMachine successor = replaceCAndWakeIt();
+    successor.pause();
+    cluster.run(2_000);
+    a.pause();
+    cluster.run(60_000);
+    a.start();
+    cluster.run(2_000);
+    assertKeepsTheSeat(successor);
+  }
+
+  @Test
+  void aReplacedMachineReturnsToASeatThatStaysVacant() {
+    replaceCAndWakeIt().kill();
+    cluster.assertAllServe();
+  }
+
+  private SimulatedMachine replaceCAndWakeIt() {
+    c.pause();
+    SimulatedMachine successor = cluster.add("c", EMPTY);
+    cluster.runUntil(successor::serves, SimulatedCluster.PATIENCE_MS);
+    c.start();
+    assertKeepsTheSeat(successor);
+    return successor;
+  }
+
+  private void assertKeepsTheSeat(SimulatedMachine successor) {
+    successor.start();
+    cluster.run(5_000);
+    assertThat(successor.serves()).as("%s serves", successor).isTrue();
+    assertThat(c.serves()).isFalse();
+  }
+
   @Test
   void halfOfFourSeatsThatMissedAReplacementSaveNothingWithAnEmptyDisk() {
     SimulatedCluster four = new SimulatedCluster(4, 1);

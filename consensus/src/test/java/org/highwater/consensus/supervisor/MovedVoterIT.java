@@ -57,6 +57,26 @@ class MovedVoterIT {
     }
   }
 
+  /** D-3. The voter that wakes first has heard nobody lately, and says so to the old machine. */
+  @Test
+  void itKeepsItsSeatThoughItWakesLast() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node a = cluster.nodes.get(0);
+      Node old = cluster.nodes.get(2);
+      old.freeze();
+      Node moved = move(cluster, old);
+
+      a.freeze();
+      moved.freeze();
+      old.thaw();
+      awaitWaitingFor(old, "has been replaced");
+      a.thaw();
+      Thread.sleep(3_000);
+      moved.thaw();
+      cluster.assertNothingLost();
+    }
+  }
+
   /** L-32. The voter is away from the newcomer's admission on, and so misses all that it saves. */
   @Test
   void evenWithAVoterThatMissedTheMove() throws Exception {
