@@ -1,6 +1,5 @@
 package org.highwater.consensus.transport;
 
-import org.highwater.consensus.seats.SeatTable;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
@@ -22,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.consensus.seats.Run;
+import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
