@@ -101,6 +101,7 @@ public final class ExportSettings {
         options.exportDelayMsOr(flows ? flowDelayMs : 0),
         options.exportDelayMsOr(flows ? CollectorSettings.MAX_DELAY_MS : 0),
         exports.activeTimeoutMs() > 0 || options.exportDelayMs() != null,
+        exports.activeTimeoutMs(),
         exports.repeatsFlowStart() ? exports.activeTimeoutMs() : 0,
         exports.trustSilence(),
         exports.samplingRate(),

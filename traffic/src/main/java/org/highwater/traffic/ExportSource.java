@@ -65,13 +65,13 @@ final class ExportSource implements RecordSource {
    * @throws IllegalArgumentException with the line to add, if the options lack a fact
    */
   static ExportSource ofPipe(
-      ExportFeed feed, SourceOptions options, int maxSamplingRate, Clock clock) {
+      ExportFeed feed,
+      SourceOptions options,
+      int maxSamplingRate,
+      KnownStreams known,
+      Clock clock) {
     return new ExportSource(
-        feed,
-        ExportSettings.ofPipe(options, maxSamplingRate),
-        new KnownStreams(),
-        new LocalProbes(),
-        clock);
+        feed, ExportSettings.ofPipe(options, maxSamplingRate), known, new LocalProbes(), clock);
   }
 
   ExportFeed feed() {

@@ -1,14 +1,18 @@
 package org.highwater.traffic;
 
+import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
+import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
@@ -16,13 +20,20 @@ import org.highwater.traffic.decode.UnsuitableInputException;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.pipe.PipeInput;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A pipe, and the thread that reads it. Its first bytes choose the path: live IPFIX is counted as a
  * listener's is, by an {@link ExportSource}, and anything else is a {@link PipedTrace}.
+ *
+ * <p>A live pipe is opened again when its writer ends, and the next writer gets a path of its own,
+ * in which no earlier epoch is whole. If no writer can follow, as on standard input, the source
+ * fails.
  */
 final class PipeSource implements RecordSource {
+  private static final Logger LOG = LoggerFactory.getLogger(PipeSource.class);
+
   /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
   private static final int CAPTURE_DELAY_MS = 250;
 
@@ -38,13 +49,19 @@ final class PipeSource implements RecordSource {
   private final SourceOptions options;
   private final int maxSamplingRate;
   private final Clock clock;
-  private final PipedTrace trace;
+  private final KnownStreams streams = new KnownStreams();
+
+  /** What the paths of earlier writers counted. */
+  private Map<String, Long> earlierCounts = Map.of();
 
   /** Until the writer has begun, a trace that has no whole epoch. */
   private volatile RecordSource path;
 
   private volatile @Nullable RuntimeException failure;
   private volatile boolean closed;
+
+  /** The reading thread owns it. */
+  private InputStream input = InputStream.nullInputStream();
 
   /**
    * @param localCards the cards of a capture on this host that writes the pipe, if there is one;
@@ -62,27 +79,27 @@ final class PipeSource implements RecordSource {
     // The switch must know before the first byte whether samples may come.
     this.maxSamplingRate = options.exports().samplingRate() > 1 ? maxSamplingRate : 1;
     this.clock = clock;
-    trace = new PipedTrace(name, options, options.exportDelayMsOr(CAPTURE_DELAY_MS), clock);
-    path = trace;
+    PipedTrace first = newTrace();
+    path = first;
     // A read of a pipe cannot be interrupted.
-    Thread.ofPlatform().name("traffic-pipe").daemon().start(() -> run(opener, localCards));
+    Thread.ofPlatform().name("traffic-pipe").daemon().start(() -> run(first, opener, localCards));
   }
 
-  private void run(Opener opener, Supplier<Optional<String>> localCards) {
-    try (PipeInput pipe = new PipeInput(opener.open(), clock)) {
-      ReadBuffer window = new ReadBuffer(pipe, Long.MAX_VALUE);
-      boolean live = options.shiftMs() == 0 && window.fill(4);
-      if (live && IpfixDecoder.recognises(Bytes.i32(window.bytes, window.position()))) {
-        readExports(pipe, window);
-      } else {
-        if (live) {
-          checkCapture(localCards.get());
+  private PipedTrace newTrace() {
+    return new PipedTrace(name, options, options.exportDelayMsOr(CAPTURE_DELAY_MS), clock);
+  }
+
+  private void run(PipedTrace first, Opener opener, Supplier<Optional<String>> localCards) {
+    try (Closeable _ = () -> input.close()) {
+      readWriter(opener, () -> first, localCards);
+      while (!closed && options.shiftMs() == 0) {
+        LOG.warn("The writer of {} has ended; this switch is missing until another begins", name);
+        if (!readWriter(opener, this::newTrace, localCards)) {
+          throw new EOFException("its writer has ended, and no other follows");
         }
-        trace.decode(pipe, window);
       }
       if (!closed) {
-        LoggerFactory.getLogger(PipeSource.class)
-            .warn("{} has ended; this switch contributes to no further epoch", name);
+        LOG.warn("{} has ended; this switch contributes to no further epoch", name);
       }
     } catch (UnsuitableInputException unsuitable) {
       failure = new UnsuitableInputException(name + ": " + unsuitable.getMessage());
@@ -90,6 +107,51 @@ final class PipeSource implements RecordSource {
       failure = new TraceException(name, damage.offset(), damage.getMessage());
     } catch (IOException | RuntimeException e) {
       failure = new TraceException(name, 0, "cannot be read: " + e);
+    }
+  }
+
+  /** Reads all that one writer writes. False if that is nothing, or this source is closed. */
+  private boolean readWriter(
+      Opener opener, Supplier<PipedTrace> traces, Supplier<Optional<String>> localCards)
+      throws IOException {
+    boolean live = options.shiftMs() == 0;
+    PipeInput pipe = new PipeInput(opener.open(), clock);
+    // Only now, since a writer that finds the pipe without a reader is killed.
+    input.close();
+    input = pipe;
+    try {
+      ReadBuffer window = new ReadBuffer(pipe, Long.MAX_VALUE);
+      if (closed || (live && !window.fill(4))) {
+        return false;
+      }
+      if (live && IpfixDecoder.recognises(Bytes.i32(window.bytes, window.position()))) {
+        readExports(pipe, window);
+      } else {
+        if (live) {
+          checkCapture(localCards.get());
+        }
+        PipedTrace trace = traces.get();
+        follow(trace);
+        trace.decode(pipe, window);
+      }
+    } catch (MalformedInputException damage) {
+      // A writer that is killed leaves its last record cut short.
+      if (!live || !pipe.hasEnded()) {
+        throw damage;
+      }
+    }
+    return true;
+  }
+
+  private synchronized void follow(RecordSource next) {
+    RecordSource last = path;
+    if (!next.equals(last)) {
+      earlierCounts = counters();
+      path = next;
+      last.close();
+    }
+    if (closed) {
+      next.close();
     }
   }
 
@@ -112,12 +174,9 @@ final class PipeSource implements RecordSource {
   private void readExports(PipeInput pipe, ReadBuffer window) throws IOException {
     PipedExports feed = new PipedExports(pipe, clock);
     try {
-      path = ExportSource.ofPipe(feed, options, maxSamplingRate, clock);
+      follow(ExportSource.ofPipe(feed, options, maxSamplingRate, streams, clock));
     } catch (IllegalArgumentException lacking) {
       throw new UnsuitableInputException(String.valueOf(lacking.getMessage()));
-    }
-    if (closed) {
-      path.close();
     }
     feed.read(window);
   }
@@ -200,8 +259,10 @@ final class PipeSource implements RecordSource {
   }
 
   @Override
-  public Map<String, Long> counters() {
-    return path.counters();
+  public synchronized Map<String, Long> counters() {
+    Map<String, Long> counts = new TreeMap<>(earlierCounts);
+    path.counters().forEach((label, count) -> counts.merge(label, count, Long::sum));
+    return counts;
   }
 
   @Override

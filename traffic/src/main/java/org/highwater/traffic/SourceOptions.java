@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param shiftMs added to the times in a file or pipe
  * @param edgeInterfaces the ifIndexes, or pcapng interface numbers or names, by which traffic
  *     enters the network; none, or {@link #ALL_INTERFACES}, means all
+ * @param coreInterfaces ifIndexes of an exporter that are known not to be at the edge
  * @param exportDelayMs how long after an epoch's close its records may still come; null for the
  *     source's default
  * @param queueRecords the input buffer of a pipe, at 68 bytes a record
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceOptions(
     long shiftMs,
     List<String> edgeInterfaces,
+    List<Long> coreInterfaces,
     @Nullable Integer exportDelayMs,
     int queueRecords,
     Exports exports) {
@@ -49,7 +51,7 @@ public record SourceOptions(
    *     span more than the active timeout
    * @param maxPacketBytes promises that no IP packet at a sampled router is longer
    * @param bufferMegabytes the most that records may take while they wait for the export delay
-   * @param streams no epoch is complete until so many have carried traffic; 0 if it is not known
+   * @param streams an epoch is complete only if just so many carry traffic; 0 if it is not known
    * @param ipv4Only promises that no IPv6 enters at the router, which NetFlow v5 could not export
    */
   public record Exports(
@@ -85,6 +87,10 @@ public record SourceOptions(
 
   public SourceOptions {
     edgeInterfaces = List.copyOf(edgeInterfaces);
+    coreInterfaces = List.copyOf(coreInterfaces);
+    require(
+        coreInterfaces.stream().noneMatch(edges(edgeInterfaces, List.of())::contains),
+        "core_interfaces needs a list of other ifIndexes as edge_interfaces");
     require(
         exportDelayMs == null
             || (exportDelayMs >= 0 && exportDelayMs <= CollectorSettings.MAX_DELAY_MS),
@@ -94,10 +100,24 @@ public record SourceOptions(
         "the queue must hold from 512 to 1048576 records");
   }
 
+  /** With no interface that is stated to be the core's. */
+  public SourceOptions(
+      long shiftMs,
+      List<String> edgeInterfaces,
+      @Nullable Integer exportDelayMs,
+      int queueRecords,
+      Exports exports) {
+    this(shiftMs, edgeInterfaces, List.of(), exportDelayMs, queueRecords, exports);
+  }
+
   EdgeInterfaces edges() {
-    return edgeInterfaces.isEmpty() || edgeInterfaces.equals(ALL_INTERFACES)
+    return edges(edgeInterfaces, coreInterfaces);
+  }
+
+  private static EdgeInterfaces edges(List<String> edge, List<Long> core) {
+    return edge.isEmpty() || edge.equals(ALL_INTERFACES)
         ? EdgeInterfaces.ALL
-        : new EdgeInterfaces(edgeInterfaces);
+        : new EdgeInterfaces(edge, core);
   }
 
   int exportDelayMsOr(int defaultMs) {

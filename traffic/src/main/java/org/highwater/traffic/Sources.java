@@ -79,7 +79,13 @@ public final class Sources {
     if (spec.equals("-")) {
       return new PipeSource(
           "standard input",
-          () -> new FileInputStream(FileDescriptor.in),
+          () ->
+              new FileInputStream(FileDescriptor.in) {
+                @Override
+                public void close() {
+                  // It stays open, so that reading it again shows its end.
+                }
+              },
           () -> LocalWriters.cardsCapturedInto(Path.of("/proc/self/fd/0")),
           options,
           maxSamplingRate,

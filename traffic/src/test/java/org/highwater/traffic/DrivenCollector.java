@@ -30,6 +30,7 @@ abstract class DrivenCollector {
   int delayMs = 2_000;
   int longestDelayMs;
   boolean timeoutStated = true;
+  int activeTimeoutMs;
   int longestRecordMs;
   int bufferBytes = 1 << 20;
   int streams;
@@ -70,6 +71,7 @@ abstract class DrivenCollector {
                 delayMs,
                 Math.max(delayMs, longestDelayMs),
                 timeoutStated,
+                activeTimeoutMs,
                 longestRecordMs,
                 trustSilence,
                 samplingRate,

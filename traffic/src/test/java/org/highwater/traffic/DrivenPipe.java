@@ -53,6 +53,11 @@ abstract class DrivenPipe {
           private long readBytes;
 
           @Override
+          public void close() {
+            // As standard input does, it stays open.
+          }
+
+          @Override
           public synchronized int read(byte[] bytes, int offset, int length) throws IOException {
             taken.set(readBytes);
             int read = super.read(bytes, offset, length);

@@ -87,6 +87,19 @@ class ExportSurveyTest extends ScriptedRouter {
   }
 
   @Test
+  void soIsOneThatIsStatedEveryMinuteIfFlowsLastAsLong() {
+    run(
+        130,
+        ms -> {
+          if (ms % 60_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(34, 1_000).with(36, 60));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(advice().yaml()).contains("\n  sampling_rate: 1000").doesNotContain("TO FIX");
+  }
+
+  @Test
   void aRepeatedStartIsNotTakenForALongTimeout() {
     exportLongFlows(10_000, true);
     assertThat(advice().yaml()).contains("repeats_flow_start: true").doesNotContain("holds flows");

@@ -258,7 +258,7 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   private void exportWithEdge(boolean v5, String edge, IntUnaryOperator interfaceAt) {
-    edges = new EdgeInterfaces(List.of(edge));
+    edges = new EdgeInterfaces(List.of(edge), List.of(8L));
     if (v5) {
       exportV5(interfaceAt);
     } else {

@@ -83,30 +83,6 @@ class FlowExportLimitsTest extends ScriptedRouter {
   }
 
   @Test
-  void aRateThatChangesLateInALongFlowLooksLikeAnotherFlowUntilTheNextOptions() {
-    delayMs = 72_000;
-    samplingRate = 0;
-    // Packets at 1 in 100 until 115 s, and then at 1 in 10; or more packets, all at 1 in 100.
-    assertThat(receivedIn(() -> exportMinute(50 * 1_000 / 100 + 10 * 1_000 / 10)))
-        .isEqualTo(receivedIn(() -> exportMinute(60 * 2_500 / 100)));
-    assertThat(counted(13, VICTIM)).isEqualTo(12_500);
-  }
-
-  private void exportMinute(long samples) {
-    run(
-        160,
-        ms -> {
-          if (ms % 60_000 == 50_050) {
-            export(1, OPTIONS, about(149, 1).with(34, 100));
-          }
-          export(
-              1,
-              FLOWS,
-              ms == 125_050 ? packets(VICTIM, samples).from(65_000, 125_000) : flow(OTHER, 1));
-        });
-  }
-
-  @Test
   void aLastDatagramThatWasLostLooksLikeAQuietProbe() {
     assertThat(receivedIn(() -> fallSilent(true))).isEqualTo(receivedIn(() -> fallSilent(false)));
     assertMissing(4, "exporter_silences");

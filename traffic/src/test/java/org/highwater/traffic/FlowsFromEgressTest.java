@@ -32,7 +32,7 @@ class FlowsFromEgressTest extends DrivenCollector {
   private int domain = 1;
 
   private void everySecond(int seconds, IntConsumer exports) {
-    edges = new EdgeInterfaces(List.of("" + OTHER_EDGE, "" + EDGE));
+    edges = new EdgeInterfaces(List.of("" + OTHER_EDGE, "" + EDGE), List.of((long) CORE));
     byArrival = true;
     start();
     for (int second = 1; second <= seconds; second++) {

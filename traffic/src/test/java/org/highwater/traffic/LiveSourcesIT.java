@@ -85,6 +85,28 @@ class LiveSourcesIT {
     }
   }
 
+  @Test
+  void aNamedPipeTakesAnotherWriterAfterOneThatWasKilled() throws Exception {
+    try (RecordSource source = openPipe()) {
+      try (OutputStream pipe = pipeWriter()) {
+        pipe.write(Octets.join(pcapPacket(true, 1, 0, TCP_V4), new byte[5]));
+        readUntil(source, () -> given.size() == 1);
+      }
+      readUntil(source, () -> !source.quality(99).complete());
+      nowMs = 12_000;
+      try (OutputStream pipe = pipeWriter()) {
+        pipe.write(pcapPacket(true, 12, 0, TCP_V4));
+        readUntil(source, () -> given.size() == 2);
+        nowMs = 21_000;
+        pipe.write(pcapPacket(true, 21, 0, TCP_V4));
+        readUntil(source, () -> given.size() == 3);
+        assertThat(source.quality(1).complete()).isFalse();
+        assertThat(source.quality(2).complete()).isFalse();
+        assertThat(source.quality(3)).isEqualTo(InputQuality.EXACT);
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {"tcpdump -Z root -U --immediate-mode -ni lo -w -", "dumpcap -q -i lo -w - -f"})

@@ -26,6 +26,7 @@ class LongFlowTest extends DrivenCollector {
 
   private boolean keepsFirstStart;
   private long clockAheadMs;
+  private long shortFlowBytes;
 
   /** Of each epoch that was complete at the moment when it finalized. */
   private final List<Long> finalizedBytes = new ArrayList<>();
@@ -45,7 +46,7 @@ class LongFlowTest extends DrivenCollector {
     long unfinalized = 1;
     finalizedBytes.clear();
     for (long ms = FROM_MS; ms <= untilMs; ms += 100) {
-      send(ms, message(1, sequence++, TIMED, set(256, flow(ms, ms, 0))));
+      send(ms, message(1, sequence++, TIMED, set(256, flow(ms, ms, shortFlowBytes))));
       if (ms - exportedMs >= timeoutMs) {
         byte[] record = flow(keepsFirstStart ? FROM_MS : exportedMs, ms, 1_000 * (ms - exportedMs));
         send(ms, message(1, sequence++, set(256, record)));
@@ -59,6 +60,7 @@ class LongFlowTest extends DrivenCollector {
 
   @Test
   void whatHasBeenExportedShowsLongBeforeItsEpochIsFinalized() {
+    shortFlowBytes = 100;
     export(10_000, 11_000);
 
     assertThat(collector.completeUntilMs()).isLessThan(Epochs.startMs(1));
@@ -84,18 +86,10 @@ class LongFlowTest extends DrivenCollector {
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
   }
 
-  @Property(tries = 30)
-  void anUnstatedTimeoutIsLearnedFromALongFlow(
-      @ForAll @IntRange(min = 4_000, max = 16_000) int timeoutMs) {
-    timeoutStated = false;
-    export(timeoutMs, 80_000);
-    assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
-  }
-
   /** Each epoch is judged when it is finalized, as a switch does, and not with hindsight. */
   @Property(tries = 60)
   void noUnstatedTimeoutMakesAnEpochReadTooLow(
-      @ForAll @IntRange(min = 16_000, max = 200_000) int timeoutMs) {
+      @ForAll @IntRange(min = 4_000, max = 200_000) int timeoutMs) {
     timeoutStated = false;
     export(timeoutMs, 150_000);
     assertThat(finalizedBytes).allMatch(bytes -> bytes == BYTES_AN_EPOCH);

@@ -68,6 +68,9 @@ class LongTimeoutsTest extends ScriptedRouter {
     scanMs = scan;
     statesTimeout = states;
     keepsStart = keeps;
+    // The operator states what the router does not, or not in time.
+    timeoutStated = !states;
+    samplingRate = timeout + options > 90_000 ? 100 : 0;
     route(450, ms -> 100);
     for (long epoch = 2; epoch < 70; epoch++) {
       if (epoch >= firstEpoch || collector.isComplete(epoch)) {

@@ -206,7 +206,7 @@ class RealCapturesIT {
           }
 
           @Override
-          public void timeout(long timeoutMs, boolean includesActive) {}
+          public void timeouts(long activeMs, long idleMs) {}
 
           @Override
           public void packet(RecordBatch one, int samplingRate) {

@@ -16,6 +16,7 @@ abstract class ScriptedRouter extends DrivenCollector {
   static final int UPTIME_AT_START_MS = 86_400_000;
   static final int FLOWS = 256;
   static final int OPTIONS = 300;
+  static final int SOFTFLOWDS = 1_024;
 
   /** One record, with its template's fields. */
   static final class Fields {
@@ -87,10 +88,10 @@ abstract class ScriptedRouter extends DrivenCollector {
     send(nowMs, datagram(domain, template, records));
   }
 
-  /** A template from {@link #OPTIONS} up is one of options. */
+  /** A template from {@link #OPTIONS} up is one of options, except softflowd's. */
   byte[] datagram(int domain, int template, Fields... records) {
     byte[] layout = records[0].layout.bytes();
-    boolean options = template >= OPTIONS;
+    boolean options = template >= OPTIONS && template != SOFTFLOWDS;
     Octets head = Octets.big().ints(2, template, netflow && options ? 4 : records[0].count);
     if (options) {
       head.ints(2, netflow ? layout.length - 4 : 1);

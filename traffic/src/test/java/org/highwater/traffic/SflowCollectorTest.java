@@ -23,7 +23,7 @@ class SflowCollectorTest extends DrivenCollector {
     edges =
         edgePorts.isEmpty()
             ? EdgeInterfaces.ALL
-            : new EdgeInterfaces(List.of(edgePorts.split(" ")));
+            : new EdgeInterfaces(List.of(edgePorts.split(" ")), List.of(3L, 3_000L));
     startSflow(others);
   }
 

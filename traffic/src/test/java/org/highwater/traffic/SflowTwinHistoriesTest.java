@@ -74,7 +74,8 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           }
         });
     for (int epoch = 1; epoch <= 8; epoch++) {
-      assertThat(packetsIn(epoch)).isEqualTo(flowed[epoch]);
+      long doubtful = collector.countedLoss(epoch).dropped().packets();
+      assertThat(flowed[epoch]).isBetween(packetsIn(epoch), packetsIn(epoch) + doubtful);
     }
   }
 

@@ -24,7 +24,7 @@ class SflowWithoutInputsTest extends DrivenCollector {
     protocol = Protocol.SFLOW;
     byArrival = true;
     delayMs = 0;
-    edges = new EdgeInterfaces(List.of("" + EDGE));
+    edges = new EdgeInterfaces(List.of("" + EDGE), List.of((long) CORE));
   }
 
   /** Sends one packet a second from each input, and returns how many the epoch has, or -1. */

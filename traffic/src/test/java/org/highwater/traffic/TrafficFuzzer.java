@@ -72,6 +72,7 @@ public final class TrafficFuzzer {
                 5_000,
                 (settings & 32) == 0,
                 0,
+                0,
                 (settings & 4) != 0,
                 settings >> 3 & 3,
                 Integer.MAX_VALUE,

@@ -185,15 +185,16 @@ class VendorRecordsTest extends ScriptedRouter {
 
   /** An edge flow may be in its cache for half an hour. */
   @Test
-  void aStreamOfOnlyTransitMustShowItsTimeoutToo() {
+  void aStreamOfOnlyTransitMustStateItsTimeoutToo() {
     timeoutStated = false;
     delayMs = 17_000;
-    edges = new EdgeInterfaces(List.of("7"));
+    edges = new EdgeInterfaces(List.of("7"), List.of(8L));
     run(
         100,
         ms -> {
           export(1, FLOWS, flow(OTHER, 1).with(10, 8));
           if (ms > 50_000 && ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 10));
             export(1, FLOWS, packets(VICTIM, 9).from(ms - 10_000, ms).with(10, 8));
           }
         });

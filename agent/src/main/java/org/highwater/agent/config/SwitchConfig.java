@@ -45,6 +45,7 @@ public record SwitchConfig(
           "from",
           "shift_ms",
           "edge_interfaces",
+          "core_interfaces",
           "exporters",
           "streams",
           "families",
@@ -159,6 +160,7 @@ public record SwitchConfig(
     return new SourceOptions(
         source.apply("shift_ms").or(0L, shift -> shift.parsed("a whole number", Long::parseLong)),
         source.apply("edge_interfaces").or(List.of(), SwitchConfig::edgeInterfaces),
+        source.apply("core_interfaces").or(List.of(), SwitchConfig::ifIndexes),
         source.apply("export_delay_ms").or(null, delay -> delay.integer(0, 0)),
         source.apply("queue_records").integer(SourceOptions.DEFAULT_QUEUE_RECORDS, 0),
         new SourceOptions.Exports(
@@ -206,5 +208,9 @@ public record SwitchConfig(
       throw edges.wrong("expected a list, or all");
     }
     return edges.isList() ? texts(edges) : SourceOptions.ALL_INTERFACES;
+  }
+
+  private static List<Long> ifIndexes(Setting list) {
+    return list.items().stream().map(each -> each.parsed("an ifIndex", Long::valueOf)).toList();
   }
 }

@@ -29,7 +29,8 @@ import org.yaml.snakeyaml.Yaml;
  * all that its switch process needs. A file that is right already is not touched.
  */
 final class CollectorFolders {
-  private static final Set<String> LISTS = Set.of("exporters", "edge_interfaces", "families");
+  private static final Set<String> LISTS =
+      Set.of("exporters", "edge_interfaces", "core_interfaces", "families");
 
   private final Path directory;
   private final Authority authority;

@@ -51,7 +51,18 @@ public final class Hashing {
     return place * ODD_A;
   }
 
-  /** Each argument should already be XORed with a secret of its own. */
+  /**
+   * Takes one more word into a hash that has no secret. It is a bijection of either argument, so no
+   * word makes it forget those before.
+   */
+  public static long chain(long hash, long word) {
+    return scramble(scramble(hash + ODD_A) + word);
+  }
+
+  /**
+   * Each argument must already be XORed with a secret of its own, since a 0 in either erases the
+   * other. Without secrets, use {@link #chain}.
+   */
   public static long mix(long a, long b) {
     return fold(fold(a, b) ^ ODD_A, ODD_B);
   }

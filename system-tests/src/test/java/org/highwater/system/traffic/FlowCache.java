@@ -25,11 +25,12 @@ public final class FlowCache {
 
   private FlowCache() {}
 
-  /** Starts switch 0 with default settings and a router for it, and waits until it hears that. */
+  /** Starts switch 0 with a wait of 17 s and a router for it, and waits until it hears that. */
   public static FlowCache feeding(LiveLab lab, Path directory)
       throws IOException, InterruptedException {
     int port = LiveLab.freePort();
-    lab.startSwitch(0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1");
+    lab.startSwitch(
+        0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1, export_delay_ms: 17000");
     FlowCache cache = new FlowCache();
     lab.feed(() -> cache.export(new IpfixExporter(Routers.from("127.0.0.1", port))));
     while (!Files.readString(directory.resolve("switch-0.log")).contains("exporter_arrivals")) {

@@ -65,8 +65,8 @@ class LiveTrafficIT {
           """
           tls: {authority: lab/tls/ca.pem}
           routers:
-            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1}
-            - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1, families: [ipv4]}
+            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, active_timeout_ms: 10000}
+            - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1, families: [ipv4], active_timeout_ms: 10000}
             - {%s, from: 'sflow://127.0.0.1:%d'}
             - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000}
           """

@@ -76,7 +76,7 @@ class RouterExportsIT {
         "routers",
         """
         tls: {authority: lab/tls/ca.pem}
-        source: {from: 'ipfix://127.0.0.1:%d'}
+        source: {from: 'ipfix://127.0.0.1:%d', export_delay_ms: 17000}
         routers:
           - {%s, exporters: [127.0.0.10], sampling_rate: 1}
           - {%s, exporters: [127.0.0.11], sampling_rate: 1}

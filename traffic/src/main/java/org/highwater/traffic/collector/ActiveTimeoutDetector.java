@@ -81,8 +81,8 @@ public final class ActiveTimeoutDetector {
             Header.dstPort(header),
             Header.proto(header),
             0);
-    hash = Hashing.mix(Hashing.mix(hash, one.srcHigh[0]), one.srcLow[0]);
-    hash = Hashing.mix(Hashing.mix(hash, one.dstHigh[0]), one.dstLow[0]);
-    return Hashing.mix(hash, one.inIf[0]);
+    hash = Hashing.chain(Hashing.chain(hash, one.srcHigh[0]), one.srcLow[0]);
+    hash = Hashing.chain(Hashing.chain(hash, one.dstHigh[0]), one.dstLow[0]);
+    return Hashing.chain(hash, one.inIf[0]);
   }
 }

@@ -142,7 +142,9 @@ public final class Collector {
       router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
     }
     byte[] preamble = exporter.stream.preamble();
-    exporter.heardTraffic |= exporter.stream.read(datagram, length, exporter.intake);
+    if (exporter.stream.read(datagram, length, exporter.intake)) {
+      exporters.carriedTraffic(exporter, nowMs);
+    }
     if (exporter.heardTraffic && !exporter.carriesTraffic) {
       exporters.arrive(exporter);
       router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
@@ -191,12 +193,15 @@ public final class Collector {
   /** Decides whether the first open epoch, which is due, is complete. False if it must wait. */
   private boolean judgeFirstEpoch() {
     long epoch = epochs.first();
+    if (exporters.retireReplaced(Epochs.startMs(epoch))) {
+      known.set(exporters.allAwaited());
+    }
     Counter gap = epochs.losses().gap(epoch);
     if (gap == null && Epochs.startMs(epoch) <= router.holdsTooLongUntilMs) {
       gap = Counter.RECORDS_LATE;
     } else if (gap == null) {
       Doubt doubt = doubt();
-      if (doubt == null && expectsStatement()) {
+      if (doubt == null && expectsMore()) {
         return false;
       }
       doubt = doubt == null ? router.unmonitoredIngress() : doubt;
@@ -219,6 +224,11 @@ public final class Collector {
     if (settings.streams() > 1 && exporters.awaited().count() < settings.streams()) {
       return new Doubt(Counter.EXPORTER_SILENCES, "one of the stated streams", patienceMs);
     }
+    long carrying = exporters.carryingTrafficSince(Epochs.startMs(epochs.first()));
+    if (settings.streams() > 0 && carrying > settings.streams()) {
+      return new Doubt(
+          Counter.EXPORTER_STREAMS_EXCEEDED, "'streams: " + carrying + "' would fit", 0);
+    }
     Doubt silence = firstDoubt(intake -> intake.silence(drainedMs));
     if (silence != null) {
       return silence;
@@ -229,13 +239,17 @@ public final class Collector {
     if (!known.areKept() && known.get().size() > settings.streams()) {
       return new Doubt(Counter.STREAMS_NOT_SAVED, known, patienceMs);
     }
+    String unmatched = router.edgePorts.unmatched(epochs.first());
+    if (unmatched != null) {
+      return new Doubt(Counter.EDGE_INTERFACES_UNMATCHED, unmatched, patienceMs);
+    }
     Doubt losing = router.declaredLosses.doubt(drainedMs);
     return losing != null ? losing : firstDoubt(intake -> intake.doubt(drainedMs));
   }
 
-  private boolean expectsStatement() {
+  private boolean expectsMore() {
     return router.declaredLosses.expectsStatement(drainedMs)
-        || exporters.awaited().anyMatch(each -> each.intake.expectsStatement(drainedMs));
+        || exporters.awaited().anyMatch(each -> each.intake.expectsMore(drainedMs));
   }
 
   private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {

@@ -12,11 +12,12 @@ import org.highwater.traffic.export.Protocol;
  * @param delayMs how long after an epoch's close its records may still come
  * @param longestDelayMs up to this, the delay follows an exporter that turns out to be slower
  * @param timeoutStated whether the operator has said how long the exporters hold a flow
+ * @param activeTimeoutMs as the operator has stated it, or 0
  * @param longestRecordMs the active timeout, if records repeat their flow's first start; 0 to
  *     believe every record's start
  * @param samplingRate for records whose exporter states none, or 0
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
- * @param streams the fewest that the router has
+ * @param streams how many carry traffic at once, or 0 if that is not stated
  * @param ipv4Only whether the operator has promised that no IPv6 enters at the router
  * @param writesTrains whether a record without a duration is a train of like packets, as in a trace
  */
@@ -28,6 +29,7 @@ public record CollectorSettings(
     int delayMs,
     int longestDelayMs,
     boolean timeoutStated,
+    int activeTimeoutMs,
     int longestRecordMs,
     boolean trustSilence,
     int samplingRate,

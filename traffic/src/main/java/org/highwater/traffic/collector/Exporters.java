@@ -49,6 +49,10 @@ final class Exporters {
     private long firstDatagram;
     private long lastDatagram;
 
+    // The same count at its last traffic, and when that was read.
+    private long lastTrafficDatagram;
+    private long lastTrafficMs = Long.MIN_VALUE;
+
     private Exporter(StreamId id, ExportStream stream, StreamIntake intake) {
       this.id = id;
       this.stream = stream;
@@ -125,6 +129,41 @@ final class Exporters {
       exporter.lastDatagram = ++datagrams;
     }
     return exporter;
+  }
+
+  /** Notes that the datagram just read had traffic. */
+  void carriedTraffic(Exporter stream, long nowMs) {
+    stream.heardTraffic = true;
+    stream.lastTrafficDatagram = datagrams;
+    stream.lastTrafficMs = nowMs;
+  }
+
+  long carryingTrafficSince(long timeMs) {
+    return byId.values().stream().filter(each -> each.lastTrafficMs >= timeMs).count();
+  }
+
+  /**
+   * Stops waiting for streams that have been silent since before this time, if as many others as
+   * the operator has stated have carried traffic after them. Says whether there were any.
+   */
+  boolean retireReplaced(long silentSinceMs) {
+    List<Exporter> replaced =
+        awaited().filter(each -> each.heardMs() < silentSinceMs && isReplaced(each)).toList();
+    replaced.forEach(each -> each.superseded = true);
+    return !replaced.isEmpty();
+  }
+
+  /** Line cards that have worked side by side refute a number of streams that leaves one out. */
+  private boolean isReplaced(Exporter silent) {
+    int stated = router.settings.streams();
+    List<Exporter> later =
+        awaited().filter(each -> each.lastTrafficDatagram > silent.lastDatagram).toList();
+    long siblings =
+        later.stream()
+            .filter(each -> each.id.differsOnlyInDomain(silent.id))
+            .filter(each -> each.firstDatagram < silent.lastTrafficDatagram)
+            .count();
+    return stated > 0 && later.size() >= stated && siblings < stated;
   }
 
   /** Waits from now on for a stream that has begun to carry traffic. */

@@ -3,6 +3,7 @@ package org.highwater.traffic.collector;
 import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
@@ -150,21 +151,31 @@ final class FlowIntake extends StreamIntake {
     }
     long epoch = epochs.first();
     long closeMs = Epochs.closeMs(epoch);
-    // With a long timeout, no options may follow the last flow in time. Those since the close do.
-    boolean timeIsUp = drainedMs >= closeMs + ExportDelay.LONGEST_WAIT_MS;
-    long endMs = timeIsUp ? closeMs : Math.max(closeMs, losses.latestEndMs(epoch));
+    if (passedMs < closeMs + timeouts.queuedUntilMs() && !hasOnlySamples()) {
+      return new Doubt(Counter.EXPORTER_STALLS, id, router.delay.idlePatienceMs());
+    }
+    long endMs = Math.max(closeMs, losses.latestEndMs(epoch));
     if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), endMs, settings.samplingRate())) {
       return new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, id, ExportDelay.LONGEST_WAIT_MS);
     }
     return carriesSamples ? samples.doubt(drainedMs) : null;
   }
 
-  /** Options may soon say whether a timeout still held when the epoch's flows were due. */
+  /**
+   * A flow may yet come that was held for both timeouts, or options may soon say whether a timeout
+   * still held when the epoch's flows were due.
+   */
   @Override
-  boolean expectsStatement(long drainedMs) {
+  boolean expectsMore(long drainedMs) {
     long closeMs = Epochs.closeMs(epochs.first());
+    boolean mayHoldFlows =
+        !hasOnlySamples()
+            && passedMs < closeMs + timeouts.bothTimeoutsMs()
+            && drainedMs < closeMs + ExportDelay.LONGEST_WAIT_MS;
     return !router.delay.isFixed()
-        && drainedMs < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs());
+        && (mayHoldFlows
+            || drainedMs
+                < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs()));
   }
 
   @Override
@@ -181,6 +192,10 @@ final class FlowIntake extends StreamIntake {
   @Override
   public void flow(RecordBatch one, ExportedFlow flow, Place place) {
     carriesFlows = true;
+    if (one.packets[0] == 0 && one.bytes[0] == 0) {
+      // A firewall exports both directions of a connection that nobody answered.
+      return;
+    }
     if (place == Place.TRANSIT || place == Place.LEAVING) {
       leaveOut(one, flow, place);
       return;
@@ -230,6 +245,7 @@ final class FlowIntake extends StreamIntake {
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
     endMs -= settings.stampByArrival() ? idleMs(one, flow) : 0;
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
+    sawPorts(one, place, startMs, endMs);
     if (edgeTemplates.get(flow.template())
         && timed
         && clockIsSound()
@@ -244,10 +260,22 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
+  private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
+    long input = Integer.toUnsignedLong(one.inIf[0]);
+    if (place == Place.TRANSIT) {
+      router.edgePorts.leftOut(input, startMs, endMs);
+    } else {
+      router.edgePorts.saw(input, endMs);
+    }
+    if (one.shows(Field.OUT_IF, 0)) {
+      router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
+    }
+  }
+
   /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
   private long spanMs(RecordBatch one, ExportedFlow flow, long endMs) {
     long durationMs = Math.max(0, flow.durationMs());
-    long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+    long key = Hashing.chain(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
     long nowMs = arrival.earliestMs();
     if (router.repeatedStarts != null) {
       return router.repeatedStarts.spanMs(key, endMs, durationMs, nowMs);
@@ -283,6 +311,8 @@ final class FlowIntake extends StreamIntake {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    timeouts.idled(arrival.earliestMs() - endMs);
+    sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
     long lateMs = flow.inWholeSeconds() ? HEADER_ERROR_MS : 0;
@@ -378,8 +408,8 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public void timeout(long timeoutMs, boolean includesActive) {
-    timeouts.stated(timeoutMs, includesActive, arrival);
+  public void timeouts(long activeMs, long idleMs) {
+    timeouts.stated(activeMs, idleMs, arrival);
   }
 
   @Override
@@ -394,6 +424,7 @@ final class FlowIntake extends StreamIntake {
     long nowMs = arrival.latestMs();
     int rate = rateOf(statedRate);
     Counter fault = scalingFault(one, rate);
+    sawPorts(one, place, nowMs, nowMs);
     if (place == Place.TRANSIT || place == Place.LEAVING) {
       router.counters.add(Counter.RECORDS_NOT_EDGE);
       if (place == Place.LEAVING) {

@@ -8,9 +8,10 @@ import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 
 /**
- * Knows how long one stream's exporter holds a flow, from the operator, from options records, or
- * from the records' own ages. It has the router wait that long, or marks epochs as incomplete if no
- * answer can.
+ * Knows how long one stream's exporter holds a flow, from the operator or from options records. The
+ * records' own ages can show that it is longer, but never that it is short, since each monitor has
+ * timeouts of its own. It has the router wait that long, or marks epochs as incomplete if no answer
+ * can.
  */
 final class FlowTimeouts {
   /**
@@ -29,14 +30,12 @@ final class FlowTimeouts {
   /** The longest that it has been seen to hold traffic when nothing was wrong. */
   private long shownHoldMs;
 
-  /** The longest timeout that its options records state at present. */
-  private long statedHoldMs;
+  // The longest of each kind that its options records state at present, or 0.
+  private long statedActiveMs;
+  private long statedIdleMs;
 
-  /** Whether its options records have stated an active timeout. */
-  private boolean statedTimeout;
-
-  /** Whether the detector has seen it apply an active timeout that can be waited for. */
-  private boolean showedTimeout;
+  /** The least that its latest record had waited for export after leaving the cache. */
+  private long queuedMs;
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -50,7 +49,43 @@ final class FlowTimeouts {
    * The longest timeout in the options, if they state an active one that can be waited for; or 0.
    */
   int statedMs() {
-    return statedTimeout && statedHoldMs <= router.delay.ms() ? (int) statedHoldMs : 0;
+    return statedActiveMs > 0 && statedHoldMs() <= router.delay.ms() ? (int) statedHoldMs() : 0;
+  }
+
+  private long statedHoldMs() {
+    return Math.max(statedActiveMs, statedIdleMs);
+  }
+
+  private long activeMs() {
+    return Math.max(statedActiveMs, settings.activeTimeoutMs());
+  }
+
+  /** How long a flow may stay in the cache after its last packet. */
+  private long idleHoldMs() {
+    return CollectorSettings.holdMs(
+        statedIdleMs > 0 ? statedIdleMs : Math.max(CollectorSettings.USUAL_TIMEOUT_MS, activeMs()));
+  }
+
+  /** Takes the time from a record's last packet to its arrival. */
+  void idled(long idleMs) {
+    // Some exporters keep every flow until the active timeout.
+    queuedMs = Math.max(0, idleMs - Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs())));
+  }
+
+  /**
+   * How long after a close the stream may still export traffic from before it. An exporter such as
+   * pmacct checks the active timeout only when a packet comes, so a flow that stops just short of
+   * that one waits out the idle one too.
+   */
+  long bothTimeoutsMs() {
+    return activeMs() == 0
+        ? 0
+        : Math.min(CollectorSettings.MAX_DELAY_MS, activeMs() + idleHoldMs() + queuedMs);
+  }
+
+  /** How long after a close a long flow that spans it may be in the exporter's queue; or 0. */
+  long queuedUntilMs() {
+    return queuedMs == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs;
   }
 
   void forgetShownHold() {
@@ -58,20 +93,19 @@ final class FlowTimeouts {
   }
 
   boolean areKnown() {
-    return statedTimeout || showedTimeout || settings.timeoutStated();
+    return statedActiveMs > 0 || settings.timeoutStated();
   }
 
-  /** Takes any flow, and says whether it proves an active timeout that can be waited for. */
+  /** Takes any flow, and says whether it shows a longer active timeout that can be waited for. */
   boolean lookForTimeout(
       RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
     long ageMs = arrival.earliestMs() - startMs;
     boolean shows =
-        (!showedTimeout || ageMs + Collector.MAX_SKEW_MS > settings.delayMs())
+        ageMs + Collector.MAX_SKEW_MS > settings.delayMs()
             && ageMs
                 <= Math.max(router.delay.ms(), settings.longestDelayMs() - Collector.MAX_SKEW_MS)
             && detector.observe(one, startMs, endMs, endReason);
     if (shows) {
-      showedTimeout = true;
       alwaysWaitFor(ageMs);
     }
     return shows;
@@ -118,7 +152,6 @@ final class FlowTimeouts {
    * come as late, so no epoch is complete until the absence has passed without another.
    */
   private void rejectLateExporter(long ageMs, long absenceMs, Arrival arrival) {
-    showedTimeout = false;
     router.counters.add(Counter.RECORDS_LATE);
     router.log.note(Counter.RECORDS_LATE, arrival.latestMs(), () -> lateAdvice(ageMs));
     long untilMs = arrival.latestMs() + Math.min(absenceMs, LONGEST_ABSENCE_MS);
@@ -140,15 +173,17 @@ final class FlowTimeouts {
   /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
     int longestMs = settings.longestDelayMs() - Collector.MAX_SKEW_MS;
+    long statedHoldMs = statedHoldMs();
     long neededMs = CollectorSettings.holdMs(statedHoldMs) - Collector.MAX_SKEW_MS;
     boolean canWait = statedHoldMs > 0 && statedHoldMs <= longestMs;
     return Math.max(shownHoldMs, canWait ? Math.min(longestMs, neededMs) : 0);
   }
 
-  /** Takes the longest timeout that the options state at present, or 0. */
-  void stated(long timeoutMs, boolean includesActive, Arrival arrival) {
-    statedTimeout = includesActive;
-    statedHoldMs = timeoutMs;
+  /** Takes the longest timeouts that the options state at present, or 0. */
+  void stated(long activeMs, long idleMs, Arrival arrival) {
+    statedActiveMs = activeMs;
+    statedIdleMs = idleMs;
+    long timeoutMs = statedHoldMs();
     if (timeoutMs > 0) {
       router.delay.extendForAWhile(longestHoldMs(), arrival.latestMs());
     }

@@ -9,6 +9,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.live.EdgePorts;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.OpenEpochs;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,7 @@ final class Router {
   final LossLog log = new LossLog();
   final ExportDelay delay;
   final OpenEpochs epochs;
+  final EdgePorts edgePorts;
   final DeclaredLosses declaredLosses = new DeclaredLosses(this);
 
   /** Null unless the router is stated or proven to repeat its flows' starts. */
@@ -40,6 +42,7 @@ final class Router {
     this.settings = settings;
     this.counters = counters;
     delay = new ExportDelay(settings);
+    edgePorts = new EdgePorts(settings.edges());
     epochs =
         new OpenEpochs(Epochs.at(startMs - delay.ms()), Epochs.at(startMs), settings.bufferBytes());
     repeatedStarts =

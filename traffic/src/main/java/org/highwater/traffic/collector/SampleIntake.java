@@ -129,6 +129,9 @@ final class SampleIntake extends StreamIntake {
 
   @Override
   @Nullable Doubt doubt(long drainedMs) {
+    if (batches.hasSurplus(Epochs.closeMs(epochs.first()))) {
+      return new Doubt(Counter.EXPORTER_STALLS, id, 0);
+    }
     PortBalances ports = stream.portBalances();
     if (ports == null) {
       return null;
@@ -149,7 +152,7 @@ final class SampleIntake extends StreamIntake {
     long timeMs = stampMs() - ageMs(one);
     lastJumboMs = isJumbo(one) ? timeMs : lastJumboMs;
     long last = Epochs.at(timeMs);
-    long dueMs = timeMs == arrival.latestMs() ? batches.dueMs(timeMs) : timeMs;
+    long dueMs = timeMs == arrival.latestMs() ? batches.dueMs(timeMs, rate) : timeMs;
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
       refuse(fault, rate);
@@ -164,11 +167,23 @@ final class SampleIntake extends StreamIntake {
           1,
           isJumbo(one) ? 1 : 0,
           Counter.EXPORTER_STALLS);
+    } else if (timeMs == arrival.latestMs() && batches.spansClose()) {
+      boundInBothEpochs(one, last, rate);
     } else if (last < epochs.first()) {
       router.counters.add(Counter.RECORDS_LATE);
       losses.markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);
     } else {
       count(one, timeMs, rate, one.bytes[0] * rate, rate);
+    }
+  }
+
+  private void boundInBothEpochs(RecordBatch one, long last, int rate) {
+    router.counters.add(Counter.SAMPLES_LOST);
+    if (rate == 1) {
+      epochs.declare(last - 1, last, InputLoss.dropped(1, one.bytes[0]));
+    } else {
+      losses.sampler(last, rate);
+      losses.unplacedSample(Math.max(epochs.first(), last - 1), last, isJumbo(one));
     }
   }
 

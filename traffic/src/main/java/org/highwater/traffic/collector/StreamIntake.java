@@ -61,8 +61,8 @@ abstract class StreamIntake implements ExportSink {
   /** Any other evidence that the first open epoch lacks. It is asked once no stream is silent. */
   abstract @Nullable Doubt doubt(long drainedMs);
 
-  /** Whether an epoch without doubts should still wait for a statement that is about to come. */
-  boolean expectsStatement(long drainedMs) {
+  /** Whether an epoch without doubts should still wait for something that may be about to come. */
+  boolean expectsMore(long drainedMs) {
     return false;
   }
 
@@ -101,6 +101,16 @@ abstract class StreamIntake implements ExportSink {
     if (rateFault(rate) == null) {
       losses.sampler(epochs.first(), rate);
     }
+  }
+
+  @Override
+  public void hasPort(long port) {
+    router.edgePorts.saw(port, arrival.latestMs());
+  }
+
+  @Override
+  public void inTransit(long input) {
+    router.edgePorts.leftOut(input, arrival.latestMs(), arrival.latestMs());
   }
 
   @Override

@@ -120,8 +120,12 @@ public enum Counter {
   LISTENER_CLOCK_STEPS,
   /** A stream carried traffic for the first time. */
   EXPORTER_ARRIVALS,
-  /** An epoch in which some exporter of flows had neither stated nor shown its active timeout. */
+  /** An epoch in which some exporter of flows had no stated active timeout. */
   EXPORTER_TIMEOUT_UNKNOWN,
+  /** An epoch in which more streams carried traffic than the setting streams says. */
+  EXPORTER_STREAMS_EXCEEDED,
+  /** Traffic entered by an unlisted interface, which may be a listed one by another number. */
+  EDGE_INTERFACES_UNMATCHED,
   /** An IPFIX or NetFlow exporter's totals of ignored or unsent traffic have risen. */
   EXPORTER_DECLARED_LOSSES,
   EXPORTER_WITHOUT_IPV6,

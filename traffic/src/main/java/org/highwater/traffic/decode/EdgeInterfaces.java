@@ -3,6 +3,7 @@ package org.highwater.traffic.decode;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /** The interfaces by which traffic enters the network. What comes in by another is in transit. */
 public final class EdgeInterfaces {
@@ -10,11 +11,18 @@ public final class EdgeInterfaces {
 
   private final Set<String> names;
   private final long[] numbers;
+  private final Set<Long> core;
+
+  public EdgeInterfaces(Collection<String> names) {
+    this(names, Set.of());
+  }
 
   /**
    * @param names numbers or, for pcapng, names; none means that every interface is at the edge
+   * @param core ifIndexes that the operator has stated not to be at the edge
    */
-  public EdgeInterfaces(Collection<String> names) {
+  public EdgeInterfaces(Collection<String> names, Collection<Long> core) {
+    this.core = Set.copyOf(core);
     this.names = Set.copyOf(names);
     this.numbers =
         names.stream()
@@ -38,5 +46,17 @@ public final class EdgeInterfaces {
 
   public boolean containsName(String name) {
     return isAll() || names.contains(name);
+  }
+
+  public LongStream numbers() {
+    return Arrays.stream(numbers);
+  }
+
+  /**
+   * Whether the operator has said of this interface neither that it is at the edge, nor that it is
+   * not.
+   */
+  public boolean omits(long number) {
+    return !contains(number) && !core.contains(number);
   }
 }

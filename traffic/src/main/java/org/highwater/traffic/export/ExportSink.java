@@ -70,13 +70,14 @@ public interface ExportSink {
     loseSamples(why, 1);
   }
 
-  /**
-   * The exporter says that it holds a flow for up to this long, or with 0 that it states no
-   * timeout.
-   *
-   * @param includesActive false if it has stated only its inactive timeout
-   */
-  default void timeout(long timeoutMs, boolean includesActive) {}
+  /** The longest timeouts that the exporter states at present. One that it does not state is 0. */
+  default void timeouts(long activeMs, long idleMs) {}
+
+  /** The router has shown, by a sample or by counters, that it has a port with this ifIndex. */
+  default void hasPort(long port) {}
+
+  /** A sample is left out because it entered by this port, which is not listed as an edge's. */
+  default void inTransit(long input) {}
 
   /** Comes before the datagram's records, with the time in its header, cut to seconds. */
   default void exported(long exportMs) {}

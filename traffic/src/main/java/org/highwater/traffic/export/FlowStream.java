@@ -266,17 +266,14 @@ final class FlowStream implements ExportStream {
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
     long input = template.input(bytes, at);
-    facts.sawInterfaces(input, template.output(bytes, at));
+    facts.sawInput(input);
     boolean physical =
         !template.has(Element.INGRESS_INTERFACE) && template.has(Element.INGRESS_PORT);
     if (physical && !facts.listsPhysicalPorts(edges, input)) {
       sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
       return;
     }
-    boolean leaving =
-        (edges.isAll() && !facts.forwardsBetweenInterfaces())
-            ? wasSeenLeaving(template, bytes, at)
-            : template.value(Element.DIRECTION, bytes, at) == EGRESS;
+    boolean leaving = wasSeenLeaving(template, bytes, at);
     if (leaving && !physical && !template.has(Element.INGRESS_INTERFACE)) {
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
       return;
@@ -379,8 +376,7 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
     // softflowd gives IPv6's later fragments the protocol 0.
-    boolean hadPorts =
-        (isSoftflowd || template.isSoftflowdsForNetflowV6()) && Header.isV6(one.header[0]);
+    boolean hadPorts = (isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]);
     return new ExportedFlow(
         id,
         durationMs,
@@ -393,14 +389,11 @@ final class FlowStream implements ExportStream {
   }
 
   /**
-   * A probe on one link, such as softflowd, calls one side of each conversation egress, but sees
-   * each packet once. It shows that by giving the same interface as the way in and the way out.
+   * softflowd calls one side of each conversation egress, but sees each packet once. Equal
+   * interfaces are no sign of such a probe, since a router with one port gives them too.
    */
-  static boolean wasSeenLeaving(Template template, byte[] bytes, int at) {
+  private boolean wasSeenLeaving(Template template, byte[] bytes, int at) {
     return template.value(Element.DIRECTION, bytes, at) == EGRESS
-        && !(template.has(Element.INGRESS_INTERFACE)
-            && template.has(Element.EGRESS_INTERFACE)
-            && template.value(Element.INGRESS_INTERFACE, bytes, at)
-                == template.value(Element.EGRESS_INTERFACE, bytes, at));
+        && !(edges.isAll() && (isSoftflowd || template.isSoftflowds()));
   }
 }

@@ -74,7 +74,7 @@ final class NetflowV5Stream implements ExportStream {
     }
     for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES; at += RECORD_BYTES) {
       int input = u16(datagram, at + 12);
-      facts.sawInterfaces(input, u16(datagram, at + 14));
+      facts.sawInput(input);
       Place place = facts.place(edges, input, false, sink);
       if (place == null) {
         continue;

@@ -37,7 +37,6 @@ final class RouterFacts {
 
   private boolean namesInterfaces;
   private boolean listsPhysicalPorts;
-  private boolean forwardsBetweenInterfaces;
 
   void statedRates(long domain, SamplingRates rates) {
     ratesByDomain.putLast(domain, rates);
@@ -50,21 +49,15 @@ final class RouterFacts {
     return ratesByDomain.values();
   }
 
-  /** Notes a record's interfaces, each of which is 0 if it is not stated. */
-  void sawInterfaces(long input, long output) {
+  /** Notes a record's input interface, which is 0 if it is not stated. */
+  void sawInput(long input) {
     namesInterfaces |= input != 0;
-    forwardsBetweenInterfaces |= input != output && input != 0 && output != 0;
   }
 
   /** Takes a physical port. Until one is on the list, the list may be of logical interfaces. */
   boolean listsPhysicalPorts(EdgeInterfaces edges, long port) {
     listsPhysicalPorts |= edges.contains(port);
     return listsPhysicalPorts;
-  }
-
-  /** False for a probe on one link, which gives one interface as the way in and the way out. */
-  boolean forwardsBetweenInterfaces() {
-    return forwardsBetweenInterfaces;
   }
 
   /** Null, after telling the sink, if the router's records have named no interface to go by. */

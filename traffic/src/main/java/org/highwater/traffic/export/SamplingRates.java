@@ -306,11 +306,11 @@ final class SamplingRates {
   /** Tells selectors apart, and a selector of flows from one of packets with the same scope. */
   private long selectorScope(Template options, byte[] bytes, int at) {
     long scope =
-        Hashing.mix(options.scope(bytes, at), options.value(Element.SELECTOR_ID, bytes, at));
+        Hashing.chain(options.scope(bytes, at), options.value(Element.SELECTOR_ID, bytes, at));
     boolean ofFlows =
         Stream.of(Element.FLOW_SELECTOR_ALGORITHM, Element.FLOW_SPACING, Element.FLOW_TIME_SPACING)
             .anyMatch(options::has);
-    return Hashing.mix(scope, 2 * domain + (ofFlows ? 1 : 0));
+    return Hashing.chain(scope, 2 * domain + (ofFlows ? 1 : 0));
   }
 
   /** Whether the record says that only some flows are exported (RFC 7014). */

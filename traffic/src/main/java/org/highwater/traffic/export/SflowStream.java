@@ -129,6 +129,7 @@ final class SflowStream implements ExportStream {
         PortCounters port = PortCounters.read(xdr, type == EXPANDED_COUNTER_SAMPLE);
         if (port != null) {
           balances.counted(port);
+          sink.hasPort(port.port());
         }
       }
       xdr.leave(outer);
@@ -180,6 +181,9 @@ final class SflowStream implements ExportStream {
       }
     }
     one.inIf[0] = (int) sample.inputPort();
+    sink.hasPort(sample.sampler());
+    sink.hasPort(sample.input());
+    sink.hasPort(sample.output());
     Direction direction = directions.of(sample, subAgent, packets.wasUnicast());
     if (direction == Direction.TURNING) {
       balances.lost(1);
@@ -201,12 +205,20 @@ final class SflowStream implements ExportStream {
       }
       case ELSEWHERE -> {
         counters.add(Counter.RECORDS_NOT_EDGE);
+        sink.inTransit(sample.inputPort());
         sink.skipped(rate);
       }
       case PERHAPS_ENTERING, ONLY_LEAVING -> {
         sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
         pass(outcome, one, rate, counters, sink);
       }
+      case RENAMED ->
+          sink.lose(
+              Counter.EDGE_INTERFACES_UNMATCHED,
+              "the listed port "
+                  + sample.sampler()
+                  + " samples traffic that enters by "
+                  + sample.input());
       case TURNING -> doubt(Counter.RECORDS_UNKNOWN_DIRECTION, outcome, rate, sink);
       case NO_INPUT -> doubt(Counter.RECORDS_UNKNOWN_INTERFACE, outcome, rate, sink);
       case UNUSABLE_INPUT -> sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);

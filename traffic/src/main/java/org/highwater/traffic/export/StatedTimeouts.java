@@ -27,15 +27,15 @@ final class StatedTimeouts {
 
   private record Scope(int template, long values) {}
 
-  private record Statement(long longestMs, boolean active, long statedMs, long intervalMs) {}
+  private record Statement(long activeMs, long idleMs, long statedMs, long intervalMs) {}
 
   private final Map<Scope, Statement> statements = new HashMap<>();
   private long lastStatedMs;
 
   void learn(int templateId, Template options, byte[] bytes, int at, long nowMs) {
-    long active = options.value(Element.ACTIVE_TIMEOUT, bytes, at);
-    long seconds = Math.max(active, options.value(Element.IDLE_TIMEOUT, bytes, at));
-    if (seconds <= 0) {
+    long activeMs = ms(options.value(Element.ACTIVE_TIMEOUT, bytes, at));
+    long idleMs = ms(options.value(Element.IDLE_TIMEOUT, bytes, at));
+    if (activeMs == 0 && idleMs == 0) {
       return;
     }
     Scope scope = new Scope(templateId, options.scope(bytes, at));
@@ -43,17 +43,20 @@ final class StatedTimeouts {
       // The rest share one statement. There are no more of those than templates.
       scope = new Scope(templateId, 0);
     }
-    long longestMs = 1000 * Math.min(seconds, Integer.MAX_VALUE);
     Statement last = statements.get(scope);
     long intervalMs = last == null ? LONGEST_INTERVAL_MS : Math.abs(nowMs - last.statedMs());
     if (last != null && intervalMs < SHORTEST_INTERVAL_MS) {
-      longestMs = Math.max(longestMs, last.longestMs());
-      statements.put(
-          scope, new Statement(longestMs, active > 0, last.statedMs(), last.intervalMs()));
+      activeMs = Math.max(activeMs, last.activeMs());
+      idleMs = Math.max(idleMs, last.idleMs());
+      statements.put(scope, new Statement(activeMs, idleMs, last.statedMs(), last.intervalMs()));
     } else {
-      statements.put(scope, new Statement(longestMs, active > 0, nowMs, intervalMs));
+      statements.put(scope, new Statement(activeMs, idleMs, nowMs, intervalMs));
     }
     lastStatedMs = nowMs;
+  }
+
+  private static long ms(long seconds) {
+    return 1000L * Math.clamp(seconds, 0, Integer.MAX_VALUE);
   }
 
   /** Tells the sink what holds after a datagram. */
@@ -61,13 +64,13 @@ final class StatedTimeouts {
     statements
         .entrySet()
         .removeIf(each -> lapsed(each.getValue(), inForce.get(each.getKey().template())));
-    long longestMs = 0;
-    boolean active = false;
+    long activeMs = 0;
+    long idleMs = 0;
     for (Statement each : statements.values()) {
-      longestMs = Math.max(longestMs, each.longestMs());
-      active |= each.active();
+      activeMs = Math.max(activeMs, each.activeMs());
+      idleMs = Math.max(idleMs, each.idleMs());
     }
-    sink.timeout(longestMs, active);
+    sink.timeouts(activeMs, idleMs);
   }
 
   /** See {@link ExportStream#timeoutRestatedByMs}. */
@@ -75,7 +78,8 @@ final class StatedTimeouts {
     long byMs = Long.MIN_VALUE;
     for (Statement each : statements.values()) {
       long nextMs = each.statedMs() + each.intervalMs() + SHORTEST_INTERVAL_MS;
-      if (each.statedMs() < closeMs + each.longestMs() && nextMs <= latestMs) {
+      if (each.statedMs() < closeMs + Math.max(each.activeMs(), each.idleMs())
+          && nextMs <= latestMs) {
         byMs = Math.max(byMs, nextMs);
       }
     }

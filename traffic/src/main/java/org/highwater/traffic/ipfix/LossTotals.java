@@ -30,7 +30,7 @@ public record LossTotals(
   /** The totals that the options record last located states, each with a scope of its own. */
   public static List<LossTotals> in(Template options, byte[] bytes, int at) {
     List<LossTotals> totals = new ArrayList<>();
-    long scope = Hashing.mix(options.scope(bytes, at), options.id);
+    long scope = Hashing.chain(options.scope(bytes, at), options.id);
     ToLongFunction<Element> value = element -> options.value(element, bytes, at) & Long.MAX_VALUE;
     if (Stream.of(IGNORED_PACKETS, IGNORED_FRAMES, IGNORED_BYTES, IGNORED_FRAME_BYTES)
         .anyMatch(options::has)) {

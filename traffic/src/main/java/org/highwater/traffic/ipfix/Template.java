@@ -129,16 +129,16 @@ public final class Template {
   }
 
   /**
-   * Whether it has the number and the layout of softflowd 1.1's template for IPv6 over NetFlow v9,
-   * where no options announce that probe.
+   * Whether it has the number and the layout of one of softflowd 1.1's four templates. No options
+   * announce that probe over NetFlow v9, and over IPFIX they may not have been heard.
    */
-  public boolean isSoftflowdsForNetflowV6() {
-    // Its two times take 4 or 8 bytes each. The options -T vlan and -T ether add fields at the end.
-    int reasonEnd = word(Element.END_REASON) + 8;
-    int rest = shortestRecord - reasonEnd;
-    return id == 2048
-        && (reasonEnd == 58 || reasonEnd == 66)
-        && (rest == 8 || rest == 12 || rest == 24);
+  public boolean isSoftflowds() {
+    // Two addresses, two times of 4 or 8 bytes each, counts, interfaces, direction and reason.
+    int reasonEnd = word(Element.END_REASON) + 8 - (hasV6() ? 32 : 8);
+    return (id & ~1) == (hasV6() ? 2048 : 1024)
+        && (reasonEnd == 26 || reasonEnd == 34)
+        && word(Element.DIRECTION) == word(Element.END_REASON) - 1
+        && word(Element.EGRESS_INTERFACE) == word(Element.END_REASON) - 2;
   }
 
   /** Whether its options are about the whole exporting device, and not one domain of it. */
@@ -218,20 +218,11 @@ public final class Template {
         at);
   }
 
-  public long output(byte[] bytes, int at) {
-    return value(
-        has(Element.INGRESS_INTERFACE) || has(Element.EGRESS_INTERFACE)
-            ? Element.EGRESS_INTERFACE
-            : Element.EGRESS_PORT,
-        bytes,
-        at);
-  }
-
   /** A hash of what the options record last located is about, whether or not that is read. */
   public long scope(byte[] bytes, int at) {
     long hash = scopeKind;
     for (int i = 0; i < scopeBytes; i++) {
-      hash = Hashing.mix(hash, bytes[at + i]);
+      hash = Hashing.chain(hash, bytes[at + i]);
     }
     return hash;
   }

@@ -157,7 +157,7 @@ public final class Templates {
         kept++;
         if (i < scopes) {
           keptScopes++;
-          scopeKind = Hashing.mix(scopeKind, number);
+          scopeKind = Hashing.chain(scopeKind, number);
         }
       }
       at += size;

@@ -25,6 +25,7 @@ public final class EpochLossTracker {
     long samples;
     long lostSamples;
     long lostJumbos;
+    long unplacedSamples;
     long latestEndMs;
 
     @SuppressWarnings("NullAway.Init")
@@ -105,8 +106,18 @@ public final class EpochLossTracker {
     for (long epoch = Math.max(first, last - REMEMBERED_EPOCHS); epoch <= last; epoch++) {
       Entry entry = entry(epoch);
       entry.lostSamples = Math.min(Integer.MAX_VALUE, entry.lostSamples + samples);
-      entry.lostJumbos = Math.min(entry.lostSamples, entry.lostJumbos + jumbos);
+      entry.lostJumbos =
+          Math.min(entry.lostSamples + entry.unplacedSamples, entry.lostJumbos + jumbos);
       entry.lossCause = why;
+    }
+  }
+
+  /** A sound agent's sample is of one of these epochs. However many there are, they make no gap. */
+  public void unplacedSample(long first, long last, boolean jumbo) {
+    for (long epoch = first; epoch <= last; epoch++) {
+      Entry entry = entry(epoch);
+      entry.unplacedSamples++;
+      entry.lostJumbos += jumbo ? 1 : 0;
     }
   }
 
@@ -122,7 +133,8 @@ public final class EpochLossTracker {
     }
     // A wide gap in the bound would cost the other switches' traffic its accuracy too.
     boolean unbounded =
-        lostMuch(entry) && (samplingRate(epoch) == 1 || entry.lostSamples > FEW_SAMPLES);
+        isMuch(entry.lostSamples, entry)
+            && (samplingRate(epoch) == 1 || entry.lostSamples > FEW_SAMPLES);
     return unbounded ? entry.lossCause : null;
   }
 
@@ -137,8 +149,9 @@ public final class EpochLossTracker {
       return InputSampling.NONE;
     }
     Entry entry = find(epoch);
-    long lostPackets = entry.lostSamples * rate;
-    long lostJumbos = lostMuch(entry) ? lostPackets : entry.lostJumbos * rate;
+    long uncounted = entry.lostSamples + entry.unplacedSamples;
+    long lostPackets = uncounted * rate;
+    long lostJumbos = isMuch(uncounted, entry) ? lostPackets : entry.lostJumbos * rate;
     long lostJumboBytes = (long) Math.min(0x1p61, (double) lostJumbos * largestPacketBytes);
     return new InputSampling(
         rate, largestPacketBytes, entry.jumboBytes + lostJumboBytes, lostPackets);
@@ -152,8 +165,8 @@ public final class EpochLossTracker {
         : InputLoss.NONE;
   }
 
-  private static boolean lostMuch(Entry entry) {
-    return entry.lostSamples > InputSampling.MAX_LOST_PART * entry.samples;
+  private static boolean isMuch(long samples, Entry entry) {
+    return samples > InputSampling.MAX_LOST_PART * entry.samples;
   }
 
   /**

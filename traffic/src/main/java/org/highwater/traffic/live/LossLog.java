@@ -91,7 +91,7 @@ public final class LossLog {
           "the agent drops samples, or does not sample at the rate that it states; have it sample fewer packets";
       case EXPORTER_SILENCES ->
           "not heard after an epoch's end; have it speak more often. If this stream is gone for good,"
-              + " correct streams, delete the switch's .streams file and restart the switch";
+              + " give the number that are left as streams";
       case STREAMS_NOT_SAVED ->
           "cannot be written, so a restart would hide a silent line card. Set STATE_DIRECTORY to a"
               + " folder that this switch may write, or give the number of the router's observation"
@@ -117,9 +117,12 @@ public final class LossLog {
           "NetFlow v5 cannot carry IPv6. Export v9 or IPFIX, or if no IPv6 enters at this router,"
               + " add 'families: [ipv4]' to its source";
       case EXPORTER_TIMEOUT_UNKNOWN ->
-          "the exporter has neither stated its active timeout nor been seen to apply one, so it may"
-              + " be holding back a long flow. Set its timeouts to 60 s or less, and give the active"
-              + " one as active_timeout_ms";
+          "the exporter does not state its active timeout, so it may be holding back a long flow."
+              + " Set its timeouts to 60 s or less, and add 'active_timeout_ms: 60000', or the longest that its monitors have, to its source";
+      case EXPORTER_STREAMS_EXCEEDED ->
+          "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
+      case EDGE_INTERFACES_UNMATCHED ->
+          "edge_interfaces may have a typo, or a port may have been renumbered or put in a bundle. Correct it, or if that traffic is not the edge's, list the core's ifIndexes as core_interfaces";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };
   }

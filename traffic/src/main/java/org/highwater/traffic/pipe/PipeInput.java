@@ -12,6 +12,7 @@ import org.highwater.core.time.Clock;
 public final class PipeInput extends FilterInputStream {
   private final Clock clock;
   private long readMs;
+  private boolean ended;
 
   /** Whether the reader waits on an empty pipe, and since when. */
   private boolean waiting;
@@ -27,6 +28,7 @@ public final class PipeInput extends FilterInputStream {
   public int read(byte[] bytes, int offset, int length) throws IOException {
     int read = in.available() > 0 ? in.read(bytes, offset, length) : await(bytes, offset);
     readMs = clock.unixMs();
+    ended = read < 0;
     return read;
   }
 
@@ -48,6 +50,11 @@ public final class PipeInput extends FilterInputStream {
   /** For the reader: when its latest bytes came out of the pipe. */
   public long readMs() {
     return readMs;
+  }
+
+  /** For the reader: whether every writer has closed the pipe. */
+  public boolean hasEnded() {
+    return ended;
   }
 
   /** Whether nothing has been left to pass on for at least so long. */

@@ -50,4 +50,8 @@ public record FlowSample(
   boolean wasTakenAtItsOutput() {
     return isIndex(sampler) && sampler == output;
   }
+
+  boolean leftBySeveralPorts() {
+    return output >>> 32 == 2;
+  }
 }

@@ -35,6 +35,8 @@ public final class SampleDirections {
     PERHAPS_ENTERING,
     /** It came from the core or the device itself, or its edge port has had its turn at it. */
     ELSEWHERE,
+    /** An edge port may have sampled it as it came in, under the name of an unlisted bundle. */
+    RENAMED,
     /** It was leaving, and nothing shows that its edge port is sampled. */
     ONLY_LEAVING,
     /** It left by the port that it came in by, and that port samples both ways. */
@@ -96,7 +98,9 @@ public final class SampleDirections {
       return withoutInput(sample);
     }
     if (!edges.contains(input)) {
-      return Direction.ELSEWHERE;
+      return edges.omits(input) && mayHaveEnteredByItsSampler(sample)
+          ? Direction.RENAMED
+          : Direction.ELSEWHERE;
     }
     if (wasSeenLeaving(sample)) {
       boolean certain = !edges.isAll() || sample.wasTakenAtItsOutput();
@@ -129,6 +133,23 @@ public final class SampleDirections {
         : Direction.ENTERING;
   }
 
+  /**
+   * A listed port that samples a leaving packet names as its output itself, several ports, or its
+   * bundle, which is listed too and takes no samples of its own.
+   */
+  private boolean mayHaveEnteredByItsSampler(FlowSample sample) {
+    boolean toItsBundle = edges.contains(sample.output()) && !samplesItsIngress(sample.output());
+    return isIndex(sample.sampler())
+        && edges.contains(sample.sampler())
+        && !wasSeenLeaving(sample)
+        && !sample.leftBySeveralPorts()
+        && !toItsBundle;
+  }
+
+  private boolean samplesItsIngress(long index) {
+    return port(index).ingressSubAgent != NO_SUB_AGENT;
+  }
+
   /** A device's own packets come in by no port, so a port's sampler sees them only leaving. */
   private Direction withoutInput(FlowSample sample) {
     if (sample.input() == NO_INTERFACE && sample.wasTakenAtItsOutput()) {
@@ -146,7 +167,7 @@ public final class SampleDirections {
     return isIndex(sample.sampler())
         && sample.sampler() != sample.input()
         && sample.input() != NO_INTERFACE
-        && (sample.wasTakenAtItsOutput() || port(sample.input()).ingressSubAgent != NO_SUB_AGENT);
+        && (sample.wasTakenAtItsOutput() || samplesItsIngress(sample.input()));
   }
 
   /**

@@ -64,7 +64,8 @@ final class RouterSurvey {
       if (stream == null) {
         note(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
       } else {
-        long waitedMs = nowMs - CollectorSettings.MAX_DELAY_MS;
+        // The rate must be stated again after the end of the last flow that reaches into an epoch.
+        long waitedMs = nowMs - Math.max(0, CollectorSettings.MAX_DELAY_MS - stream.timeoutMs());
         statesRatesSeldom |= stream.decoder.hasUnconfirmedRate(waitedMs, waitedMs, 0);
         stream.carriesTraffic |= stream.decoder.read(datagram, length, stream);
       }
@@ -117,10 +118,10 @@ final class RouterSurvey {
     boolean carriesFlows;
 
     /** The longest timeout in its options, if they state an active one; otherwise 0. */
-    long statedTimeoutMs;
+    private long statedTimeoutMs;
 
     /** The active timeout that successive records of one flow have proven, or 0. */
-    long shownTimeoutMs;
+    private long shownTimeoutMs;
 
     private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
     private boolean carriesTraffic;
@@ -128,6 +129,11 @@ final class RouterSurvey {
     private StreamSurvey(StreamId id, ExportStream decoder) {
       this.id = id;
       this.decoder = decoder;
+    }
+
+    /** As it was stated or shown, or 0. */
+    long timeoutMs() {
+      return Math.max(statedTimeoutMs, shownTimeoutMs);
     }
 
     @Override
@@ -152,7 +158,7 @@ final class RouterSurvey {
       if (detector.observe(one, endMs - durationMs, endMs, flow.endReason())) {
         shownTimeoutMs = Math.max(shownTimeoutMs, durationMs);
       }
-      long key = Hashing.mix(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+      long key = Hashing.chain(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
       repeatsFlowStart |= starts.observe(key, durationMs, endMs, nowMs);
     }
 
@@ -177,8 +183,8 @@ final class RouterSurvey {
     }
 
     @Override
-    public void timeout(long timeoutMs, boolean includesActive) {
-      statedTimeoutMs = includesActive ? timeoutMs : 0;
+    public void timeouts(long activeMs, long idleMs) {
+      statedTimeoutMs = activeMs > 0 ? Math.max(activeMs, idleMs) : 0;
     }
 
     @Override

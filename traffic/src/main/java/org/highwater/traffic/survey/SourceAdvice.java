@@ -104,9 +104,7 @@ public final class SourceAdvice {
 
   private void describeTimeouts(List<StreamSurvey> streams, RouterSurvey router) {
     LongSummaryStatistics timeoutsMs =
-        streams.stream()
-            .mapToLong(each -> Math.max(each.statedTimeoutMs, each.shownTimeoutMs))
-            .summaryStatistics();
+        streams.stream().mapToLong(StreamSurvey::timeoutMs).summaryStatistics();
     long holdMs = Math.max(timeoutsMs.getMax(), router.repeatsFlowStart ? 0 : router.longestHoldMs);
     if (holdMs + Collector.MAX_SKEW_MS > CollectorSettings.MAX_DELAY_MS) {
       changes.add(
@@ -117,6 +115,8 @@ public final class SourceAdvice {
       changes.add(
           "it has neither stated nor shown its active timeout; give that as active_timeout_ms");
     } else {
+      lines.add(
+          "  # CONFIRM: each monitor has its own timeouts, and none may be longer than this.");
       lines.add("  active_timeout_ms: " + timeoutsMs.getMax());
     }
     if (router.repeatsFlowStart) {

@@ -1,0 +1,83 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.highwater.traffic.decode.EdgeInterfaces;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A list of edge interfaces that the router does not bear out gives no empty answer. */
+class EdgeListTest {
+  @Nested
+  class Flows extends ScriptedRouter {
+    private Fields between(int input, int output) {
+      return flow(VICTIM, 1).with(10, input).with(14, output);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"531", "7 531"})
+    void aTypoIsNamed(String listed) {
+      edges = new EdgeInterfaces(List.of(listed.split(" ")));
+      run(40, ms -> export(1, FLOWS, between(513, 9), between(7, 9)));
+      assertMissing(4, "edge_interfaces_unmatched");
+      assertThat(collector.problem(4)).contains("513]", "the listed [531]");
+    }
+
+    @Test
+    void soIsAPortThatIsRenumberedWithoutARestart() {
+      edges = new EdgeInterfaces(List.of("7", "513"));
+      run(40, ms -> export(1, FLOWS, between(ms < 17_000 ? 513 : 529, 9), between(7, 9)));
+      assertThat(counted(2, VICTIM)).isEqualTo(100);
+      assertMissing(3, "edge_interfaces_unmatched");
+      assertMissing(5, "edge_interfaces_unmatched");
+    }
+
+    @Test
+    void anEdgePortMayFallIdleOrOnlySendBesideTheCore() {
+      edges = new EdgeInterfaces(List.of("7", "513"));
+      run(40, ms -> export(1, FLOWS, between(9, 7), between(ms < 3_000 ? 513 : 9, 7)));
+      assertThat(counted(4, VICTIM)).isZero();
+    }
+
+    @Test
+    void oneThatIsNeverSeenCostsNothingIfTheCoreIsListed() {
+      edges = new EdgeInterfaces(List.of("7", "513"), List.of(9L));
+      run(40, ms -> export(1, FLOWS, between(9, 7), between(7, 9)));
+      assertThat(counted(4, VICTIM)).isEqualTo(50);
+    }
+  }
+
+  @Nested
+  class Samples extends DrivenSflowCollector {
+    @Test
+    void aRenumberedPortCostsItsEpochs() {
+      run("513", 1, 4, ms -> agent.enter(ms < 12_000 ? 513 : 529, 5));
+      assertThat(missing(4)).containsExactly(2L, 3L, 4L);
+    }
+
+    @Test
+    void soDoesOneThatJoinsAnUnlistedBundle() {
+      run("1", 1, 4, ms -> agent.sample(1, ms < 12_000 ? 1 : 100, 9, 5));
+      assertThat(missing(4)).containsExactly(2L, 3L, 4L);
+      assertThat(collector.problem(3)).contains("port 1 samples traffic that enters by 100");
+    }
+
+    @Test
+    void countersVouchForAnIdlePortAndTheCoreMayLeaveAtTheEdge() {
+      run(
+          "1 3",
+          1,
+          4,
+          ms -> {
+            agent.enter(1, 5);
+            agent.sample(1, 9, 1, 5);
+            pollEverySecond(ms, 1, 3);
+          });
+      assertThat(missing(4)).isEmpty();
+      assertThat(packetsIn(3)).isEqualTo(500);
+    }
+  }
+}

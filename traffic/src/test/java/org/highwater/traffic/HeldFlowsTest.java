@@ -1,0 +1,143 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.highwater.traffic.collector.CollectorSettings;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How long a router holds its flows comes from its statements, and never from its traffic. */
+class HeldFlowsTest extends ScriptedRouter {
+  private void waitAsNeeded(int activeMs) {
+    bufferBytes = 8 << 20;
+    activeTimeoutMs = activeMs;
+    timeoutStated = activeMs > 0;
+    delayMs = (int) CollectorSettings.holdMs(Math.max(15_000, activeMs));
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+  }
+
+  @Test
+  void flowsToOneAddressThatBeginTogetherAreNotTakenForOne() {
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (ms == 25_050 || ms == 30_050) {
+            export(1, FLOWS, packets(VICTIM, ms - 20_050).with(7, ms).from(20_000, ms - 50));
+          }
+        });
+    assertThat(counted(4, VICTIM)).isEqualTo(10_000);
+    assertThat(counted(5, VICTIM)).isEqualTo(5_000);
+  }
+
+  @Test
+  void oneMonitorsRecordsProveNoTimeout() {
+    waitAsNeeded(0);
+    run(
+        90,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (ms > 10_000 && ms % 10_000 == 50) {
+            export(1, FLOWS, packets(VICTIM, 1_000).from(ms - 10_000, ms));
+          }
+        });
+    assertMissing(10, "exporter_timeout_unknown");
+    assertThat(collector.problem(10)).contains("add 'active_timeout_ms: ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFlowThatIsHeldForBothTimeoutsIsWaitedFor(boolean inOptions) {
+    waitAsNeeded(inOptions ? 0 : 30_000);
+    run(
+        110,
+        ms -> {
+          if (inOptions && ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 30).with(37, 30));
+          }
+          export(
+              1,
+              FLOWS,
+              ms == 69_050 ? packets(VICTIM, 28_000).from(11_000, 39_000) : flow(OTHER, 1));
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(4_000);
+    assertThat(counted(3, VICTIM)).isEqualTo(5_000);
+  }
+
+  /** Short flows leave the cache after 15 s. From 25 s on the queue passes a part of them. */
+  private void exportThroughAQueue(int slowdown, int seconds) {
+    waitAsNeeded(10_000);
+    run(
+        seconds,
+        ms -> {
+          long leftMs = ms < 25_050 ? ms : 25_050 + (ms - 25_050) / slowdown;
+          long endMs = Math.max(1, leftMs - 15_000);
+          export(1, FLOWS, packets(OTHER, 1).from(endMs, endMs));
+          if (ms == 25_050 + 9_000L * slowdown) {
+            export(1, FLOWS, packets(VICTIM, 10_000).from(24_000, 34_000));
+          }
+        });
+  }
+
+  @Test
+  void aGrowingExportQueueIsWaitedFor() {
+    exportThroughAQueue(3, 100);
+    assertThat(counted(4, VICTIM)).isEqualTo(1_000);
+  }
+
+  @Test
+  void anEpochIsNotCompleteWhileItsFlowsMayBeQueued() {
+    exportThroughAQueue(20, 90);
+    assertThat(collector.isComplete(4)).isFalse();
+  }
+
+  @Test
+  void aQuietRouterWithTwoTimeoutsOfAMinuteStillContributes() {
+    waitAsNeeded(60_000);
+    run(
+        200,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, FLOWS, flow(OTHER, 1));
+          }
+        });
+    assertThat(LongStream.range(1, 20)).allMatch(collector::isComplete);
+  }
+
+  /** A flow of 1,000 packets a second from 65 to 125 s. The rate may become 10 at 115 s. */
+  private void sampleAMinute(int optionsMs, int laterRate) {
+    waitAsNeeded(60_000);
+    run(
+        165,
+        ms -> {
+          if (ms % optionsMs == 50_050 % optionsMs) {
+            export(1, OPTIONS, about(149, 1).with(34, ms < 115_000 ? 100 : laterRate));
+          }
+          export(
+              1,
+              FLOWS,
+              ms == 125_050
+                  ? packets(VICTIM, 500 + 10_000 / laterRate).from(65_000, 125_000)
+                  : flow(OTHER, 1));
+        });
+  }
+
+  @Test
+  void aRateThatIsNotStatedAfterALongFlowIsNotBelieved() {
+    samplingRate = 0;
+    sampleAMinute(60_000, 10);
+    assertMissing(13, "exporter_rate_unconfirmed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 60000", "0, 20000"})
+  void unlessItIsPromisedOrOftenStated(int promisedRate, int optionsMs) {
+    samplingRate = promisedRate;
+    sampleAMinute(optionsMs, 100);
+    assertThat(counted(13, VICTIM)).isBetween(5_000L, 5_100L);
+  }
+}
