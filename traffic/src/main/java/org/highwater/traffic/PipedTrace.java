@@ -127,7 +127,7 @@ final class PipedTrace implements RecordSource {
     this.queue = new RecordQueue(options.queueRecords());
     this.held = new RecordQueue(options.queueRecords());
     losses = new CaptureLosses(counters, clock, why -> name + ": " + advice(why));
-    offload = new OffloadGuard(options.exports().maxPacketBytes(), losses, counters);
+    offload = new OffloadGuard(options.exports().largestPacketBytes(), losses, counters);
     backlog = new CaptureBacklog(delayMs);
   }
 
@@ -321,15 +321,21 @@ final class PipedTrace implements RecordSource {
     if (frame == null || !frame.outcome().hasRecord()) {
       decoded.skippedMs = timeMs;
     } else if (options.shiftMs() == 0 && OffloadGuard.isLong(decoded.batch)) {
-      checkLength(frame, timeMs, decoded.batch);
+      // Only the operator, or a writer that undoes merges, can tell a jumbo frame from merged
+      // packets.
+      boolean mayBeJumbo =
+          options.exports().maxPacketBytes() > 0
+              || (decoder instanceof PcapngDecoder pcapng && pcapng.isOwnCapture());
+      checkLength(frame, timeMs, decoded.batch, mayBeJumbo);
     }
     if (frame != null && frame.outcome() != Outcome.RECORD) {
       judge(frame, timeMs);
     }
   }
 
-  private synchronized void checkLength(CapturedFrame frame, long timeMs, RecordBatch batch) {
-    offload.check(batch, notEarly(timeMs), frame.outcome() == Outcome.OFFLOADED);
+  private synchronized void checkLength(
+      CapturedFrame frame, long timeMs, RecordBatch batch, boolean mayBeJumbo) {
+    offload.check(batch, notEarly(timeMs), frame.outcome() == Outcome.OFFLOADED, mayBeJumbo);
   }
 
   private synchronized void judge(CapturedFrame frame, long timeMs) {
@@ -516,7 +522,7 @@ final class PipedTrace implements RecordSource {
       case FRAMES_AMBIGUOUS ->
           "some frames can be read as two different packets, so bounds widen by those";
       case RECORDS_OVERSIZED ->
-          "the writer's card merges packets; write the pipe with 'highwater capture', or run 'ethtool -K CARD gro off lro off' there and restart this switch. If its packets really are so long, raise max_packet_bytes";
+          "the writer's card merges packets; write the pipe with 'highwater capture', or run 'ethtool -K CARD gro off lro off' there and restart this switch. If its packets really are so long, add 'max_packet_bytes: 9216' or its MTU";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
       case CARD_DROPS -> "the network card dropped packets; enlarge its ring with ethtool -G";
       case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";

@@ -49,7 +49,7 @@ public record SourceOptions(
    * @param activeTimeoutMs the exporters' active timeout; 0 if they must state or show it
    * @param repeatsFlowStart every record of a flow has its first start time, so none is taken to
    *     span more than the active timeout
-   * @param maxPacketBytes promises that no IP packet at a sampled router is longer
+   * @param maxPacketBytes the longest IP packet that the link carries; 0 if it is not known
    * @param bufferMegabytes the most that records may take while they wait for the export delay
    * @param streams an epoch is complete only if just so many carry traffic; 0 if it is not known
    * @param ipv4Only promises that no IPv6 enters at the router, which NetFlow v5 could not export
@@ -66,8 +66,7 @@ public record SourceOptions(
       int streams,
       boolean ipv4Only) {
     public static final Exports DEFAULTS =
-        new Exports(
-            List.of(), false, false, 0, 0, false, InputSampling.JUMBO_PACKET_BYTES, 512, 0, false);
+        new Exports(List.of(), false, false, 0, 0, false, 0, 512, 0, false);
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -78,10 +77,16 @@ public record SourceOptions(
       require(
           !repeatsFlowStart || activeTimeoutMs > 0, "repeats_flow_start needs active_timeout_ms");
       require(
-          maxPacketBytes >= InputSampling.STANDARD_PACKET_BYTES && maxPacketBytes <= 65_535,
+          maxPacketBytes == 0
+              || (maxPacketBytes >= InputSampling.STANDARD_PACKET_BYTES
+                  && maxPacketBytes <= 65_535),
           "the largest packet must have from 1500 to 65535 bytes");
       require(streams >= 0, "the number of streams cannot be negative");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
+    }
+
+    int largestPacketBytes() {
+      return maxPacketBytes == 0 ? InputSampling.JUMBO_PACKET_BYTES : maxPacketBytes;
     }
   }
 

@@ -65,6 +65,14 @@ class EdgeListTest {
       assertThat(collector.problem(3)).contains("port 1 samples traffic that enters by 100");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 0x4000_0102})
+    void aListedBundlesPacketsMayLeaveAtTheEdgeOrBeDiscarded(int output) {
+      run("100 1 3", 1, 4, ms -> agent.sample(1, 100, ms % 1_000 == 500 ? output : 9, 5));
+      assertThat(missing(4)).isEmpty();
+      assertThat(packetsIn(3)).isEqualTo(500);
+    }
+
     @Test
     void countersVouchForAnIdlePortAndTheCoreMayLeaveAtTheEdge() {
       run(

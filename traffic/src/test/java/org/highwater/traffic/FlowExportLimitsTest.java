@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -23,12 +22,11 @@ import org.junit.jupiter.api.Test;
 class FlowExportLimitsTest extends ScriptedRouter {
   private static final int EPOCH = 4;
 
-  /** What an exporter can know of a packet. A later fragment has the port 0. */
+  /** What an exporter can know of a packet. */
   private record Packet(int card, String destination, int port, int bytes) {}
 
   private static final Packet PLAIN = new Packet(1, VICTIM, 53, 100);
   private static final Packet ELSEWHERE = new Packet(1, OTHER, 53, 100);
-  private static final Packet FRAGMENT = new Packet(1, VICTIM, 0, 100);
 
   /** The packets of each 100 ms, and what the exporter makes of them. */
   private record History(List<Packet> traffic, UnaryOperator<Stream<Packet>> meter) {
@@ -102,27 +100,6 @@ class FlowExportLimitsTest extends ScriptedRouter {
   }
 
   @Test
-  void packetsThatAProbeDropsOrSkipsUncountedLookLikeLessTraffic() {
-    assertIndistinguishable(
-        new History(List.of(PLAIN, PLAIN, ELSEWHERE), all -> all.limit(1)), History.healthy(PLAIN));
-  }
-
-  @Test
-  void twoSegmentsThatWereMergedLookLikeAJumboFrame() {
-    Packet segment = new Packet(1, VICTIM, 53, 1_488);
-    Packet jumbo = new Packet(1, VICTIM, 53, 2_948);
-    assertIndistinguishable(
-        new History(
-            List.of(segment, segment),
-            all ->
-                all
-                    .reduce(
-                        (one, next) -> new Packet(1, VICTIM, 53, one.bytes() + next.bytes() - 28))
-                    .stream()),
-        History.healthy(jumbo));
-  }
-
-  @Test
   void aLineCardThatWasNeverHeardOrCountedLooksLikeNone() {
     assertIndistinguishable(
         new History(
@@ -140,55 +117,13 @@ class FlowExportLimitsTest extends ScriptedRouter {
         History.healthy(PLAIN));
   }
 
-  @Test
-  void udpThatTheExporterGaveUpOnLooksLikeALaterFragment() {
-    assertIndistinguishable(new History(List.of(PLAIN), withPort(0)), History.healthy(FRAGMENT));
-  }
-
-  @Test
-  void aLaterFragmentUnderItsFirstOnesPortsLooksLikeAWholePacket() {
-    assertIndistinguishable(
-        new History(List.of(PLAIN, FRAGMENT), withPort(PLAIN.port())),
-        History.healthy(PLAIN, PLAIN));
-  }
-
-  private static UnaryOperator<Stream<Packet>> withPort(int port) {
-    return all -> all.map(each -> new Packet(each.card(), each.destination(), port, each.bytes()));
-  }
-
-  @Test
-  void countedPaddingLooksLikeALongerPacket() {
-    assertIndistinguishable(
-        new History(
-            List.of(new Packet(1, VICTIM, 53, 40)),
-            all -> all.map(each -> new Packet(1, VICTIM, 53, Math.max(46, each.bytes())))),
-        History.healthy(new Packet(1, VICTIM, 53, 46)));
-  }
-
   /** The sampler picks the first of two packets. */
-  @Test
-  void anUnsampledMonitorThatNothingSetsApartLooksSampled() {
-    samplingRate = 2;
-    assertIndistinguishable(
-        new History(List.of(PLAIN), all -> all),
-        new History(List.of(PLAIN, PLAIN), all -> all.limit(1)));
-  }
-
   @Test
   void undeclaredFlowSamplingLooksLikePacketSampling() {
     samplingRate = 2;
     assertIndistinguishable(
         new History(List.of(PLAIN, ELSEWHERE, ELSEWHERE), all -> all.filter(PLAIN::equals)),
         new History(List.of(PLAIN, PLAIN), all -> all.limit(1)));
-  }
-
-  @Test
-  void aPeriodicSamplerInStepWithItsTrafficLooksLikeARandomOne() {
-    samplingRate = 2;
-    SplittableRandom random = new SplittableRandom(1);
-    assertIndistinguishable(
-        new History(List.of(PLAIN, ELSEWHERE), all -> all.limit(1)),
-        new History(List.of(PLAIN, PLAIN), all -> all.skip(random.nextInt(2)).limit(1)));
   }
 
   private void exportFromPortOne(Stream<String> destinations, int direction) {
@@ -318,7 +253,8 @@ class FlowExportLimitsTest extends ScriptedRouter {
   void wholeSecondsThatWanderLookLikeFlowsOnATimer() {
     assertThat(receivedIn(() -> exportFlowsAfter(700, ms -> ms / 1_000 * 1_000 + ms / 1_000 % 2)))
         .isEqualTo(receivedIn(() -> exportFlowsAfter(0, ms -> ms)));
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    // One flow ends a millisecond after the close, with a packet.
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(49);
   }
 
   @Test

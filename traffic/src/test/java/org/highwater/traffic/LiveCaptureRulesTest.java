@@ -13,8 +13,6 @@ import static org.highwater.traffic.Frames.section;
 import static org.highwater.traffic.Octets.big;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
@@ -23,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a capture in a live pipe must show, and what becomes of the losses that it shows. */
 class LiveCaptureRulesTest extends DrivenPipe {
@@ -177,26 +176,26 @@ class LiveCaptureRulesTest extends DrivenPipe {
     assertThat(source.counters()).containsEntry("card_drops", 5L);
   }
 
-  /** Returns the counts until the seal, of a driver that reads its card at each even second. */
-  private List<Long> countsUntilTheSeal(long droppedAtMs) throws Exception {
-    close();
-    nowMs = 1_000;
-    open();
+  /** The driver counts drops of 14.9 s only at 16 s. */
+  private void countNothingUntilTheFirstAnswer() throws Exception {
     begin();
-    List<Long> counts = new ArrayList<>();
     for (long ms = 1_500; ms <= 15_500; ms += 1_000) {
-      counts.add(ms / 2_000 * 2_000 > droppedAtMs ? 5L : 0L);
-      countAt(ms, counts.getLast(), 0);
+      countAt(ms, 0, 0);
     }
-    assertThat(isSealedWhole(2)).as("for the first answer").isTrue();
-    return counts;
   }
 
-  /** A limit of docs/reference/input-limits.md. */
   @Test
-  void firstDropsThatADriverCountsAfterTheSealLookLikeNoneAndThenGuardLaterEpochs()
-      throws Exception {
-    assertThat(countsUntilTheSeal(Long.MAX_VALUE)).isEqualTo(countsUntilTheSeal(14_900));
+  @ExpectedToFail(
+      value = "I-20: a card's first drops are in no bound if its driver counts them late",
+      withExceptions = AssertionError.class)
+  void firstDropsThatADriverCountsLateLeaveNoEpochExact() throws Exception {
+    countNothingUntilTheFirstAnswer();
+    assertThat(isSealedWhole(2) && source.quality(2).loss().isNone()).isFalse();
+  }
+
+  @Test
+  void suchDropsGuardLaterEpochs() throws Exception {
+    countNothingUntilTheFirstAnswer();
     countAt(16_500, 5, 0);
     assertThat(source.counters()).containsEntry("card_drops", 5L);
     assertALateCountIsWaitedFor(25_000, 5);
@@ -292,6 +291,8 @@ class LiveCaptureRulesTest extends DrivenPipe {
   })
   void aPacketThatNoLinkCarriesSpoilsItsEpoch(int stated, int wire, int from, boolean complete)
       throws Exception {
+    close();
+    open(PipeGapsTest.TRUSTING);
     beginPcap();
     writeLong(6_000, stated, wire, from);
     assertThat(source.quality(1).complete()).isEqualTo(complete);

@@ -186,7 +186,8 @@ class LiveSourcesIT {
 
   @Test
   void aFullQueueMakesTheWriterWaitAndDamageComesLast() throws Exception {
-    try (RecordSource source = openPipe()) {
+    SourceOptions replay = new SourceOptions(1, List.of(), null, 8_192, Exports.DEFAULTS);
+    try (RecordSource source = openPipe(replay)) {
       CompletableFuture<Void> written = new CompletableFuture<>();
       new Thread(() -> writeManyAndThenHalf(written)).start();
       RecordBatch batch = new RecordBatch();

@@ -2,7 +2,6 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -74,9 +73,8 @@ class LongTimeoutsTest extends ScriptedRouter {
     route(450, ms -> 100);
     for (long epoch = 2; epoch < 70; epoch++) {
       if (epoch >= firstEpoch || collector.isComplete(epoch)) {
-        assertThat(List.of(counted(epoch, VICTIM), counted(epoch, OTHER)))
-            .as("epoch %d", epoch)
-            .containsExactly(500_000L, 5_000L);
+        assertHasTheSteadyFlow(epoch);
+        assertThat(counted(epoch, OTHER)).isEqualTo(5_000);
       }
     }
   }
@@ -88,7 +86,7 @@ class LongTimeoutsTest extends ScriptedRouter {
     assertMissing(30, "exporter_rate_unconfirmed");
     samplingRate = 100;
     route(300, ms -> 100);
-    assertThat(counted(30, VICTIM)).isEqualTo(500_000);
+    assertHasTheSteadyFlow(30);
   }
 
   @Test
@@ -122,7 +120,7 @@ class LongTimeoutsTest extends ScriptedRouter {
     for (long epoch = 25; epoch <= 37; epoch++) {
       assertMissing(epoch, "exporter_rate_changes");
     }
-    assertThat(counted(60, VICTIM)).isEqualTo(500_000);
+    assertHasTheSteadyFlow(60);
   }
 
   @Test
@@ -133,10 +131,15 @@ class LongTimeoutsTest extends ScriptedRouter {
     assertThat(counters.snapshot()).containsKey("records_queue_full");
     for (long epoch = 2; epoch < 40; epoch++) {
       if (collector.isComplete(epoch)) {
-        assertThat(counted(epoch, VICTIM)).isEqualTo(500_000);
+        assertHasTheSteadyFlow(epoch);
       } else {
         assertMissing(epoch, "records_queue_full");
       }
     }
+  }
+
+  /** Two samples of each record count at its ends. */
+  private void assertHasTheSteadyFlow(long epoch) {
+    assertThat(counted(epoch, VICTIM)).as("epoch %d", epoch).isBetween(499_800L, 500_200L);
   }
 }

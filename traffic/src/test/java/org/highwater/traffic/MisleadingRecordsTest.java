@@ -2,8 +2,12 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+import org.highwater.traffic.collector.CollectorSettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flow records that give a wrong count if they are taken as they stand. */
@@ -39,25 +43,217 @@ class MisleadingRecordsTest extends ScriptedRouter {
     assertThat(counted(4, VICTIM)).isEqualTo(50);
   }
 
-  private Fields asSoftflowd(int direction) {
-    return new Fields()
-        .with(8, OTHER)
-        .with(12, VICTIM)
-        .from(nowMs, nowMs)
-        .with(1, 100)
-        .with(2, 1)
-        .with(10, 0)
-        .with(14, 0)
-        .with(61, new byte[] {(byte) direction})
-        .with(136, new byte[1])
-        .with(4, 17);
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void softflowdCountsBothSidesOfAConversation(boolean overNetflow) {
     netflow = overNetflow;
-    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0), asSoftflowd(1)));
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100), asSoftflowd(1, 100)));
     assertThat(counted(4, VICTIM)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 1000", "1, 3, 1100", "100, 20, 280000"})
+  void theFirstAndLastPacketsCountAtTheirOwnTimesAndRoundingsCancel(
+      int rate, int packets, long beforeTheClose) {
+    samplingRate = rate;
+    delayMs = 17_000;
+    run(
+        50,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          for (int port = 0; port < 1_000 && ms == 28_050; port++) {
+            export(1, FLOWS, packets(VICTIM, packets).with(7, port).from(24_700, 27_700));
+          }
+        });
+    assertThat(counted(4, VICTIM)).isBetween(beforeTheClose - 2, beforeTheClose + 2);
+    assertThat(counted(4, VICTIM) + counted(5, VICTIM)).isEqualTo(1_000L * rate * packets);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, true", "900, false"})
+  void aClockThatIsVisiblyAheadIsNotBelieved(int aheadMs, boolean complete) {
+    run(
+        30,
+        ms -> {
+          nowMs += aheadMs;
+          byte[] datagram = datagram(1, FLOWS, packets(VICTIM, 1).from(ms, ms));
+          nowMs = ms;
+          send(ms, datagram);
+        });
+    assertThat(collector.isComplete(4)).isEqualTo(complete);
+  }
+
+  private static Fields atUptime(String destination, long uptimeMs) {
+    return packets(destination, 1).with(22, uptimeMs).with(21, uptimeMs);
+  }
+
+  @Test
+  void aLostDatagramDoesNotMoveFlowsThatAreStampedByArrival() {
+    byArrival = true;
+    delayMs = 17_000;
+    run(
+        70,
+        ms -> {
+          long endMs = ms < 3_000 ? ms : ms - 15_000;
+          byte[] datagram =
+              datagram(
+                  1, FLOWS, atUptime(endMs == 22_050 ? VICTIM : OTHER, UPTIME_AT_START_MS + endMs));
+          if (ms != 17_050) {
+            send(ms, datagram);
+          }
+        });
+    assertThat(counted(4, VICTIM)).isEqualTo(1);
+  }
+
+  @Test
+  void framesWithoutIpAreSkipped() {
+    Fields zeros =
+        new Fields()
+            .with(8, 0)
+            .with(12, 0)
+            .with(4, 0)
+            .with(2, 9)
+            .with(1, 900)
+            .from(1, 1)
+            .with(60, 0);
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(60, 4), zeros));
+    assertThat(counted(4, VICTIM)).isEqualTo(50);
+    assertThat(given).allMatch(row -> row.dst().equals(VICTIM));
+  }
+
+  @Test
+  void aCountOfBytesThatHasWrappedCostsItsEpoch() {
+    run(
+        30,
+        ms -> {
+          Fields key = new Fields().with(8, OTHER).with(12, VICTIM).with(4, 17).from(ms, ms);
+          long packets = ms == 22_050 ? 2_880_000 : 2_800_000;
+          export(1, FLOWS, key.with(2, packets).with(1, packets * 1_500));
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(50 * 2_800_000);
+    assertMissing(4, "records_overflowed");
+  }
+
+  @Test
+  void countsThatAreScaledAlreadyAreNotScaledAgain() {
+    samplingRate = 7;
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 7 * (1 + ms / 100 % 50))));
+    assertMissing(4, "records_scaled_already");
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1 + ms / 100 % 50)));
+    assertThat(counted(4, VICTIM)).isEqualTo(7 * 1_275);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 0", "9, 450"})
+  void outCountsThatMayBeRepliesAreInTheBound(int outPackets, int bound) {
+    run(
+        30,
+        ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, outPackets).with(23, 100L * outPackets)));
+    assertThat(counted(4, VICTIM)).isEqualTo(50);
+    assertThat(collector.countedLoss(4).dropped().packets()).isEqualTo(bound);
+  }
+
+  @Test
+  void aNetflowV5HeaderWithoutNanosecondsPlacesNoFlowEarly() {
+    run(
+        30,
+        ms -> {
+          long uptimeMs = UPTIME_AT_START_MS + ms;
+          long endMs = uptimeMs - 500;
+          int packets = ms == 20_950 ? 1_000 : 1;
+          send(
+              ms,
+              Octets.big()
+                  .ints(2, 5, 1)
+                  .ints(4, uptimeMs, ms / 1_000, 0, ms / 100, 0)
+                  .address(OTHER)
+                  .address(VICTIM)
+                  .ints(4, 0, 0, packets, 100L * packets, endMs, endMs, 0)
+                  .ints(1, 0, 0, 17, 0)
+                  .ints(4, 0, 0)
+                  .bytes());
+        });
+    assertThat(counted(4, VICTIM)).isEqualTo(1_049);
+  }
+
+  @Test
+  void anEpochWaitsForLossesThatAreStatedOnceAMinute() {
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    bufferBytes = 8 << 20;
+    run(
+        70,
+        ms -> {
+          export(1, FLOWS, flow(VICTIM, 1));
+          if (ms % 60_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(164, ms / 100));
+          }
+        });
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+    assertThat(collector.countedLoss(2).dropped().packets()).isEqualTo(600);
+  }
+
+  @Test
+  void aSamplerThatNoRecordNamesIsNotTakenForThatOfTwoMonitors() {
+    LongConsumer twoMonitors =
+        ms -> {
+          export(1, OPTIONS, about(48, 1).with(50, 100));
+          export(1, FLOWS, flow(OTHER, 1));
+          export(1, FLOWS + 1, flow(VICTIM, 1));
+        };
+    samplingRate = 0;
+    run(30, twoMonitors);
+    assertMissing(4, "records_unknown_rate");
+    samplingRate = 100;
+    run(30, twoMonitors);
+    assertThat(counted(4, VICTIM)).isEqualTo(5_000);
+  }
+
+  @Test
+  void aReplacedSamplerIsForgotten() {
+    samplingRate = 0;
+    run(
+        90,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(
+                1, OPTIONS, ms < 30_000 ? about(48, 1).with(50, 100) : about(48, 2).with(50, 200));
+          }
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(counted(13, VICTIM)).isEqualTo(10_000);
+  }
+
+  @Test
+  void theBootBeforeARestartDatesNoFlow() {
+    run(
+        20,
+        ms -> {
+          export(1, OPTIONS, about(149, 1).with(160, 1));
+          export(1, FLOWS, atUptime(VICTIM, ms - 1));
+        });
+    restartNumbers();
+    for (long ms = 22_050; ms < 50_000; ms += 100) {
+      runUntil(ms);
+      if (ms > 27_000) {
+        export(1, OPTIONS, about(149, 1).with(160, 21_000));
+      }
+      export(1, FLOWS, atUptime(VICTIM, ms - 21_000));
+    }
+    assertThat(counted(7, VICTIM)).isEqualTo(50);
+  }
+
+  @Test
+  void aSparseFlowsRepeatedStartIsNoAge() {
+    longestRecordMs = 10_000;
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    bufferBytes = 8 << 20;
+    run(
+        400,
+        ms ->
+            export(
+                1,
+                FLOWS,
+                ms % 55_000 == 28_050 ? packets(OTHER, 1).from(28_050, ms) : flow(VICTIM, 1)));
+    assertThat(LongStream.range(20, 60)).allMatch(collector::isComplete);
   }
 }

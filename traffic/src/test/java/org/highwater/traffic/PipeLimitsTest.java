@@ -11,6 +11,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The limits of a piped pcap in docs/reference/input-limits.md. In each, a faulty writer and a
@@ -82,8 +83,19 @@ class PipeLimitsTest extends DrivenPipe {
   }
 
   @Test
-  void dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic() throws Exception {
-    assertIndistinguishable(List.of(FIRST, LAST), all -> all.limit(1), List.of(FIRST));
+  @ExpectedToFail(
+      value = "I-20: drops before a remote tcpdump are in no bound",
+      withExceptions = AssertionError.class)
+  void dropsBeforeAWriterThatKeepsUpLeaveNoEpochExact() throws Exception {
+    beginPcap();
+    deliver(FIRST);
+    assertNotSealedAsExact();
+  }
+
+  private void assertNotSealedAsExact() throws Exception {
+    deliver(new Packet(SEALED_BY_MS, 40));
+    given.addAll(Row.drain(source));
+    assertThat(isSealedWhole(1) && source.quality(1).equals(InputQuality.EXACT)).isFalse();
   }
 
   /**
@@ -123,23 +135,43 @@ class PipeLimitsTest extends DrivenPipe {
   }
 
   @Test
-  void twoSegmentsThatWereMergedLookLikeAJumboFrame() throws Exception {
-    assertIndistinguishable(
-        List.of(FIRST, FIRST),
-        all ->
-            all
-                .reduce((one, next) -> new Packet(one.timeMs(), one.bytes() + next.bytes() - 40))
-                .stream(),
-        List.of(new Packet(6_000, 2_960)));
+  void twoSegmentsThatWereMergedAreNotCountedAsOne() throws Exception {
+    beginPcap();
+    deliver(new Packet(6_000, 2_960));
+    assertNotSealedAsExact();
+    assertThat(source.problem()).contains("add 'max_packet_bytes: 9216'");
   }
 
   @Test
-  void aFirstStragglerLooksLikeNoPacketUntilItComesAndThenGuardsLaterEpochs() throws Exception {
-    Packet straggler = new Packet(LAST.timeMs(), LAST.bytes(), SEALED_BY_MS + 1);
-    assertIndistinguishable(
-        List.of(FIRST, LAST),
-        all -> all.map(each -> each.equals(LAST) ? straggler : each),
-        List.of(FIRST));
+  void aJumboFrameCountsIfTheOperatorHasStatedThem() throws Exception {
+    close();
+    open(PipeGapsTest.TRUSTING);
+    beginPcap();
+    deliver(new Packet(6_000, 2_960));
+    deliver(new Packet(SEALED_BY_MS, 40));
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-16: a pipe's first very late packet is in no answer",
+      withExceptions = AssertionError.class)
+  void theFirstStragglerIsInItsEpochOrSpoilsIt() throws Exception {
+    beginPcap();
+    deliver(new Packet(SEALED_BY_MS, 40));
+    given.addAll(Row.drain(source));
+    boolean sealed = isSealedWhole(1);
+    deliver(LAST.writtenAt(SEALED_BY_MS + 1));
+    assertThat(sealed && source.counters().containsKey("records_late"))
+        .as("sealed as whole before a packet of its own")
+        .isFalse();
+  }
+
+  @Test
+  void aStragglerGuardsLaterEpochs() throws Exception {
+    Packet straggler = LAST.writtenAt(SEALED_BY_MS + 1);
+    play(Stream.of(FIRST));
 
     deliver(straggler);
     assertThat(source.counters()).containsEntry("records_late", 1L);

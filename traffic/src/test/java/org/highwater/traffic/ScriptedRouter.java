@@ -69,6 +69,21 @@ abstract class ScriptedRouter extends DrivenCollector {
     return packets(destination, count).from(nowMs, nowMs);
   }
 
+  /** One UDP packet to the victim at this moment, for the template {@link #SOFTFLOWDS}. */
+  Fields asSoftflowd(int direction, int bytes) {
+    return new Fields()
+        .with(8, OTHER)
+        .with(12, VICTIM)
+        .from(nowMs, nowMs)
+        .with(1, bytes)
+        .with(2, 1)
+        .with(10, 0)
+        .with(14, 0)
+        .with(61, new byte[] {(byte) direction})
+        .with(136, new byte[1])
+        .with(4, 17);
+  }
+
   /** An options record, whose first field is its scope. */
   static Fields about(int element, long value) {
     return new Fields().with(element, value);
@@ -77,11 +92,15 @@ abstract class ScriptedRouter extends DrivenCollector {
   /** Starts the collector, and runs the script at 50 ms, 150 ms and so on. */
   void run(int seconds, LongConsumer script) {
     start();
-    sequences.clear();
+    restartNumbers();
     for (long ms = 50; ms < 1_000L * seconds; ms += 100) {
       runUntil(ms);
       script.accept(ms);
     }
+  }
+
+  void restartNumbers() {
+    sequences.clear();
   }
 
   void export(int domain, int template, Fields... records) {

@@ -17,6 +17,7 @@ final class ScriptedSflowAgent {
 
   private static final class Port {
     long received;
+    long jumbos;
     long pool;
     long nextPick;
     int number;
@@ -46,6 +47,11 @@ final class ScriptedSflowAgent {
 
   void count(int port, long packets) {
     port(port).received += packets;
+  }
+
+  void countJumbos(int port, long packets) {
+    count(port, packets);
+    port(port).jumbos += packets;
   }
 
   /** Packets pass a sampler. */
@@ -81,7 +87,11 @@ final class ScriptedSflowAgent {
   byte[] counters(int port) {
     long packets = port(port).received;
     Octets generic =
-        big().ints(4, port, 6, 0, 0, 1, 3).ints(8, 64 * packets).ints(4, packets).add(new byte[52]);
+        big()
+            .ints(4, port, 6, 0, 0, 1, 3)
+            .ints(8, 64 * packets + 9_000 * port(port).jumbos)
+            .ints(4, packets)
+            .add(new byte[52]);
     return Sflow.tagged(2, big().ints(4, 0, port, 1).add(Sflow.tagged(1, generic)));
   }
 

@@ -94,7 +94,7 @@ class SflowCollectorTest extends DrivenCollector {
         Sflow.datagram(
             2,
             Sflow.sample(9, 513, 100, 0, RAW_TCP_V4),
-            Sflow.sample(9, 0x3FFF_FFFF, 100, 0, RAW_TCP_V4)));
+            Sflow.sample(8, 0x3FFF_FFFF, 100, 0, RAW_TCP_V4)));
     assertThat(givenInterfaces).endsWith(513, 0);
   }
 

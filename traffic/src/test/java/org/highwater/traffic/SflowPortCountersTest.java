@@ -230,4 +230,32 @@ class SflowPortCountersTest extends DrivenSflowCollector {
 
     assertThat(missing(8)).hasSize(spoilt).allMatch(epoch -> epoch == 4);
   }
+
+  @Test
+  void aFewJumboPacketsThatAreNeverSampledShowInTheBytes() {
+    run(
+        "1",
+        1,
+        4,
+        ms -> {
+          agent.enter(1, 100);
+          agent.countJumbos(1, 5);
+          pollEverySecond(ms, 1);
+        });
+    assertThat(collector.problem(3)).startsWith("ports_unbalanced");
+  }
+
+  @Test
+  void aSampleFromEgressWithoutAnInputIsInTheBoundOfADeviceThatForwards() {
+    run(
+        "",
+        1,
+        4,
+        ms -> {
+          agent.sample(1, 1, 0, 1);
+          agent.sample(2, ScriptedSflowAgent.NO_INTERFACE, 2, 1);
+        });
+    assertThat(packetsIn(3)).isEqualTo(100);
+    assertThat(collector.countedLoss(3).dropped().packets()).isEqualTo(100);
+  }
 }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What no receiver of sFlow can know. In each test a faulty agent and a sound one, on different
@@ -248,37 +249,74 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         ms -> agent.enter(1, 5));
   }
 
-  /** The first router samples one packet both ways. The second samples two packets once each. */
-  @ParameterizedTest
-  @CsvSource({"1, 1, 1, 1", "'', 2, 1000, 2000"})
-  void aPacketThatTurnsRoundOrCrossesBundlesOrTwoThatEnter(
-      String edgePorts, int other, int inName, int outName) {
-    Route through = new Route(1, other, inName, outName);
-    assertTwins(
+  private void assertCountedOnceOrMissing(String edgePorts, Route entering, Route leaving) {
+    run(
         edgePorts,
+        1,
+        8,
         ms -> {
-          sampleEntering(through);
-          sampleLeaving(through);
-        },
-        ms -> {
-          sampleEntering(new Route(1, 9, inName, outName));
-          sampleEntering(new Route(other, 9, inName, outName));
+          sampleEntering(entering);
+          sampleLeaving(leaving);
         });
-    assertThat(packetsIn(4)).isEqualTo(200);
+    if (collector.isComplete(4)) {
+      assertThat(100L)
+          .isBetween(packetsIn(4), packetsIn(4) + collector.countedLoss(4).dropped().packets());
+    }
   }
 
   @Test
-  void anInputThatIsForgottenOnEgressOrTheDevicesOwnPacket() {
-    assertTwins(
+  @ExpectedToFail(
+      value = "I-28: without counters, a packet that turns round counts twice",
+      withExceptions = AssertionError.class)
+  void aPacketThatLeavesByItsInputPortIsNotCountedTwice() {
+    Route round = new Route(1, 1, 1, 1);
+    assertCountedOnceOrMissing("1", round, round);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-28: without counters, a packet between two bundles counts twice",
+      withExceptions = AssertionError.class)
+  void aPacketBetweenTwoBundlesIsNotCountedTwice() {
+    Route across = new Route(1, 2, 1_000, 2_000);
+    assertCountedOnceOrMissing("", across, across);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-28: a packet counts twice if each of its samples names only its own port",
+      withExceptions = AssertionError.class)
+  void aPacketWhoseOtherPortIsNeverKnownIsNotCountedTwice() {
+    assertCountedOnceOrMissing(
+        "", new Route(1, 2, 1, NO_INTERFACE), new Route(1, 2, NO_INTERFACE, 2));
+  }
+
+  @Test
+  void aHostsOwnPacketsCountBothWays() {
+    run(
         "",
-        ms -> {
-          sampleEntering(new Route(1, 2, 1, NO_INTERFACE));
-          sampleLeaving(new Route(1, 2, NO_INTERFACE, 2));
-        },
+        1,
+        8,
         ms -> {
           sampleEntering(new Route(1, NO_INTERFACE, 1, NO_INTERFACE));
           sampleLeaving(new Route(NO_INTERFACE, 2, NO_INTERFACE, 2));
         });
+    assertThat(missing(8)).isEmpty();
+    assertThat(packetsIn(4)).isEqualTo(200);
+  }
+
+  @Test
+  void twoMembersOfABundleEachCountTheirOwnPackets() {
+    run(
+        "",
+        1,
+        8,
+        ms -> {
+          sampleEntering(new Route(1, 9, 1_000, 2_000));
+          sampleEntering(new Route(2, 9, 1_000, 2_000));
+        });
+    assertThat(missing(8)).isEmpty();
+    assertThat(packetsIn(4)).isEqualTo(200);
   }
 
   /** Port 1 is a member of the input's bundle in the first, and of the output's in the second. */

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records as real routers and the specifications lay them out. */
 class VendorRecordsTest extends ScriptedRouter {
@@ -462,5 +463,59 @@ class VendorRecordsTest extends ScriptedRouter {
     edges = new EdgeInterfaces(List.of("1007"));
     run(30, twoPorts);
     assertMissing(3, "records_unknown_interface");
+  }
+
+  @Test
+  void aRecordOfArpCostsNoEpoch() {
+    run(
+        30,
+        ms -> {
+          export(1, FLOWS, flow(VICTIM, 1));
+          export(1, FLOWS + 1, new Fields().with(256, 0x0806).with(2, 1));
+        });
+    assertThat(counted(4, VICTIM)).isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-40: one record of SCTP without ports makes every port of its epoch unknown",
+      withExceptions = AssertionError.class)
+  void oneOddFlowTakesNoSwitchOutOfQueriesOnPorts() {
+    run(
+        30,
+        ms -> {
+          boolean odd = ms == 22_050;
+          export(
+              1,
+              FLOWS,
+              new Fields()
+                  .with(8, OTHER)
+                  .with(12, VICTIM)
+                  .with(4, odd ? 132 : 17)
+                  .with(7, odd ? 0 : 53)
+                  .with(11, odd ? 0 : 53)
+                  .with(2, 1)
+                  .with(1, 100)
+                  .from(ms, ms));
+        });
+    assertThat(collector.unknownFields(4)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-45: a healthy router whose times are in whole seconds is missing",
+      withExceptions = AssertionError.class)
+  void aRouterWithWholeSecondsContributes() {
+    delayMs = 17_000;
+    run(
+        60,
+        ms ->
+            export(
+                1,
+                FLOWS,
+                packets(VICTIM, 9)
+                    .with(150, Math.max(1, ms / 1_000 - 3))
+                    .with(151, Math.max(1, ms / 1_000))));
+    assertThat(counted(4, VICTIM)).isPositive();
   }
 }

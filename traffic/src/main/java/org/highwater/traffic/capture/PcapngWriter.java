@@ -115,7 +115,7 @@ public final class PcapngWriter implements CaptureSink {
         .putShort((short) 1)
         .putShort((short) 0)
         .putLong(-1);
-    text(Pcapng.APPLICATION_OPTION, "highwater capture");
+    text(Pcapng.APPLICATION_OPTION, Pcapng.OWN_APPLICATION);
     end(1);
     for (Interface each : interfaces) {
       each.cardDrops = 0;

@@ -66,7 +66,8 @@ final class DeclaredLosses {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
     }
     if (last != null || byScope.size() < MAX_SCOPES) {
-      long intervalMs = last == null ? USUAL_INTERVAL_MS : arrivedMs - last.arrivedMs();
+      long unknownMs = router.delay.isFixed() ? USUAL_INTERVAL_MS : CollectorSettings.MAX_DELAY_MS;
+      long intervalMs = last == null ? unknownMs : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
     }
   }
@@ -115,7 +116,7 @@ final class DeclaredLosses {
 
   /** Whether a statement is still to come in time for the first open epoch. */
   boolean expectsStatement(long drainedMs) {
-    long latestMs = Epochs.closeMs(router.epochs.first()) + router.delay.patienceMs();
+    long latestMs = Epochs.closeMs(router.epochs.first()) + router.delay.idlePatienceMs();
     return uncovering()
         .mapToLong(each -> each.arrivedMs() + each.intervalMs() + JITTER_MS)
         .anyMatch(nextMs -> drainedMs < nextMs && nextMs <= latestMs);

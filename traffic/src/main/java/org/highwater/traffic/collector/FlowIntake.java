@@ -13,6 +13,8 @@ import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
+import org.highwater.traffic.ipfix.ScaledCountDetector;
+import org.highwater.traffic.live.FlowSpread;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,10 +47,13 @@ final class FlowIntake extends StreamIntake {
   /** How much longer one line card may hold a packet sample than another. */
   private static final int SAMPLE_HOLD_MS = 1_000;
 
+  private static final int SHORTEST_PACKET_BYTES = 20;
+
   private final ExportStream stream;
   private final SampleIntake samples;
   private final FlowStallDetector stalls = new FlowStallDetector();
   private final FlowTimeouts timeouts;
+  private final ScaledCountDetector scaledCounts = new ScaledCountDetector();
   private final RepeatedStartDetector starts = new RepeatedStartDetector();
 
   // These place the flows of a stream that is stamped by arrival.
@@ -67,7 +72,10 @@ final class FlowIntake extends StreamIntake {
   /** Of the flows in the datagram being read. */
   private long oldestStartMs;
 
+  private boolean stampedAhead;
+
   private long parts;
+  private long spreadFlows;
 
   FlowIntake(Router router, StreamId id, ExportStream stream) {
     super(router, id);
@@ -82,6 +90,7 @@ final class FlowIntake extends StreamIntake {
     samples.begin(next);
     stalls.heard(next.earliestMs(), next.latestMs());
     oldestStartMs = next.latestMs();
+    stampedAhead = false;
   }
 
   @Override
@@ -119,7 +128,7 @@ final class FlowIntake extends StreamIntake {
   }
 
   private boolean clockIsSound() {
-    return headerAgrees(0, LONGEST_TRANSIT_MS);
+    return !stampedAhead && headerAgrees(0, LONGEST_TRANSIT_MS);
   }
 
   @Override
@@ -190,6 +199,11 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
+  public void stampedAhead() {
+    stampedAhead = true;
+  }
+
+  @Override
   public void flow(RecordBatch one, ExportedFlow flow, Place place) {
     carriesFlows = true;
     if (one.packets[0] == 0 && one.bytes[0] == 0) {
@@ -230,6 +244,7 @@ final class FlowIntake extends StreamIntake {
     if (one.timeMs[0] > 0) {
       idleMs = byTime.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
     } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
+      byUptime.forgetIfRestarted(flow.endStamp(), arrival.latestMs());
       idleMs = byUptime.ofUptime(flow.endStamp(), arrival.latestMs());
     }
     return flow.inWholeSeconds() && idleMs <= HEADER_ERROR_MS ? 0 : withinOpenEpochs(idleMs);
@@ -307,6 +322,13 @@ final class FlowIntake extends StreamIntake {
       refuse(fault, rate);
       return;
     }
+    if (scaledCounts.observe(one.packets[0], rate)) {
+      spoil(Counter.RECORDS_SCALED_ALREADY);
+    }
+    if (one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]
+        && one.packets[0] * settings.largestPacketBytes() >= 1L << 32) {
+      spoil(Counter.RECORDS_OVERFLOWED);
+    }
     if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
@@ -356,46 +378,47 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
-  /** Gives each open epoch its part. The parts are whole numbers that add up exactly. */
+  /** Gives each open epoch its part. */
   private void spread(RecordBatch one, ExportedFlow flow, long startMs, long endMs) {
+    int rate = rateOf(flow.samplingRate());
+    long packets = one.packets[0] * rate;
+    long bytes = one.bytes[0] * rate;
     if (Epochs.at(startMs) == Epochs.at(endMs)) {
-      countPart(one, flow, endMs, 0, 1);
+      countPart(one, flow, endMs, packets, bytes);
       return;
     }
-    double durationMs = (double) (endMs - startMs);
+    FlowSpread spread =
+        FlowSpread.of(
+            startMs,
+            endMs,
+            one.packets[0],
+            rate > 1,
+            endMs - startMs == flow.durationMs(),
+            ++spreadFlows);
     for (long fromMs = Math.max(startMs, Epochs.startMs(epochs.first())); fromMs < endMs; ) {
       long toMs = Math.min(endMs, Epochs.closeMs(Epochs.at(fromMs)));
       // The switch paces its reports by the records' times, so the parts are scattered over theirs.
       long timeMs = fromMs + (++parts * 7_919) % (toMs - fromMs);
       losses.flowEnds(Epochs.at(fromMs), endMs);
-      countPart(one, flow, timeMs, (fromMs - startMs) / durationMs, (toMs - startMs) / durationMs);
+      countPart(
+          one, flow, timeMs, spread.part(packets, fromMs, toMs), spread.part(bytes, fromMs, toMs));
       fromMs = toMs;
     }
   }
 
-  /** Counts what flowed between two fractions of the flow's duration. */
-  private void countPart(RecordBatch one, ExportedFlow flow, long timeMs, double from, double to) {
+  private void countPart(
+      RecordBatch one, ExportedFlow flow, long timeMs, long packets, long bytes) {
     long epoch = Epochs.at(timeMs);
-    if (epoch >= epochs.first()) {
-      int rate = rateOf(flow.samplingRate());
+    if (epoch >= epochs.first() && (packets > 0 || bytes > 0)) {
       epochs.fields().flow(epoch, one.header[0], flow.absentFields(), isAggregate(one, flow));
       epochs.fields().parsedByExporter(epoch, one.header[0], flow.mayBeFragment());
-      count(
-          one,
-          timeMs,
-          part(one.packets[0] * rate, from, to),
-          part(one.bytes[0] * rate, from, to),
-          rate);
+      count(one, timeMs, packets, bytes, rateOf(flow.samplingRate()));
     }
   }
 
   /** Whether its packets may have had different times and flags. */
   private boolean isAggregate(RecordBatch one, ExportedFlow flow) {
     return one.packets[0] > 1 && (flow.durationMs() > 0 || !settings.writesTrains());
-  }
-
-  private static long part(long count, double from, double to) {
-    return (to == 1 ? count : Math.round(count * to)) - Math.round(count * from);
   }
 
   @Override
@@ -461,9 +484,6 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void lose(Counter why) {
-    if (why == Counter.SEQUENCE_GAPS) {
-      byUptime.forget();
-    }
     spoil(why);
   }
 

@@ -18,6 +18,7 @@ final class RecordAges {
   private boolean known;
   private long promptestStamp;
   private long promptestArrivalMs;
+  private long lastUptimeArrivalMs;
 
   /**
    * @param onMisplaced is run when a stamp shows that earlier ages were too low
@@ -29,6 +30,14 @@ final class RecordAges {
   /** The exporter may have restarted, or its clock been set. */
   void forget() {
     known = false;
+  }
+
+  /**
+   * Forgets at an uptime that has gone back so far that it can have begun since the last one came.
+   */
+  void forgetIfRestarted(long uptimeMs, long arrivalMs) {
+    known &= uptimeMs >= promptestStamp || uptimeMs > arrivalMs - lastUptimeArrivalMs;
+    lastUptimeArrivalMs = arrivalMs;
   }
 
   /** For a time on the clock of the datagram's header, which is cut to seconds. */

@@ -8,14 +8,14 @@ import java.util.Map;
  * its records: a record begins where the flow's last one ended. So a timeout that is longer than
  * was stated shows as a long record, as it does for other routers.
  *
- * <p>It remembers flows for over two timeouts, in two generations of at most 10 MB each. When those
- * fill, it leaves out short records first, and knows that it has.
+ * <p>It remembers flows for a timeout and the longest idleness, in two generations of at most 10 MB
+ * each. When those fill, it leaves out short records first, and knows that it has.
  */
 final class RepeatedStarts {
   /** What {@link #spanMs} gives if the flow's last record may have been missed. */
   static final long UNKNOWN = -1;
 
-  private static final int SHORTEST_GENERATION_MS = 30_000;
+  private static final int SHORTEST_USUAL_GAP_MS = 30_000;
 
   private static final int GENERATION_FLOWS = 1 << 17;
 
@@ -26,7 +26,13 @@ final class RepeatedStarts {
   private record Last(int endMs, int exportedMs) {}
 
   private final int timeoutMs;
+
+  /** A busy flow's records are no further apart. */
+  private final int usualGapMs;
+
+  /** Nor are any flow's, since it may idle for as long as can be waited for. */
   private final int generationMs;
+
   private Map<Long, Last> present = new HashMap<>();
   private Map<Long, Last> earlier = new HashMap<>();
   private long presentFromMs;
@@ -35,7 +41,8 @@ final class RepeatedStarts {
 
   RepeatedStarts(int timeoutMs, long startMs) {
     this.timeoutMs = timeoutMs;
-    generationMs = Math.max(SHORTEST_GENERATION_MS, 2 * timeoutMs + SCAN_MS);
+    usualGapMs = Math.max(SHORTEST_USUAL_GAP_MS, 2 * timeoutMs + SCAN_MS);
+    generationMs = Math.max(usualGapMs, timeoutMs + CollectorSettings.MAX_DELAY_MS);
     presentFromMs = startMs;
     missed(startMs);
   }
@@ -54,7 +61,7 @@ final class RepeatedStarts {
     Last last = present.containsKey(flow) ? present.get(flow) : earlier.get(flow);
     remember(flow, durationMs, nowMs - endMs, nowMs);
     long startMs = endMs - durationMs;
-    long previousMs = Math.max(startMs, nowMs - generationMs);
+    long previousMs = Math.max(startMs, nowMs - usualGapMs);
     if (last != null && last.endMs() <= durationMs) {
       long spanMs = durationMs - last.endMs();
       boolean mayHaveMissedOne = spanMs > timeoutMs + SCAN_MS && endMs - spanMs < missedAnyMs;

@@ -74,6 +74,10 @@ public enum Counter {
    * that would overflow.
    */
   RECORDS_OVERSIZED,
+  /** Every count of packets in a sampled stream is a multiple of its rate. */
+  RECORDS_SCALED_ALREADY,
+  /** A large flow has fewer bytes than its packets' headers, so their count has wrapped. */
+  RECORDS_OVERFLOWED,
   /** No room in the buffer. */
   RECORDS_QUEUE_FULL,
   /** From an address that is not in exporters. */

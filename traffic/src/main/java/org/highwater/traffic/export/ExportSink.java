@@ -82,6 +82,9 @@ public interface ExportSink {
   /** Comes before the datagram's records, with the time in its header, cut to seconds. */
   default void exported(long exportMs) {}
 
+  /** The datagram's flows are timed by a clock that its header shows to be too far ahead. */
+  default void stampedAhead() {}
+
   /** In place of {@link #packet}, for one that was cut off before these {@link UnknownFields}. */
   default void cutPacket(RecordBatch one, int samplingRate, int cutFields) {
     packet(one, samplingRate);

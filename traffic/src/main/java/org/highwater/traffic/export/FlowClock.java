@@ -97,11 +97,31 @@ final class FlowClock {
     }
     learn(template, bytes, at);
     if (template.has(Element.END_UPTIME) && bootMs != 0) {
-      long boot = Math.min(bootMs, latestBootMs);
-      // Uptime wraps after 49 days, so take the moment nearest the export that has this uptime.
-      return exportMs + (int) (boot + template.value(Element.END_UPTIME, bytes, at) - exportMs);
+      return ofUptime(template.value(Element.END_UPTIME, bytes, at));
     }
     return ExportSink.NO_TIME;
+  }
+
+  /**
+   * Whether the record's times come from a clock that the header shows to be too far ahead. A
+   * header that times count back from may be rounded up, and NetFlow's uptimes are placed by their
+   * arrival.
+   */
+  boolean isAhead(Template template, byte[] bytes, int at, long arrivalMs) {
+    return exportMs > arrivalMs + TimeBudget.CLOCK_ERROR_MS
+        && (absoluteEndMs(template, bytes, at) != ExportSink.NO_TIME
+            || (template.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
+  }
+
+  /** Uptime wraps after 49 days, so this is the moment nearest the export that has this uptime. */
+  long ofUptime(long uptimeMs) {
+    return exportMs + (int) (Math.min(bootMs, latestBootMs) + uptimeMs - exportMs);
+  }
+
+  /** The exporter has restarted, so its uptimes mean nothing until it states its boot again. */
+  void forgetBoot() {
+    bootMs = 0;
+    bootStated = false;
   }
 
   /** When a packet was sampled, or {@link ExportSink#NO_TIME} unless that is stated finely. */

@@ -15,6 +15,9 @@ final class FlowSequence {
 
   private static final int STANDARD_WAYS = 0b0011;
 
+  /** No message holds so many. */
+  private static final int MOST_RECORDS = 65_536;
+
   private int ways = ALL_WAYS;
   private int expectedWays = STANDARD_WAYS;
   private boolean forgotten;
@@ -43,6 +46,12 @@ final class FlowSequence {
    */
   int mostMissing(int sequence, int flows) {
     return forgotten ? 0 : sequence - last - Math.min(lastFlows, flows);
+  }
+
+  /** Before {@link #followsRecords}: whether the numbers fell back further than a swap explains. */
+  boolean beginsAgain(int sequence) {
+    boolean wrapped = sequence - last >= 0 && sequence - last < MOST_RECORDS;
+    return known && !wrapped && Integer.compareUnsigned(sequence, last >>> 1) < 0;
   }
 
   boolean followsRecords(int sequence, int flows, int options) {

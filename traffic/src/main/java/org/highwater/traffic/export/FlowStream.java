@@ -34,6 +34,7 @@ final class FlowStream implements ExportStream {
   private static final int MAX_TEMPLATE_BYTES = 128 << 10;
 
   private static final int EGRESS = 1;
+  private static final int ARP = 0x0806;
 
   private final EdgeInterfaces edges;
   private final Counters counters;
@@ -172,6 +173,9 @@ final class FlowStream implements ExportStream {
     }
     sink.exported(u32(datagram, 4) * 1000);
     clock.beginIpfix(u32(datagram, 4));
+    if (sequence.beginsAgain(i32(datagram, 8))) {
+      clock.forgetBoot();
+    }
     readSets(false, datagram, IpfixDecoder.MESSAGE_HEADER, length, sink);
     if (!counted) {
       sequence.forget();
@@ -218,10 +222,7 @@ final class FlowStream implements ExportStream {
       return;
     }
     boolean readable = template.describesTraffic() || template.describesPackets();
-    if (!template.isOptions() && !readable && !template.describesEvents()) {
-      // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
-      sink.lose(Counter.SETS_UNUSABLE);
-    }
+    boolean unusable = false;
     int at = start;
     while (at + template.shortestRecord() <= end) {
       int next = template.locate(bytes, at, end);
@@ -233,9 +234,16 @@ final class FlowStream implements ExportStream {
         if (readable) {
           traffic = true;
           readTraffic(templateId, template, bytes, at, sink);
+        } else {
+          // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
+          unusable |=
+              !template.describesEvents() && template.value(Element.ETHER_TYPE, bytes, at) != ARP;
         }
       }
       at = next;
+    }
+    if (unusable) {
+      sink.lose(Counter.SETS_UNUSABLE);
     }
   }
 
@@ -263,6 +271,10 @@ final class FlowStream implements ExportStream {
   private void readTraffic(int id, Template template, byte[] bytes, int at, ExportSink sink) {
     carriedFlows |= template.describesTraffic();
     carriedPackets |= !template.describesTraffic();
+    if (template.describesTraffic() && template.isNotIp(bytes, at)) {
+      counters.add(Counter.FRAMES_NOT_IP);
+      return;
+    }
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
     long input = template.input(bytes, at);
@@ -280,6 +292,9 @@ final class FlowStream implements ExportStream {
     }
     Place place = facts.place(edges, input, leaving, sink);
     if (place != null && template.describesTraffic()) {
+      if (clock.isAhead(template, bytes, at, sink.latestArrivalMs())) {
+        sink.stampedAhead();
+      }
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
       facts.exportsIpv6 |= Header.isV6(one.header[0]);
       sink.flow(
@@ -295,6 +310,7 @@ final class FlowStream implements ExportStream {
               sink),
           place);
       readReverse(id, template, bytes, at, rate, leaving, sink);
+      boundOutCounts(id, template, bytes, at, rate, sink);
     } else if (place != null
         && place != Place.TRANSIT
         && template.value(Element.PACKETS, bytes, at) > 1) {
@@ -331,6 +347,31 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
     } else if (template.value(Element.EGRESS_INTERFACE, bytes, at) == 0) {
       passReverse(id, template, bytes, at, rate, Place.UNKNOWN_INTERFACE, sink);
+    }
+  }
+
+  /**
+   * Elements 23 and 24 hold what left a router, or at some probes the replies. So unless they
+   * repeat the flow's own counts, they may be traffic that entered by its output.
+   */
+  private void boundOutCounts(
+      int id, Template template, byte[] bytes, int at, int rate, ExportSink sink) {
+    long outPackets = template.value(Element.OUT_PACKETS, bytes, at);
+    long outBytes = template.value(Element.OUT_BYTES, bytes, at);
+    boolean repeats =
+        outPackets == template.value(Element.PACKETS, bytes, at)
+            && outBytes == template.value(Element.BYTES, bytes, at);
+    long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
+    if (outPackets > 0 && outBytes > 0 && !repeats && (output == 0 || edges.contains(output))) {
+      one.size = 0;
+      template.append(bytes, at, clock.endMs(template, bytes, at), one);
+      one.packets[0] = outPackets;
+      one.bytes[0] = outBytes;
+      long durationMs = FlowClock.durationMs(template, bytes, at);
+      sink.flow(
+          one,
+          describe(id, template, bytes, at, rate, durationMs, true, sink),
+          Place.UNKNOWN_INTERFACE);
     }
   }
 

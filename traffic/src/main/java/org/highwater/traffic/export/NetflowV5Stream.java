@@ -9,6 +9,7 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Field;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
@@ -25,6 +26,11 @@ final class NetflowV5Stream implements ExportStream {
   private final RecordBatch one;
   private final FlowSequence sequence = new FlowSequence();
   private final StampResolution resolution = new StampResolution();
+
+  /** It places the headers of an exporter that leaves their nanoseconds at 0. */
+  private final FlowClock clock = new FlowClock();
+
+  private boolean statesNanos;
   private int lastRate = ExportSink.UNUSABLE_RATE;
   private RouterFacts facts = new RouterFacts();
 
@@ -63,6 +69,13 @@ final class NetflowV5Stream implements ExportStream {
     }
     int uptimeMs = i32(datagram, 4);
     long exportMs = u32(datagram, 8) * 1000 + u32(datagram, 12) / 1_000_000;
+    statesNanos |= i32(datagram, 12) != 0;
+    clock.beginNetflow(u32(datagram, 8), u32(datagram, 4), sink.latestArrivalMs());
+    if (!statesNanos) {
+      exportMs = clock.ofUptime(uptimeMs);
+    } else if (exportMs > sink.latestArrivalMs() + TimeBudget.CLOCK_ERROR_MS) {
+      sink.stampedAhead();
+    }
     // The two bits above the rate name the sampler's mode, which many exporters leave at 0.
     // A rate from 16,384 up runs into them, which only the operator's promise shows.
     int sampling = u16(datagram, 22);

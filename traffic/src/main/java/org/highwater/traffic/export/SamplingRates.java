@@ -3,9 +3,11 @@ package org.highwater.traffic.export;
 import static org.highwater.traffic.export.ExportSink.UNSTATED_RATE;
 import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -45,6 +47,9 @@ final class SamplingRates {
   private static class Statement {
     int rate = UNSTATED_RATE;
     long statedMs;
+
+    long intervalMs = StatedTimeouts.LONGEST_INTERVAL_MS;
+
     long usedMs = Long.MIN_VALUE;
   }
 
@@ -54,9 +59,16 @@ final class SamplingRates {
     private boolean overflowed;
 
     void replace(int before, int after) {
-      scopesByRate.computeIfPresent(before, (unused, scopes) -> scopes == 1 ? null : scopes - 1);
       scopesByRate.merge(after, 1, Integer::sum);
-      rate = scopesByRate.size() == 1 && !overflowed ? after : UNUSABLE_RATE;
+      remove(before);
+    }
+
+    void remove(int lapsed) {
+      scopesByRate.computeIfPresent(lapsed, (unused, scopes) -> scopes == 1 ? null : scopes - 1);
+      rate =
+          scopesByRate.size() == 1 && !overflowed
+              ? scopesByRate.keySet().iterator().next()
+              : UNUSABLE_RATE;
     }
 
     /** Takes a statement for which there is no room. */
@@ -79,6 +91,11 @@ final class SamplingRates {
 
   /** Those that records have taken for want of one of their own scope, other domains' too. */
   private final Set<Statement> fallbacks = new HashSet<>();
+
+  // Of the records that have taken the unanimous rate.
+  private final BitSet usedTemplates = new BitSet();
+  private final int[] lastTemplates = new int[2];
+  private boolean severalMonitors;
 
   private RouterFacts router = new RouterFacts();
   private long domain;
@@ -135,6 +152,7 @@ final class SamplingRates {
     Element sampler = samplerElement(options);
     if (sampler != null) {
       put(bySampler, options.value(sampler, bytes, at), rate, unanimous, sink);
+      forgetLapsedSamplers(sink.earliestArrivalMs());
     } else if (options.has(Element.INGRESS_INTERFACE)) {
       long ingress = options.value(Element.INGRESS_INTERFACE, bytes, at);
       interfacesAreNamed |= ingress != 0;
@@ -149,6 +167,22 @@ final class SamplingRates {
       put(byOtherScope, fixed ? 0 : options.scope(bytes, at), rate, ofDomain, sink);
     }
     return rate;
+  }
+
+  /**
+   * A sampler that the router has stopped describing, while it describes others, contradicts none.
+   */
+  private void forgetLapsedSamplers(long nowMs) {
+    if (unanimous.rate != UNUSABLE_RATE || router.samplersAreNamed) {
+      return;
+    }
+    for (Iterator<Statement> all = bySampler.values().iterator(); all.hasNext(); ) {
+      Statement each = all.next();
+      if (StatedTimeouts.hasLapsed(nowMs - each.statedMs, each.intervalMs)) {
+        all.remove();
+        unanimous.remove(each.rate);
+      }
+    }
   }
 
   /**
@@ -177,9 +211,27 @@ final class SamplingRates {
       return found.rate;
     }
     found = general(template, bytes, at);
+    if (unanimous.equals(found)
+        && unanimous.rate > 1
+        && unanimous.rate != promisedRate
+        && hasSeveralMonitors(templateId, template)) {
+      return UNUSABLE_RATE;
+    }
     return found == null
         ? ofRouter(template, bytes, at, nowMs, promisedRate)
         : fallBackOn(found, nowMs);
+  }
+
+  /**
+   * Takes the template of a record that names no sampler. Two of one address family that are in use
+   * by turns may be two monitors, of which only one samples.
+   */
+  private boolean hasSeveralMonitors(int templateId, Template template) {
+    int family = template.hasV6() ? 1 : 0;
+    severalMonitors |= lastTemplates[family] != templateId && usedTemplates.get(templateId);
+    lastTemplates[family] = templateId;
+    usedTemplates.set(templateId);
+    return severalMonitors;
   }
 
   /** The statement about the record's sampler or interface. */
@@ -292,6 +344,10 @@ final class SamplingRates {
     if (agreement != null) {
       agreement.replace(statement.rate, rate);
       agreement.statedMs = sink.earliestArrivalMs();
+    }
+    long intervalMs = sink.earliestArrivalMs() - statement.statedMs;
+    if (statement.rate != UNSTATED_RATE && intervalMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
+      statement.intervalMs = intervalMs;
     }
     statement.rate = rate;
     statement.statedMs = sink.earliestArrivalMs();

@@ -1,6 +1,7 @@
 package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
@@ -188,7 +189,8 @@ final class SflowStream implements ExportStream {
     if (direction == Direction.TURNING) {
       balances.lost(1);
     } else if (!directions.wasSeenLeaving(sample)) {
-      balances.sampled(sample);
+      balances.sampled(
+          sample, outcome.hasRecord() ? one.bytes[0] : InputSampling.JUMBO_PACKET_BYTES);
     }
     if (outcome == Outcome.NOT_IP) {
       // It is counted in neither direction.

@@ -17,10 +17,10 @@ final class StatedTimeouts {
   private static final int MAX_STATEMENTS = 256;
 
   /** Options can be an hour apart, so this is the interval of one that has not been repeated. */
-  private static final int LONGEST_INTERVAL_MS = 3_600_000;
+  static final int LONGEST_INTERVAL_MS = 3_600_000;
 
   /** Statements that are closer together are one round of options, which shows no interval. */
-  private static final int SHORTEST_INTERVAL_MS = 1_000;
+  static final int SHORTEST_INTERVAL_MS = 1_000;
 
   /** Chosen, not measured: two repeats may be lost. */
   private static final int MISSED_REPEATS = 3;
@@ -87,9 +87,16 @@ final class StatedTimeouts {
   }
 
   private boolean lapsed(Statement statement, @Nullable Template template) {
-    long patienceMs = Math.min(MISSED_REPEATS * statement.intervalMs(), LONGEST_INTERVAL_MS);
     return template == null
         || !template.isOptions()
-        || lastStatedMs - statement.statedMs() > Math.max(patienceMs, statement.intervalMs());
+        || hasLapsed(lastStatedMs - statement.statedMs(), statement.intervalMs());
+  }
+
+  /**
+   * Whether a statement that came at this interval is over, when others have gone on for so long.
+   */
+  static boolean hasLapsed(long unrepeatedMs, long intervalMs) {
+    long patienceMs = Math.min(MISSED_REPEATS * intervalMs, LONGEST_INTERVAL_MS);
+    return unrepeatedMs > Math.max(patienceMs, intervalMs);
   }
 }

@@ -156,6 +156,17 @@ public final class Template {
     return has(Element.NAT_EVENT) && !has(Element.PACKETS) && !has(Element.BYTES);
   }
 
+  /** Whether the record last located says that its frames had no IP header. */
+  public boolean isNotIp(byte[] bytes, int at) {
+    return has(Element.IP_VERSION)
+        && value(Element.IP_VERSION, bytes, at) == 0
+        && (value(Element.SRC_V4, bytes, at)
+                | value(Element.DST_V4, bytes, at)
+                | value(Element.SRC_V6, bytes, at)
+                | value(Element.DST_V6, bytes, at))
+            == 0;
+  }
+
   /** Whether its records are single packets, each given by its first bytes. */
   public boolean describesPackets() {
     return !options && (has(Element.FRAME_SECTION) || has(Element.IP_SECTION));
@@ -302,7 +313,7 @@ public final class Template {
     return has(Element.SRC_V4) && has(Element.DST_V4);
   }
 
-  boolean hasV6() {
+  public boolean hasV6() {
     return has(Element.SRC_V6) && has(Element.DST_V6);
   }
 

@@ -66,6 +66,10 @@ public final class LossLog {
               + " Selection by flow, time or hash cannot be used";
       case FRAMES_FIELDS_CUT ->
           "samples end before their ports or flags, so this switch may be missing from the queries that use those; have the agent send more bytes of each packet";
+      case RECORDS_SCALED_ALREADY ->
+          "the exporter multiplies its counts by the sampling rate itself; have it send sFlow, or not sample";
+      case RECORDS_OVERFLOWED ->
+          "a flow's count of bytes has wrapped; export 64 bits, or shorten the active timeout";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
       case RECORDS_OVERSIZED ->
           "packets are longer than max_packet_bytes; raise that, or if the probe's card merges"

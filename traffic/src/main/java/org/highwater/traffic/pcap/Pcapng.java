@@ -25,5 +25,8 @@ public final class Pcapng {
   public static final int INTERFACE_DROPS_OPTION = 5;
   public static final int KERNEL_DROPS_OPTION = 7;
 
+  /** How the capture names itself in a section header. */
+  public static final String OWN_APPLICATION = "highwater capture";
+
   private Pcapng() {}
 }

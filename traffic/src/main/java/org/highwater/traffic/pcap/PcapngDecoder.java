@@ -50,6 +50,7 @@ public final class PcapngDecoder implements FrameDecoder {
   private final boolean live;
   private final CapturedFrame parsed = new CapturedFrame();
   private boolean swapped;
+  private boolean ownCapture;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
   private long firstFrameMs = NO_FRAME;
@@ -170,8 +171,14 @@ public final class PcapngDecoder implements FrameDecoder {
     firstFrameMs = NO_FRAME;
   }
 
+  /** Whether a live section was written by this program, which undoes merges. */
+  public boolean isOwnCapture() {
+    return ownCapture;
+  }
+
   private void checkApplication(int visible) {
     int application = live ? option(24, visible - 4, APPLICATION_OPTION, 1) : -1;
+    ownCapture = application >= 0 && text(application).equals(Pcapng.OWN_APPLICATION);
     if (application >= 0) {
       LiveCaptures.checkApplication(text(application));
     }

@@ -9,9 +9,9 @@ import org.highwater.traffic.live.CaptureLosses;
 
 /**
  * Keeps a pipe out of the answers while its writer's card merges packets, which pcap does not
- * record. The proof is a packet that no link carries. After one, any packet over the standard size
- * may be several, and spoils its epoch. Proof in a second epoch shows that the offload is on for
- * good, so that no count can be believed. Its owner guards it.
+ * record. The proof is a packet that the link is not known to carry. After one, any packet over the
+ * standard size may be several, and spoils its epoch. Proof in a second epoch shows that the
+ * offload is on for good, so that no count can be believed. Its owner guards it.
  */
 public final class OffloadGuard {
   /** Proof is remembered for ten minutes, as a listener remembers a sampler. */
@@ -40,12 +40,13 @@ public final class OffloadGuard {
    * Judges the batch's last record.
    *
    * @param statesNoLength whether an offload left its IP length 0
+   * @param mayBeJumbo whether a packet over the standard size is to be believed
    */
-  public void check(RecordBatch batch, long timeMs, boolean statesNoLength) {
+  public void check(RecordBatch batch, long timeMs, boolean statesNoLength, boolean mayBeJumbo) {
     int row = batch.size - 1;
     if (!statesNoLength && batch.isFromLoopback(row)) {
       longestBytes = Math.max(longestBytes, batch.bytes[row]);
-    } else if (statesNoLength || batch.bytes[row] > maxPacketBytes) {
+    } else if (statesNoLength || !mayBeJumbo || batch.bytes[row] > maxPacketBytes) {
       boolean again = isSuspect(timeMs) && Epochs.at(timeMs) != Epochs.at(provenMs);
       counters.add(Counter.RECORDS_OVERSIZED);
       // Earlier epochs with long packets may not be sealed yet.

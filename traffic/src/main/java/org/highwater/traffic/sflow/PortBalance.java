@@ -7,6 +7,7 @@ import java.util.Deque;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +45,14 @@ final class PortBalance {
   /** Chosen, not measured: for frames that only the counter or only the sampler sees. */
   private static final double TOLERANCE = 0.1;
 
+  /** A port counts Ethernet's header and checksum too. This leaves room for six tags or labels. */
+  private static final int FRAMING_BYTES = 42;
+
   /** Chance fails a window once in e²⁵, which is 70 billion. */
   private static final double LOG_ODDS = 25;
 
   /**
-   * Running totals when the counters arrived. All are in packets.
+   * Running totals when the counters arrived. They are in packets.
    *
    * <p>The counters were read no earlier than {@code freshMs}. By then the port's samples stood for
    * at least {@code sampledBefore}, and for at most {@code sampledAfter}. Samples that arrived
@@ -65,6 +69,10 @@ final class PortBalance {
     private long sampledAfter;
     private long sampledByHold;
 
+    // These two are in bytes.
+    private long octets;
+    private long octetsSampledByFresh;
+
     /** The agent's lost samples, at the reading before. */
     private long lostBefore;
 
@@ -76,7 +84,11 @@ final class PortBalance {
   /** By step of time, {@link #sampled} before that step's first sample. */
   private final NavigableMap<Long, Long> sampledByStep = new TreeMap<>();
 
+  /** The same for {@link #sampledOctets}. */
+  private final NavigableMap<Long, Long> octetsByStep = new TreeMap<>();
+
   private final long watchedFromMs;
+  private long sampledOctets;
   private long lastStep = Long.MIN_VALUE;
   private long sampled;
   private long rate;
@@ -98,12 +110,15 @@ final class PortBalance {
   }
 
   /** Takes a sample of a packet that came in by this port. */
-  void sampled(long samplingRate, long nowMs) {
+  void sampled(long samplingRate, long packetBytes, long nowMs) {
     if (nowMs / STEP_MS != lastStep) {
       lastStep = nowMs / STEP_MS;
       sampledByStep.putIfAbsent(lastStep, sampled);
       sampledByStep.headMap(lastStep - 2 * STALE_MS / STEP_MS).clear();
+      octetsByStep.putIfAbsent(lastStep, sampledOctets);
+      octetsByStep.headMap(sampledByStep.firstKey()).clear();
     }
+    sampledOctets += samplingRate * (packetBytes + FRAMING_BYTES);
     sampled += samplingRate;
     rate = Math.max(rate, samplingRate);
   }
@@ -149,6 +164,8 @@ final class PortBalance {
     }
     reading.sampledBefore = sampledBefore(reading.freshMs - HOLD_MS);
     reading.sampledByFresh = sampledBefore(reading.freshMs);
+    reading.octets = counters.octets();
+    reading.octetsSampledByFresh = totalBefore(octetsByStep, reading.freshMs, sampledOctets);
     if (before != null && !readings.isEmpty()) {
       allowForSlowCache(before, reading);
     } else {
@@ -173,6 +190,7 @@ final class PortBalance {
         reading.freshMs = before.arrivalMs;
         reading.sampledBefore = before.sampledByHold;
         reading.sampledByFresh = before.sampled;
+        reading.octetsSampledByFresh = before.octetsSampledByFresh;
       }
     } else if (reading.sampled > change.sampled) {
       slowCache |=
@@ -180,12 +198,17 @@ final class PortBalance {
       reading.freshMs = change.freshMs;
       reading.sampledBefore = change.sampledBefore;
       reading.sampledByFresh = change.sampledByFresh;
+      reading.octetsSampledByFresh = change.octetsSampledByFresh;
     }
   }
 
   private long sampledBefore(long timeMs) {
-    Map.Entry<Long, Long> step = sampledByStep.ceilingEntry(Math.floorDiv(timeMs, STEP_MS));
-    return step == null ? sampled : step.getValue();
+    return totalBefore(sampledByStep, timeMs, sampled);
+  }
+
+  private static long totalBefore(NavigableMap<Long, Long> byStep, long timeMs, long present) {
+    Map.Entry<Long, Long> step = byStep.ceilingEntry(Math.floorDiv(timeMs, STEP_MS));
+    return step == null ? present : step.getValue();
   }
 
   /** A fast port's counter of 32 bits wraps between two polls. The samples say how often. */
@@ -214,11 +237,13 @@ final class PortBalance {
       if (isShort(start, end, lostSamples, unit)
           || (end.accepted > start.accepted && least > mostDue && isBeyondChance(least, mostDue))) {
         fault =
-            "counted %s packets in %s ms, and its samples stand for %s"
+            "counted %s packets in %s ms, and its samples stand for %s; of its %s bytes they stand for at most %s"
                 .formatted(
                     end.accepted - start.accepted,
                     end.arrivalMs - start.arrivalMs,
-                    end.sampled - start.sampled);
+                    end.sampled - start.sampled,
+                    end.octets - start.octets,
+                    sampledOctets - start.octetsSampledByFresh);
         faultMs = end.arrivalMs;
         readings.removeIf(each -> each.arrivalMs < end.arrivalMs);
         return;
@@ -251,7 +276,20 @@ final class PortBalance {
   private boolean isShort(Reading start, Reading end, long lostSamples, double unit) {
     double most = (sampled - start.sampledByFresh) / unit + (lostSamples - start.lostBefore);
     double due = (end.accepted - start.accepted) * (1 - TOLERANCE) / unit;
-    return start.freshMs >= watchedFromMs && most < due && isBeyondChance(most, due);
+    // A few jumbo packets can be most of the bytes. No sample weighs more than one such.
+    double jumbo = unit * (InputSampling.JUMBO_PACKET_BYTES + FRAMING_BYTES);
+    double rejected = (end.received - end.accepted - (start.received - start.accepted)) / unit;
+    double mostJumbos =
+        (sampledOctets - start.octetsSampledByFresh) / jumbo
+            + (lostSamples - start.lostBefore)
+            + rejected;
+    double dueJumbos = (end.octets - start.octets) * (1 - TOLERANCE) / jumbo;
+    return start.freshMs >= watchedFromMs
+        && (fallsShort(most, due) || fallsShort(mostJumbos, dueJumbos));
+  }
+
+  private static boolean fallsShort(double samples, double mean) {
+    return samples < mean && isBeyondChance(samples, mean);
   }
 
   private static boolean isBeyondChance(double samples, double mean) {

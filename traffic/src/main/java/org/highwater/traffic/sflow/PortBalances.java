@@ -55,18 +55,18 @@ public final class PortBalances {
   /**
    * Takes a sample from ingress. One from a bundle's member counts for the member and the bundle.
    */
-  public void sampled(FlowSample sample) {
+  public void sampled(FlowSample sample, long packetBytes) {
     coarsestRate = Math.max(coarsestRate, sample.rate());
-    credit(sample.inputPort(), sample.rate());
+    credit(sample.inputPort(), sample.rate(), packetBytes);
     if (sample.sampler() != sample.input() && !sample.wasTakenAtItsOutput()) {
-      credit(sample.sampler(), sample.rate());
+      credit(sample.sampler(), sample.rate(), packetBytes);
     }
   }
 
-  private void credit(long index, long rate) {
+  private void credit(long index, long rate, long packetBytes) {
     PortBalance port = port(index);
     if (port != null) {
-      port.sampled(rate, nowMs);
+      port.sampled(rate, packetBytes, nowMs);
     }
   }
 

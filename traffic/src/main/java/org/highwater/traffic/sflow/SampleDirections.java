@@ -39,7 +39,10 @@ public final class SampleDirections {
     RENAMED,
     /** It was leaving, and nothing shows that its edge port is sampled. */
     ONLY_LEAVING,
-    /** It left by the port that it came in by, and that port samples both ways. */
+    /**
+     * It may have been sampled before: it left by the port that it came in by, which samples both
+     * ways, or it was leaving and names no input.
+     */
     TURNING,
     /** It names no input, though the agent's other samples do. */
     NO_INPUT,
@@ -60,12 +63,18 @@ public final class SampleDirections {
 
     /** Whether other ports' samples have been counted, as if those were this one's members. */
     boolean takenForBundle;
+
+    /** The input that its last sample from ingress named, which may be its bundle. */
+    long entersAs;
   }
 
   private final EdgeInterfaces edges;
   private final PortBalances balances;
   private final Map<Long, Port> ports = new HashMap<>();
   private boolean namedAnInput;
+
+  /** Whether a packet has entered that was not for the device itself. */
+  private boolean forwards;
 
   public SampleDirections(EdgeInterfaces edges, PortBalances balances) {
     this.balances = balances;
@@ -114,6 +123,8 @@ public final class SampleDirections {
     Port port = port(input);
     port.ingressRate = sample.rate();
     port.ingressCredit = 1;
+    port(sample.sampler()).entersAs = input;
+    forwards |= sample.inputPort() != 0 && sample.output() != NO_INTERFACE;
     if (isIndex(sample.sampler()) && sample.sampler() != input) {
       port.takenForBundle = true;
       if (balances.confirm(sample.sampler())) {
@@ -128,9 +139,8 @@ public final class SampleDirections {
       port.takenForBundle = false;
       return Direction.PERHAPS_ENTERING;
     }
-    return sample.wasTakenAtItsOutput() && port.samplesEgress
-        ? Direction.TURNING
-        : Direction.ENTERING;
+    boolean mayRepeat = port.samplesEgress || (input == NO_INTERFACE && forwards);
+    return sample.wasTakenAtItsOutput() && mayRepeat ? Direction.TURNING : Direction.ENTERING;
   }
 
   /**
@@ -172,11 +182,13 @@ public final class SampleDirections {
 
   /**
    * A sampler on another port may be on a member of the input's bundle, or of the output's. If it
-   * is at the edge and the output is not, it is on the input's.
+   * is at the edge and the output is not, it is on the input's, and so are its later samples of
+   * that input.
    */
   private boolean wasSeenEntering(FlowSample sample) {
     return !isIndex(sample.sampler())
         || sample.sampler() == sample.input()
+        || (port(sample.sampler()).entersAs == sample.input() && sample.output() != sample.input())
         || (edges.contains(sample.sampler())
             && isIndex(sample.output())
             && !edges.contains(sample.output()));

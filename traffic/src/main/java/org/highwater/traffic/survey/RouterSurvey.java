@@ -183,6 +183,11 @@ final class RouterSurvey {
     }
 
     @Override
+    public void stampedAhead() {
+      note(Counter.EXPORTER_CLOCK_WRONG);
+    }
+
+    @Override
     public void timeouts(long activeMs, long idleMs) {
       statedTimeoutMs = activeMs > 0 ? Math.max(activeMs, idleMs) : 0;
     }

@@ -1,0 +1,180 @@
+package org.highwater.traffic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.ToLongFunction;
+import org.highwater.core.time.Epochs;
+import org.highwater.traffic.collector.CollectorSettings;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Exporters whose kind or statements show that they may miscount. The truth must be in the bound,
+ * or the switch missing. Each exports a record every 100 ms, so 50 in an epoch.
+ */
+class MiscountingExportersTest extends ScriptedRouter {
+  private static final int EPOCH = 4;
+
+  private void assertMissingOrInBound(long truth, ToLongFunction<Row> measure, long lost) {
+    if (collector.isComplete(EPOCH)) {
+      long sum =
+          given.stream().filter(row -> Epochs.at(row.timeMs()) == EPOCH).mapToLong(measure).sum();
+      assertThat(truth).isBetween(sum, sum + lost);
+    }
+  }
+
+  private void assertPackets(long truth) {
+    assertMissingOrInBound(truth, Row::packets, collector.countedLoss(EPOCH).dropped().packets());
+  }
+
+  private void assertMissingOrPortsInDoubt() {
+    if (collector.isComplete(EPOCH)) {
+      assertThat(collector.unknownFields(EPOCH) | collector.countedLoss(EPOCH).unreadFields())
+          .isNotZero();
+    }
+  }
+
+  /** Of two packets it skips the one with two VLAN tags. */
+  @Test
+  @ExpectedToFail(
+      value = "I-18: frames that softflowd skips are in no bound",
+      withExceptions = AssertionError.class)
+  void framesThatAProbeSkipsAreNotLeftOutUnseen() {
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100)));
+    assertPackets(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-36: packets that were merged before a probe count as one",
+      withExceptions = AssertionError.class)
+  void twoMergedPacketsAreNotCountedAsOne() {
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 1_488 - 28)));
+    assertPackets(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-35: softflowd's padding is counted as exact bytes",
+      withExceptions = AssertionError.class)
+  void softflowdsBytesAreThoseOfTheIpPackets() {
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 46)));
+    assertMissingOrInBound(50 * 40, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-27: the port 0 of an exporter that gave up is believed",
+      withExceptions = AssertionError.class)
+  void udpThatTheExporterGaveUpOnHasUnknownPorts() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(7, 0).with(11, 0)));
+    assertMissingOrPortsInDoubt();
+  }
+
+  /** The second of the two packets is a later fragment, which has no ports. */
+  @Test
+  @ExpectedToFail(
+      value = "I-27: ports that an exporter gives to later fragments are believed",
+      withExceptions = AssertionError.class)
+  void laterFragmentsAreNotCountedUnderTheirFirstOnesPorts() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 2).with(7, 53).with(11, 53)));
+    assertMissingOrPortsInDoubt();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-32: an unsampled monitor that shares its template takes another's rate",
+      withExceptions = AssertionError.class)
+  void anUnsampledMonitorIsNeverScaled() {
+    samplingRate = 0;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS, about(48, 1).with(50, 100));
+          export(1, FLOWS, flow(VICTIM, 1_000));
+        });
+    assertPackets(50_000);
+  }
+
+  /** Every second packet is to the victim, and the sampler always picks the other. */
+  @Test
+  @ExpectedToFail(
+      value = "K-25: a sampler that says that it is periodic gets the bound of a random one",
+      withExceptions = AssertionError.class)
+  void aPeriodicSamplerInStepWithItsTrafficHidesNoKey() {
+    samplingRate = 0;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS, about(149, 1).with(304, 1).with(305, 1).with(306, 1));
+          export(1, FLOWS, flow(OTHER, 1_000));
+        });
+    if (collector.isComplete(EPOCH)) {
+      assertThat(counted(EPOCH, VICTIM) + collector.sampling(EPOCH).lostPackets()).isPositive();
+    }
+  }
+
+  /** From 10 s on it ignores one packet of two, which it would say after ten minutes. */
+  @Test
+  @ExpectedToFail(
+      value = "K-27: losses that are stated too seldom to wait for are in no bound",
+      withExceptions = AssertionError.class)
+  void lossesThatAreStatedEveryTenMinutesAreNotTakenForNone() {
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    bufferBytes = 8 << 20;
+    run(
+        120,
+        ms -> {
+          if (ms == 50) {
+            export(1, OPTIONS, about(149, 1).with(164, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, ms < 10_000 ? 2 : 1));
+        });
+    assertPackets(100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-109: by arrival, flows are placed late until the router has exported a prompt one",
+      withExceptions = AssertionError.class)
+  void idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs() {
+    byArrival = true;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          long endMs = ms - 15_000;
+          long uptimeMs = UPTIME_AT_START_MS + endMs;
+          export(
+              1,
+              FLOWS,
+              packets(VICTIM, Epochs.at(endMs) == EPOCH ? 9 : 1)
+                  .with(22, uptimeMs)
+                  .with(21, uptimeMs));
+        });
+    assertPackets(450);
+  }
+
+  /** Packets of 1,500 bytes, whose count wraps to 68 bytes each. */
+  @Test
+  @ExpectedToFail(
+      value = "I-112: a count of bytes that wraps to a likely size is believed",
+      withExceptions = AssertionError.class)
+  void aCountOfBytesThatMayHaveWrappedIsInTheBound() {
+    run(
+        30,
+        ms ->
+            export(
+                1,
+                FLOWS,
+                new Fields()
+                    .with(8, OTHER)
+                    .with(12, VICTIM)
+                    .with(4, 17)
+                    .from(ms, ms)
+                    .with(2, 3_000_000)
+                    .with(1, 4_500_000_000L)));
+    assertMissingOrInBound(
+        50 * 4_500_000_000L, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
+  }
+}
