@@ -1,6 +1,6 @@
 # I-16. A pipe dropped packets that were slightly out of order across a close
 
-**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** A first packet that reaches another writer's pipe over 500 ms after its epoch's close, and behind later ones, is in no answer.
+**Open.** A pipe's first packet that comes over 500 ms after its close is in no answer.
 
 ## How it showed
 
@@ -39,3 +39,7 @@ A pipe's switch seals 500 ms after the close, so first answers that wait for it 
 ## How it was closed
 
 In [the switch's own capture](../own-capture.md), an epoch ends only when every ring has been read past its close. For other writers, `PipeLimitsTest.aFirstStragglerLooksLikeNoPacketUntilItComesAndThenGuardsLaterEpochs` plays both histories. Writing it showed that the pipe did not always count such a packet as `records_late`; it now does.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Its test in `PipeLimitsTest` demands the right count again, and is marked as expected to fail.

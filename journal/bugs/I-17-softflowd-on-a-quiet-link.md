@@ -1,6 +1,6 @@
 # I-17. softflowd keeps its switch `missing` on a quiet link
 
-**Narrowed, and still open.** On a link with under about 20 packets a second, softflowd exports too seldom, and its switch is often `missing`. No answer is wrong.
+**Open.** On a link with under about 20 packets a second, softflowd often leaves its switch `missing`.
 
 ## How it showed
 

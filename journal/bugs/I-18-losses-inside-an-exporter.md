@@ -1,6 +1,6 @@
 # I-18. An exporter can lose packets before it counts them
 
-**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** `ok` answers lack packets that a probe drops or skips without counting them.
+**Open.** Frames that softflowd or pmacct skips, such as those with two VLAN tags, are absent from `ok` answers.
 
 ## How it showed
 
@@ -65,3 +65,7 @@ With that inspection gone, a local softflowd that was paused for 2.5 s gave `ok`
   The old code counted frames of 240 bytes, and so would have missed this pause, since softflowd captures whole frames. It now counts the card's bytes. It no longer reads where a process sleeps, and excuses no silence.
 
 `ss -0 -m` was tried for the kernel's own count, and showed no drops for that socket. A probe that is starved for under 500 ms, or is on another host and misses no scan, stays within the limit.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.

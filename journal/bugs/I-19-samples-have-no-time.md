@@ -1,5 +1,7 @@
 # I-19. Packet samples are counted when they arrive
 
+**Open.** sFlow that is sent in batches which keep step with the epochs is counted up to a second late.
+
 ## How it showed
 
 Found by an independent review of what the journal and the docs admitted, as part of K-2.
@@ -95,3 +97,7 @@ It is not fixed, but is now [a stated limit](../../docs/reference/input-limits.m
 Deleting the rule went too far. A real pmacct sends a batch every 1,000 ms, to within 8 ms. Paused for 1.2 s, it sent one 421 ms late, and where such a batch crossed a close, two `ok` answers had 80% and 120% of the truth. The broken period is a trace.
 `BatchTimer` now learns a period from five equal intervals. An epoch waits for a batch that was due before its close, and if that comes off the period, its samples are in the bounds of both epochs, or keep the switch out of them.
 An agent that keeps its period pays nothing, whether or not that divides 5 s. `SflowHoldUpsTest.aBatchThatSlipsOverACloseCostsItsTwoEpochs`, `aHarmlessSlipDoesNotHideTheNext` and `aFewSamplesThatSlipOverACloseAreInBothBounds` show it.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Where the period is out of step, and the batch is large beside the sampling error, the batch that spans a close is now in both bounds, which widens them. Bounding every batch was rejected by reasoning: a fleet of quiet agents would degrade every answer. This was not confirmed on real processes. Its test in `SflowBatchesTest` demands the right count again, and is marked as expected to fail.

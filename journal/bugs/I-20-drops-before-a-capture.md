@@ -1,6 +1,6 @@
 # I-20. pcap does not record what was dropped before the capture
 
-**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** `ok` answers lack what is dropped before a remote tcpdump that keeps up, and a card's first drops if its driver counts them after the seal.
+**Open.** Drops before a remote tcpdump, and a card's first drops if its driver counts them late, are in no bound.
 
 ## How it showed
 
@@ -60,3 +60,7 @@ One drop at the card costs its epoch, the one before if that is not yet sealed, 
 
 `LocalCapture` is gone. A local tcpdump or dumpcap now stops the switch, with the line that sets [the switch's own capture](../own-capture.md). That reads the kernel's count and the card's, and puts both in the bound; `highwater capture` carries them to another host. The waits for a late driver are unchanged.
 `PipeLimitsTest.dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic` and `LiveCaptureRulesTest.firstDropsThatADriverCountsAfterTheSealLookLikeNoneAndThenGuardLaterEpochs` play the two pairs of histories.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. `PipeLimitsTest` and `LiveCaptureRulesTest` each have a marked test.

@@ -1,6 +1,6 @@
 # I-27. A frame that was cut before its ports was counted with ports of 0
 
-**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If a flow exporter gives up before a TCP or UDP header and exports ports of 0, `ok` answers have those ports, unless it is softflowd behind long IPv6 extension headers. Such a record is the same as one of later fragments. pmacct's nfprobe counts those under their first one's ports, where a capture gives them none, and that record is the same as one of whole packets.
+**Open.** Ports that a flow exporter gives to later fragments, or leaves at 0, are believed.
 
 ## How it showed
 
@@ -51,3 +51,7 @@ An exporter that has softflowd's template for NetFlow v9 is out of the queries o
 
 The two marked tests are now pairs of histories with equal bytes: `FlowExportLimitsTest.udpThatTheExporterGaveUpOnLooksLikeALaterFragment` and `aLaterFragmentUnderItsFirstOnesPortsLooksLikeAWholePacket`.
 Putting every record without ports into the bound was considered again. A flood of fragments would then degrade every query on ports at a sound router, and take a sampled one out of them. A local probe can be replaced by `capture://`.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # I-28. sFlow samples from egress were counted a second time
 
-**Fixed, but for its [limits](../../docs/reference/input-limits.md#sflow).**
+**Open.** Without counters, sFlow that samples both ways can count a packet twice.
 
 ## How it showed
 
@@ -78,3 +78,7 @@ One that names a bundle in one direction and its member in the other is still `m
 
 That is now built. A sample that names a bundle vouches for its sampler's own port once that port's counters have agreed with at least 30 such samples over 5 s, and while they show no fault.
 The marked test passes, and `aSamplerThatItsOwnCountersContradictIsNotTakenForAMember` is its control. Without counters the samples still fit two counts, and the switch is `missing`.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. A sample from egress without an input is now in the bound, if its device forwards. Its test in `SflowTwinHistoriesTest` demands the right count again, and is marked as expected to fail.

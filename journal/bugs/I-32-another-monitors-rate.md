@@ -1,6 +1,6 @@
 # I-32. An unsampled monitor's flows took another monitor's sampling rate
 
-**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** If one exporter mixes sampled and unsampled monitors, states no rate for the unsampled ones, and its records do not show which is which, `ok` answers multiply their flows by the others' rate. That takes a rate for the whole domain, or one for a sampler that no template names, or one for an interface while the records name none. Have each monitor export its sampler, and state a rate for each.
+**Open.** An unsampled monitor's flows are multiplied by another monitor's rate if nothing in the exports sets them apart.
 
 ## How it showed
 
@@ -47,3 +47,7 @@ Its bytes are those of a router whose setting is stale, so no setting helps. Hav
 ## How it was closed
 
 `FlowExportLimitsTest.anUnsampledMonitorThatNothingSetsApartLooksSampled` replaces the marked test. A rate in another observation domain was a trace that went unread. It now applies, or contradicts `sampling_rate` ([Facts about a router](../router-facts.md)).
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Several templates of one family that name no sampler now need `sampling_rate`. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # I-35. softflowd's bytes include padding and MPLS labels
 
-**Not fixed: [a limit of what any receiver can know](../../docs/reference/input-limits.md).** softflowd counts Ethernet padding and MPLS labels as bytes: 15softflowd counts Ethernet padding and MPLS labels as a packet's bytes, and `ok` answers have them: 15% too much for a flood of bare SYNs. Take bytes from pmacct or tcpdump where packets are that small. too much for bare SYNs.
+**Open.** softflowd counts padding and labels, so small packets' bytes read too high and are stated as exact.
 
 ## How it showed
 
@@ -34,3 +34,7 @@ None.
 ## How it was closed
 
 `FlowExportLimitsTest.countedPaddingLooksLikeALongerPacket` replaces the marked test. A switch that captures for itself with `capture://` has no such error.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Fixed for the switch's own capture. What is left is [a limit of what any receiver can know](../../docs/reference/input-limits.md#captures-and-probes).** Packets that an offload merges before a remote tcpdump or a probe count as one, if none is then longer than a jumbo frame.
+**Open.** Packets that an offload merges before a flow probe count as one.
 
 ## How it showed
 
@@ -38,3 +38,7 @@ softflowd needs a higher `max_packet_bytes` where packets really are longer, as 
 
 Linux tells [the switch's own capture](../own-capture.md) each merged frame's segment size, so offloads may stay on. For other meters, a packet that no link carries is now acted on in every export and in live pipes, and not only in softflowd's TCP. The healthy loopback link that ruled this out before is excepted by its addresses.
 `twoSegmentsThatWereMergedLookLikeAJumboFrame`, in `PipeLimitsTest` and `FlowExportLimitsTest`, plays both histories.
+
+## Why it is open again
+
+That a count cannot be known does not make it exact. Another program's pipe is now `missing` after a packet of over 1,500 bytes, unless `max_packet_bytes` allows it. A real tcpdump behind GRO went from wrong to `missing` in 6 epochs of 6. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.

@@ -1,0 +1,23 @@
+# I-108. A router's clock that was visibly ahead was believed
+
+**Fixed.** It may be 250 ms ahead.
+
+## How it showed
+
+Found by a model that tested the inputs and had not written them. Bursts were an epoch late at 0.9 s.
+
+## Cause
+
+Every header was allowed a second.
+
+## Fix
+
+Only those that flows are timed from still are.
+
+## Test
+
+`MisleadingRecordsTest`. The case was not confirmed on real processes after the change.
+
+## Cost
+
+An exporter that rounds its header up beside absolute times is `missing`.

@@ -1,0 +1,23 @@
+# K-29. A wrong list of edge interfaces gave empty answers
+
+**Fixed.** The list is checked against the exports.
+
+## How it showed
+
+Found by a model that reviewed the project's record and code. A typo, a renumbering and a new bundle each gave `ok` answers without the flood.
+
+## Cause
+
+Whatever was unlisted passed for transit.
+
+## Fix
+
+`EdgePorts` doubts an unlisted port until every listed one has been seen after it. Waiting for any one match would miss a typo in one of two. Traces and captures are not checked.
+
+## Test
+
+`EdgeListTest`. The case was not confirmed on real processes after the change.
+
+## Cost
+
+A wholly idle listed port needs `core_interfaces`.
