@@ -8,6 +8,8 @@ import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -45,6 +47,9 @@ import org.slf4j.LoggerFactory;
 public final class RatisStateMachine extends BaseStateMachine {
   private static final Logger LOG = LoggerFactory.getLogger(RatisStateMachine.class);
 
+  /** As long as a leader waits for a reply. Ratis never ends the work of a log that it closes. */
+  private static final int CUT_TIMEOUT_SECONDS = 20;
+
   private final Replica replica;
   private final LogDisk disk;
   private final Snapshots snapshots;
@@ -57,6 +62,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   private volatile @Nullable SnapshotInfo latestInfo;
   private volatile long bytesSinceSnapshot;
   private volatile long savedThrough = -1;
+  private volatile @Nullable RaftLog log;
   private boolean receiving;
 
   RatisStateMachine(
@@ -88,6 +94,7 @@ public final class RatisStateMachine extends BaseStateMachine {
     // Its next call comes only when it may already have written, so the log is opened from here.
     Supplier<?> opener = (Supplier<?>) field(field(server.getDivision(group), "state"), "log");
     disk.open(() -> (RaftLog) opener.get());
+    log = (RaftLog) opener.get();
   }
 
   private static Object field(Object owner, String name) throws IOException {
@@ -194,12 +201,39 @@ public final class RatisStateMachine extends BaseStateMachine {
         if (digest.trail().contradicts(replica.trail())) {
           throw new IOException("the snapshot has other entries than this node has applied");
         }
+        dropEntriesThatContradict(received.position());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     phase = LifeCycle.State.PAUSED;
     receiving = true;
+  }
+
+  /**
+   * Raft discards a log that has another entry in the place of a snapshot's last. Ratis discards
+   * only one that ends before it, so this cuts the log back that far. What is cut was never
+   * committed.
+   */
+  private void dropEntriesThatContradict(LogPosition snapshot) throws IOException {
+    RaftLog entries = log;
+    if (entries == null) {
+      return;
+    }
+    TermIndex own = entries.getTermIndex(snapshot.index());
+    if (own != null && own.getTerm() != snapshot.term()) {
+      LOG.info("Dropping a log that has {} in place of {}", LogPosition.of(own), snapshot);
+      try {
+        entries
+            .truncate(own.getIndex())
+            .copy()
+            .orTimeout(CUT_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .join();
+      } catch (CompletionException e) {
+        onFailure.accept(e);
+        throw new IOException(e);
+      }
+    }
   }
 
   /** Both the reply to the leader and the loading wait for this; the first to come does it. */

@@ -13,8 +13,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Properties;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -90,7 +94,7 @@ public final class LogDisk implements Recovery.Disk {
   private final LogFormat format;
   private final CatchUpHolds holds;
   private final Snapshots snapshots;
-  private boolean endsInBadEntry;
+  private boolean endsInTornWrite;
   private volatile long termWriteMs;
 
   public LogDisk(Path dataDir, Clock clock) {
@@ -140,17 +144,25 @@ public final class LogDisk implements Recovery.Disk {
   }
 
   /**
-   * Reads and checks every file, and drops a log that its snapshot supersedes. Damaged files stay
-   * where they are until there are better.
+   * Reads and checks every file, and drops the entries that the snapshot supersedes. Damaged files
+   * stay where they are until there are better.
    *
    * @throws UncheckedIOException if the process can open no file, which says nothing of the disk
    */
   @Override
   public DiskContents inspect() {
-    DiskContents found = inspectEntries();
+    return inspect(false);
+  }
+
+  private DiskContents inspect(boolean acceptsLoss) {
+    DiskContents found = inspectEntries(acceptsLoss);
     try {
       if (found.holdsLog()) {
-        format.requireCurrent(seatTable().cluster());
+        ClusterIdentity cluster = seatTable().cluster();
+        format.requireCurrent(cluster);
+        if (!acceptsLoss) {
+          requireSeated(found.members(), cluster);
+        }
       }
       return found;
     } catch (IOException | RuntimeException e) {
@@ -158,10 +170,29 @@ public final class LogDisk implements Recovery.Disk {
     }
   }
 
-  private DiskContents inspectEntries() {
+  /**
+   * As {@link #inspect}, for a forced start, which names its own members. The log ends where its
+   * open segment is damaged.
+   */
+  public DiskContents salvage() {
+    return inspect(true);
+  }
+
+  /** Ratis's file of the members has no checksum, but the voters are the seats for good. */
+  private static void requireSeated(RaftMembers members, ClusterIdentity cluster)
+      throws IOException {
+    Set<String> seats = Set.copyOf(cluster.seats());
+    if (!members.voters().keySet().equals(seats)
+        || !(members.formerVoters().isEmpty() || members.formerVoters().keySet().equals(seats))
+        || !Collections.disjoint(members.listeners().keySet(), seats)) {
+      throw new IOException("its members, " + members + ", are not those of " + cluster);
+    }
+  }
+
+  private DiskContents inspectEntries(boolean acceptsLoss) {
     try {
       settleDraft();
-      return Files.exists(root) ? read() : DiskContents.EMPTY;
+      return Files.exists(root) ? read(acceptsLoss) : DiskContents.EMPTY;
     } catch (IOException | RuntimeException e) {
       return lost(e);
     }
@@ -189,13 +220,6 @@ public final class LogDisk implements Recovery.Disk {
   }
 
   /**
-   * Whether the last inspection found a bad entry in the open segment, which a start may cut off.
-   */
-  public boolean endsInBadEntry() {
-    return endsInBadEntry;
-  }
-
-  /**
    * Has Ratis read the log, which it does not do safely: it takes a file whose size it cannot read
    * to be empty, and deletes it. So each file has a second name until Ratis is seen to hold its
    * entries. If this throws, or the process ends, the next inspection puts the files back.
@@ -203,7 +227,7 @@ public final class LogDisk implements Recovery.Disk {
    * @param reader opens the log, and writes no entry
    */
   public void open(Supplier<RaftLog> reader) throws IOException {
-    List<Long> lastIndexes = Segments.keep(current, kept, endsInBadEntry);
+    List<Long> lastIndexes = Segments.keep(current, kept, endsInTornWrite);
     RaftLog log = reader.get();
     for (long index : lastIndexes) {
       if (log.getTermIndex(index) == null) {
@@ -213,7 +237,8 @@ public final class LogDisk implements Recovery.Disk {
     Segments.putBack(current, kept);
   }
 
-  private DiskContents read() throws IOException {
+  private DiskContents read(boolean acceptsLoss) throws IOException {
+    snapshots.settleReplacement();
     Segments.putBack(current, kept);
     if (snapshots.latest().isEmpty()) {
       if (DurableFiles.children(current).stream()
@@ -229,36 +254,51 @@ public final class LogDisk implements Recovery.Disk {
       meta.load(in);
     }
     AtomicReference<LogPosition> last = new AtomicReference<>(snapshot.position());
-    AtomicReference<LogEntryProto> members =
-        new AtomicReference<>(
-            LogEntryProto.parseFrom(Files.readAllBytes(current.resolve("raft-meta.conf"))));
-    if (!meta.containsKey("votedFor")
-        || requireNonNull(members.get()).getConfigurationEntry().getPeersCount() < 1) {
+    LogEntryProto filed =
+        LogEntryProto.parseFrom(Files.readAllBytes(current.resolve("raft-meta.conf")));
+    if (!meta.containsKey("votedFor") || membersIn(filed).voters().isEmpty()) {
       throw new IOException("its vote or its members are missing");
     }
-    Segments.End end =
+    NavigableMap<Long, RaftMembers> members = new TreeMap<>();
+    members.put(filed.getIndex(), membersIn(filed));
+    Segments.Reading reading =
         Segments.read(
             current,
             snapshot.position(),
             entry -> {
-              last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
-              if (entry.hasConfigurationEntry()
-                  && entry.getIndex() > requireNonNull(members.get()).getIndex()) {
-                members.set(entry);
+              if (entry.getIndex() > snapshot.position().index()) {
+                last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
+              }
+              if (entry.hasConfigurationEntry()) {
+                members.put(entry.getIndex(), membersIn(entry));
               }
             });
-    endsInBadEntry = end == Segments.End.BAD_ENTRY;
-    if (end == Segments.End.SUPERSEDED) {
-      // Ratis would append to the open segment, across the gap. A kill may have left the snapshot
-      // in place but not yet durable.
-      LOG.warn("The log ends before its snapshot, so its entries are dropped");
-      snapshots.sync();
-      Segments.deleteAll(current);
+    if (!acceptsLoss && !membersIn(filed).equals(members.get(filed.getIndex()))) {
+      throw new IOException("its members are not those of entry " + filed.getIndex());
     }
+    if (reading.end() == Segments.End.DAMAGED) {
+      if (!acceptsLoss) {
+        throw new IOException(
+            "what follows " + last.get() + " was written whole, and has gone bad");
+      }
+      LOG.warn("The log in {} is damaged, so what follows {} is given up", root, last.get());
+    } else if (!reading.superseded().isEmpty()) {
+      // A kill may have left the snapshot in place but not yet durable.
+      LOG.info("Dropping {} segments that the snapshot supersedes", reading.superseded().size());
+      snapshots.sync();
+      for (Path segment : reading.superseded()) {
+        DurableFiles.delete(segment);
+      }
+    }
+    endsInTornWrite = reading.end() == Segments.End.TORN;
     return new DiskContents(
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
-        RaftMembers.of(LogProtoUtils.toRaftConfiguration(members.get())));
+        members.lastEntry().getValue());
+  }
+
+  private static RaftMembers membersIn(LogEntryProto configuration) {
+    return RaftMembers.of(LogProtoUtils.toRaftConfiguration(configuration));
   }
 
   public void requireNoLog() throws IOException {
@@ -280,7 +320,7 @@ public final class LogDisk implements Recovery.Disk {
    * converts nothing, if that log was stopped amid a change.
    */
   public void upgrade(String name) throws IOException {
-    DiskContents found = format.isPrevious() ? inspectEntries() : DiskContents.EMPTY;
+    DiskContents found = format.isPrevious() ? inspectEntries(false) : DiskContents.EMPTY;
     if (found.holdsLog()) {
       format.requireSettled(found.members());
       SeatTable table = format.tableFor(name, found.members());
@@ -296,23 +336,16 @@ public final class LogDisk implements Recovery.Disk {
 
   /**
    * What was applied from this log, which ends at that position. Ratis forgets that at a restart.
-   * It is dropped if the log has since lost any of those entries, and may be given others.
+   * If the log has lost some of those entries, this tells a roll call that they were saved.
    */
-  public Trail trail(LogPosition last) throws IOException {
-    Trail trail;
+  public Trail trail(LogPosition last) {
     try {
-      trail = Trail.decode(Files.readAllBytes(root.resolve(TRAIL)));
+      return last.equals(LogPosition.NONE)
+          ? new Trail()
+          : Trail.decode(Files.readAllBytes(root.resolve(TRAIL)));
     } catch (IOException absentOrDamaged) {
       return new Trail();
     }
-    if (trail.through() <= last.index()
-        && trail.claim().filter(claim -> claim.last().term() > last.term()).isEmpty()) {
-      return trail;
-    }
-    if (!last.equals(LogPosition.NONE)) {
-      DurableFiles.delete(root.resolve(TRAIL));
-    }
-    return new Trail();
   }
 
   @Override
@@ -336,7 +369,15 @@ public final class LogDisk implements Recovery.Disk {
 
   /** Gives every entry after the latest snapshot, committed or not. */
   public void replay(Consumer<LogEntryProto> reader) throws IOException {
-    Segments.read(current, snapshots.latest().orElseThrow().position(), reader);
+    LogPosition snapshot = snapshots.latest().orElseThrow().position();
+    Segments.read(
+        current,
+        snapshot,
+        entry -> {
+          if (entry.getIndex() > snapshot.index()) {
+            reader.accept(entry);
+          }
+        });
   }
 
   @Override
@@ -384,12 +425,7 @@ public final class LogDisk implements Recovery.Disk {
   /** Ratis never removes what an interrupted transfer leaves behind. */
   public void dropUnfinishedTransfers() throws IOException {
     DurableFiles.delete(group.resolve("tmp"));
-    for (Path child : DurableFiles.children(group)) {
-      // It gives the old snapshots this name before it deletes them.
-      if (child.getFileName().toString().startsWith("sm.tmp")) {
-        DurableFiles.delete(child);
-      }
-    }
+    snapshots.settleReplacement();
   }
 
   /** Checks and syncs the snapshot that Ratis has received, before it replaces the old ones. */

@@ -36,59 +36,97 @@ final class Segments {
   /** How the segments end. */
   enum End {
     SOUND,
-    BAD_ENTRY,
-    /** Before the snapshot, or in an earlier term, so that none of them is needed. */
-    SUPERSEDED
+    /** In a write that a crash cut short, and that was therefore never acknowledged. */
+    TORN,
+    /** In entries that were written whole, and may have been acknowledged, but cannot be read. */
+    DAMAGED
   }
+
+  /**
+   * What a reading found.
+   *
+   * @param superseded the segments that Ratis must not see beside the snapshot, in an order in
+   *     which a crash amid their deletion does no harm
+   */
+  record Reading(End end, List<Path> superseded) {}
+
+  /** The sound entries with which a segment begins, and what follows them. */
+  private record Scan(long entries, long bytes, End end) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Segments.class);
 
   private Segments() {}
 
   /**
-   * Gives the entries after a snapshot, in order. Only the open segment may end in a bad entry, as
-   * after a kill in mid-write. If that hides real damage the disk is merely old, and recovery
-   * assumes that of every disk.
+   * Gives the entries that belong to one log with a snapshot, in order.
+   *
+   * <p>Beneath the snapshot, those are the entries of its own term, since one leader wrote them
+   * all. One of another term may never have been committed. Beyond the snapshot, they are the
+   * entries that do not follow from another entry in its place. Ratis begins a segment with each
+   * term.
    */
-  static End read(Path directory, LogPosition snapshot, Consumer<LogEntryProto> reader)
+  static Reading read(Path directory, LogPosition snapshot, Consumer<LogEntryProto> reader)
       throws IOException {
-    List<LogSegmentPath> segments = list(directory);
-    long snapshotIndex = snapshot.index();
-    AtomicLong next = new AtomicLong(-1);
-    AtomicLong lastTerm = new AtomicLong(snapshot.term());
-    boolean badEntry = false;
-    for (LogSegmentPath segment : segments) {
-      String[] range = rangeOf(segment);
-      boolean open = isOpen(range);
-      long first = Long.parseLong(range[open ? 2 : 1]);
-      if (next.get() < 0 ? first > snapshotIndex + 1 : first != next.get()) {
+    List<Path> files = new ArrayList<>();
+    int unproven = 0;
+    boolean parted = false;
+    long next = -1;
+    End end = End.SOUND;
+    for (LogSegmentPath segment : list(directory)) {
+      long first = firstIndex(segment);
+      if (next < 0 ? first > snapshot.index() + 1 : first != next) {
         throw new IOException("entries are missing before " + segment.getPath());
       }
-      next.set(first);
-      try {
-        parse(
-            segment,
-            entry -> {
-              next.set(entry.getIndex() + 1);
-              lastTerm.set(entry.getTerm());
-              if (entry.getIndex() > snapshotIndex && entry.getTerm() >= snapshot.term()) {
-                reader.accept(entry);
-              }
-            });
-      } catch (IOException e) {
-        if (!open || !isBadEntry(e, segment, next.get() - first)) {
-          throw e;
-        }
-        badEntry = true;
+      List<LogEntryProto> entries = new ArrayList<>();
+      end = scan(segment, entries::add).end();
+      next = first + entries.size();
+      files.add(segment.getPath());
+      long term = entries.isEmpty() ? snapshot.term() : entries.getLast().getTerm();
+      if (first > snapshot.index()) {
+        parted |= term < snapshot.term();
+      } else if (term != snapshot.term()) {
+        parted |= next > snapshot.index() + 1;
+        unproven = files.size();
       }
-      if (!open && next.get() != Long.parseLong(range[2]) + 1) {
-        throw new IOException(segment.getPath() + " is cut short");
+      if (!parted && unproven < files.size()) {
+        entries.forEach(reader);
       }
     }
-    if (!segments.isEmpty() && (next.get() <= snapshotIndex || lastTerm.get() < snapshot.term())) {
-      return End.SUPERSEDED;
+    return new Reading(
+        end, parted || next <= snapshot.index() ? files.reversed() : files.subList(0, unproven));
+  }
+
+  /** Throws unless a closed segment has all its entries. */
+  private static Scan scan(LogSegmentPath segment, Consumer<LogEntryProto> reader)
+      throws IOException {
+    String[] range = rangeOf(segment);
+    AtomicLong entries = new AtomicLong();
+    AtomicLong bytes = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
+    End end = End.SOUND;
+    try {
+      parse(
+          segment,
+          entry -> {
+            entries.incrementAndGet();
+            // Its length, the entry and its checksum.
+            bytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
+            reader.accept(entry);
+          });
+    } catch (IOException e) {
+      if (!isOpen(range) || !isBadEntry(e, segment, entries.get())) {
+        throw e;
+      }
+      end = End.TORN;
     }
-    return badEntry ? End.BAD_ENTRY : End.SOUND;
+    if (isOpen(range)) {
+      // Even if Ratis saw no error: it ignores an entry whose length passes the file's end.
+      if (!SegmentTail.isTorn(Files.readAllBytes(segment.getPath()), bytes.intValue())) {
+        end = End.DAMAGED;
+      }
+    } else if (firstIndex(segment) + entries.get() != Long.parseLong(range[2]) + 1) {
+      throw new IOException(segment.getPath() + " is cut short");
+    }
+    return new Scan(entries.get(), bytes.get(), end);
   }
 
   /**
@@ -125,7 +163,7 @@ final class Segments {
    * Gives each segment a second name in another directory, since Ratis deletes one whose size it
    * cannot read. Returns the index of each one's last entry.
    *
-   * @param mayCut whether a bad entry in the open segment is cut off, with all that follows it
+   * @param mayCut whether a torn write is cut off the open segment
    */
   static List<Long> keep(Path directory, Path kept, boolean mayCut) throws IOException {
     List<Long> lastIndexes = new ArrayList<>();
@@ -158,28 +196,16 @@ final class Segments {
 
   /** Returns -1 if the open segment has no sound entry. */
   private static long lastSoundIndex(LogSegmentPath segment, boolean mayCut) throws IOException {
-    AtomicLong last = new AtomicLong(-1);
-    AtomicLong entries = new AtomicLong();
-    AtomicLong bytes = new AtomicLong(SegmentedRaftLogFormat.getHeaderLength());
-    try {
-      parse(
-          segment,
-          entry -> {
-            last.set(entry.getIndex());
-            entries.incrementAndGet();
-            // Its length, the entry and its checksum.
-            bytes.addAndGet(CodedOutputStream.computeMessageSizeNoTag(entry) + Integer.BYTES);
-          });
-    } catch (IOException e) {
-      if (!mayCut || !isBadEntry(e, segment, entries.get())) {
-        throw e;
-      }
-      LOG.warn("Cutting a bad entry off {}, after {} sound ones", segment.getPath(), entries);
+    Scan sound = scan(segment, entry -> {});
+    if (sound.end() == End.TORN && mayCut) {
+      LOG.warn("Cutting a torn write off {}, after {} entries", segment.getPath(), sound.entries());
       try (FileChannel file = FileChannel.open(segment.getPath(), StandardOpenOption.WRITE)) {
-        file.truncate(entries.get() == 0 ? 0 : bytes.get()).force(true);
+        file.truncate(sound.entries() == 0 ? 0 : sound.bytes()).force(true);
       }
+    } else if (sound.end() != End.SOUND) {
+      throw new IOException(segment.getPath() + " has gone bad since it was checked");
     }
-    return last.get();
+    return sound.entries() == 0 ? -1 : firstIndex(segment) + sound.entries() - 1;
   }
 
   /** Puts back the kept segments that have been deleted, and drops the second names. */
@@ -202,6 +228,11 @@ final class Segments {
 
   private static String[] rangeOf(LogSegmentPath segment) {
     return segment.getPath().getFileName().toString().split("[_-]");
+  }
+
+  private static long firstIndex(LogSegmentPath segment) {
+    String[] range = rangeOf(segment);
+    return Long.parseLong(range[isOpen(range) ? 2 : 1]);
   }
 
   private static boolean isOpen(String[] range) {

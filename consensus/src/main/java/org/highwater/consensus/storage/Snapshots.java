@@ -117,6 +117,22 @@ public final class Snapshots {
     return received;
   }
 
+  /**
+   * Ratis renames the old snapshots, moves the received one into their place, and deletes them.
+   * After a crash between the two moves, they are put back. After a later one, they are deleted.
+   */
+  void settleReplacement() throws IOException {
+    for (Path old : DurableFiles.children(requireNonNull(root.getParent())).reversed()) {
+      if (old.getFileName().toString().startsWith(root.getFileName() + ".tmp")) {
+        if (Files.exists(root)) {
+          DurableFiles.delete(old);
+        } else {
+          DurableFiles.move(old, root);
+        }
+      }
+    }
+  }
+
   void sync() throws IOException {
     DurableFiles.syncTree(root);
     DurableFiles.sync(requireNonNull(root.getParent()));

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.raft.BootstrapRequests;
@@ -54,14 +55,15 @@ public final class Founding {
     this.replica = new Replica(state);
   }
 
-  /** From every entry on this disk, since any of them may have been acknowledged. */
+  /** From every entry that this disk can read, since any of them may have been acknowledged. */
   public String fromLog(Amendment amendment) throws IOException {
-    return found(() -> replayThrough(requireLog().last().index()), amendment);
+    return found(() -> replayThrough(requireLog(disk::salvage).last().index()), amendment);
   }
 
   /** From the entries that this disk knows to be committed. */
   public String fromCommittedLog(Amendment amendment) throws IOException {
-    return found(() -> replayThrough(disk.trail(requireLog().last()).through()), amendment);
+    return found(
+        () -> replayThrough(disk.trail(requireLog(disk::inspect).last()).through()), amendment);
   }
 
   /** From a copy of a snapshot, or from what {@link ReplicatedState#saveTo} wrote. */
@@ -82,9 +84,9 @@ public final class Founding {
     return found(disk::requireNoLog, amendment);
   }
 
-  private DiskContents requireLog() throws IOException {
+  private DiskContents requireLog(Supplier<DiskContents> inspection) throws IOException {
     disk.upgrade(settings.name());
-    DiskContents found = disk.inspect();
+    DiskContents found = inspection.get();
     if (!found.holdsLog()) {
       throw new IOException(settings.dataDir() + " holds no log to go on from");
     }

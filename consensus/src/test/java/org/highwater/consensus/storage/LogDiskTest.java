@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
@@ -16,6 +18,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 import org.highwater.consensus.seats.Run;
@@ -31,6 +34,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LogDiskTest {
   private static final long HISTORY = 1_799_061_730_412L;
   private static final ClusterIdentity CLUSTER = new ClusterIdentity(7, List.of("a"));
+
+  private static final int HEADER_BYTES = 8;
+
+  /** Of an entry with no content, up to the 127th. */
+  private static final int ENTRY_BYTES = 9;
 
   @TempDir Path directory;
 
@@ -189,15 +197,131 @@ class LogDiskTest {
     assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 9));
   }
 
-  @Test
-  void aBadEntryInTheOpenSegmentOnlyMakesTheDiskOld() throws IOException {
-    Path segment = writeOpenSegment(9);
-    byte[] content = Files.readAllBytes(segment);
-    content[content.length - 1] ^= 1;
-    Files.write(segment, content);
+  /** After a kill, the file still has the zeros that were allocated ahead. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_096})
+  void noFlippedBitInTheOpenSegmentPassesForATornWrite(int zeros) throws IOException {
+    Path segment = writeOpenSegment(3);
+    byte[] sound = Files.readAllBytes(segment);
+    for (int bit = 0; bit < sound.length * 8; bit++) {
+      byte[] damaged = Arrays.copyOf(flipped(sound, bit), sound.length + zeros);
+      Files.write(segment, damaged);
 
-    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 8));
-    assertThat(disk.endsInBadEntry()).isTrue();
+      assertThat(disk.inspect()).as("bit %d", bit).isEqualTo(DiskContents.EMPTY);
+      assertThat(Files.readAllBytes(segment)).isEqualTo(damaged);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_096})
+  void aWriteThatEndsAnywhereCostsOnlyTheUnfinishedEntry(int zeros) throws IOException {
+    Path segment = writeOpenSegment(3);
+    byte[] sound = Files.readAllBytes(segment);
+    for (int written = 0; written <= sound.length; written++) {
+      Files.write(segment, Arrays.copyOf(Arrays.copyOf(sound, written), written + zeros));
+
+      assertThat(disk.inspect().last())
+          .as("%d bytes", written)
+          .isEqualTo(new LogPosition(1, Math.max(1, (written - HEADER_BYTES) / ENTRY_BYTES)));
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseLaterSectorsReachedTheDiskFirst() throws IOException {
+    Path segment = writeOpenSegment(200);
+    byte[] content = Files.readAllBytes(segment);
+    Arrays.fill(content, 1_024, 1_536, (byte) 0);
+    Files.write(segment, content);
+    assertThat(disk.inspect().last().index()).isEqualTo((1_024 - HEADER_BYTES) / ENTRY_BYTES);
+
+    Arrays.fill(content, HEADER_BYTES + 20 * ENTRY_BYTES, 512, (byte) 0);
+    Files.write(segment, content);
+    assertThat(disk.inspect().last().index()).isEqualTo(20);
+  }
+
+  @Test
+  void aForcedStartKeepsWhatComesBeforeTheDamage() throws IOException {
+    Path segment = writeOpenSegment(9);
+    Files.write(
+        segment, flipped(Files.readAllBytes(segment), 8 * (HEADER_BYTES + 4 * ENTRY_BYTES + 2)));
+
+    assertThat(disk.salvage().last()).isEqualTo(new LogPosition(1, 4));
+  }
+
+  @Test
+  void aLogThatHasLostItsEndStillKnowsWhatWasApplied() throws IOException {
+    writeOpenSegment(5);
+    Trail applied = Trail.ofANewCluster();
+    applied.add(new Trail.Step(1, 9, 77));
+    disk.save(applied);
+
+    assertThat(disk.trail(disk.inspect().last()).claim()).isEqualTo(applied.claim());
+  }
+
+  @Test
+  void noFlippedBitInTheFileOfMembersPassesForOtherVoters() throws IOException {
+    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/raft-meta.conf");
+    byte[] sound = Files.readAllBytes(file);
+    for (int bit = 0; bit < sound.length * 8; bit++) {
+      Files.write(file, flipped(sound, bit));
+
+      assertThat(disk.inspect().members().everyone().keySet()).as("bit %d", bit).isSubsetOf("a");
+    }
+  }
+
+  /** Ratis would refuse to start, for ever. */
+  @Test
+  void aFileOfMembersThatDiffersFromItsEntryIsDamage() throws IOException {
+    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/raft-meta.conf");
+    LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
+    writeSegment("log_inprogress_1", List.of(entry.build()));
+    assertThat(disk.inspect().holdsLog()).isTrue();
+
+    entry.getConfigurationEntryBuilder().getPeersBuilder(0).setAddress("localhost:8400");
+    Files.write(file, entry.build().toByteArray());
+    assertThat(disk.inspect()).isEqualTo(DiskContents.EMPTY);
+  }
+
+  private static byte[] flipped(byte[] sound, int bit) {
+    byte[] damaged = sound.clone();
+    damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+    return damaged;
+  }
+
+  /** An earlier release was sent a snapshot of entry 11 of term 2, and kept its own entry 11. */
+  @ParameterizedTest
+  @ValueSource(ints = {11, 14})
+  void entriesOfAnotherTermBeneathTheSnapshotGoAndThoseAfterThemStay(int snapshot)
+      throws IOException {
+    Path unsaved = writeSegment("log_1-11", entries(1, 1, 11));
+    writeSegment("log_inprogress_12", entries(2, 12, 15));
+    disk.snapshots().take(new LogPosition(2, snapshot), Files::createDirectory);
+
+    disk.inspect();
+
+    assertThat(unsaved).doesNotExist();
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(2, 15));
+  }
+
+  @Test
+  void aLogWithALaterTermInTheSnapshotsPlaceGoesWhole() throws IOException {
+    writeSegment("log_1-12", entries(3, 1, 12));
+    Path following = writeSegment("log_inprogress_13", entries(4, 13, 15));
+    disk.snapshots().take(new LogPosition(2, 11), Files::createDirectory);
+
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(2, 11));
+    assertThat(following).doesNotExist();
+  }
+
+  @Test
+  void aKillBetweenTheTwoMovesOfASnapshotLeavesTheOldOne() throws IOException {
+    writeOpenSegment(9);
+    Path snapshots = disk.snapshots().latest().orElseThrow().directory().getParent();
+    Files.move(snapshots, snapshots.resolveSibling("sm.tmp20270105-120000_000"));
+
+    disk.dropUnfinishedTransfers();
+
+    assertThat(disk.inspect().last()).isEqualTo(new LogPosition(1, 9));
   }
 
   @Test
@@ -219,12 +343,22 @@ class LogDiskTest {
 
   /** With entries of term 1, from the first to this one. */
   private Path writeOpenSegment(long lastIndex) throws IOException {
-    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/log_inprogress_1");
+    return writeSegment("log_inprogress_1", entries(1, 1, lastIndex));
+  }
+
+  private static List<LogEntryProto> entries(long term, long first, long last) {
+    return LongStream.rangeClosed(first, last)
+        .mapToObj(index -> LogEntryProto.newBuilder().setTerm(term).setIndex(index).build())
+        .toList();
+  }
+
+  private Path writeSegment(String name, List<LogEntryProto> entries) throws IOException {
+    Path file = disk.root().resolve(LogDisk.GROUP.getUuid() + "/current/" + name);
     try (SegmentedRaftLogOutputStream out =
         new SegmentedRaftLogOutputStream(
             file.toFile(), false, 4_096, 4_096, ByteBuffer.allocateDirect(4_096))) {
-      for (long index = 1; index <= lastIndex; index++) {
-        out.write(LogEntryProto.newBuilder().setTerm(1).setIndex(index).build());
+      for (LogEntryProto entry : entries) {
+        out.write(entry);
       }
       out.flush();
     }

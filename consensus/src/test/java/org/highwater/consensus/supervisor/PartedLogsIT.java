@@ -1,11 +1,24 @@
 package org.highwater.consensus.supervisor;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
+import org.highwater.wire.disk.DurableFiles;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +95,59 @@ class PartedLogsIT {
       witness.recover();
       witness.start();
       assertThat(witness.read()).endsWith("lost");
+    }
+  }
+
+  /** If it kept them, it would hand them to a follower as committed when it next led. */
+  @Test
+  void aDeposedLeaderKeepsNoUnsavedEntryBeneathASnapshot() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node deposed = cluster.leader();
+      List<Node> others = cluster.others(deposed);
+      cluster.write(deposed, 3, 0);
+      deposed.kill();
+      appendUnsavedEntries(deposed.file("log_inprogress_.*"), 5_000);
+      // Over 128 MB, so that the others purge the entries that it lacks.
+      for (int i = 0; i < 5; i++) {
+        cluster.write(others.get(0), 50, 1 << 20);
+      }
+      for (Node node : others) {
+        Cluster.await("a purge", () -> node.logBytes() < 200 << 20);
+      }
+
+      deposed.start();
+      cluster.write(others.get(0), 3, 0);
+      cluster.assertNothingLost();
+
+      assertThat(deposed.output()).contains("successfully install the entire snapshot");
+      for (Path file : DurableFiles.children(deposed.file("current"))) {
+        assertThat(Files.readString(file, ISO_8859_1).contains("unsaved")).as("%s", file).isFalse();
+      }
+    }
+  }
+
+  /** As a leader does that is cut off with requests in flight. */
+  private static void appendUnsavedEntries(Path segment, int count) throws IOException {
+    List<LogEntryProto> entries = new ArrayList<>();
+    LogSegment.readSegmentFile(
+        segment.toFile(),
+        LogSegmentPath.matchLogSegment(segment).getStartEnd(),
+        SizeInBytes.ONE_MB,
+        CorruptionPolicy.EXCEPTION,
+        null,
+        entries::add);
+    LogEntryProto.Builder unsaved = entries.getLast().toBuilder();
+    unsaved.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFromUtf8("unsaved"));
+    for (int i = 0; i < count; i++) {
+      entries.add(unsaved.setIndex(unsaved.getIndex() + 1).build());
+    }
+    try (SegmentedRaftLogOutputStream out =
+        new SegmentedRaftLogOutputStream(
+            segment.toFile(), false, 1 << 20, 1 << 20, ByteBuffer.allocateDirect(1 << 20))) {
+      for (LogEntryProto entry : entries) {
+        out.write(entry);
+      }
+      out.flush();
     }
   }
 }
