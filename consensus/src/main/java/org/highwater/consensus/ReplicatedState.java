@@ -7,11 +7,28 @@ import java.util.Set;
 
 /** What the log's commands are applied to. One thread calls it at a time. */
 public interface ReplicatedState {
+  /** A file of a saved state is no longer as it was written. */
+  final class DamagedFileException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    public DamagedFileException(Path file, String sign) {
+      super(file + " is damaged: " + sign);
+    }
+  }
+
   /** Must be deterministic. Indexes rise, with gaps. */
   byte[] apply(long index, byte[] command);
 
   /** Writes everything applied so far, durably, as plain files in a directory that it creates. */
   void saveTo(Path directory) throws IOException;
+
+  /**
+   * Holds one file of a saved state to the checksums that it was written with, which may have been
+   * long before {@link #saveTo}. For any thread.
+   *
+   * @throws DamagedFileException if it fails them
+   */
+  void verify(Path file) throws IOException;
 
   /**
    * Replaces the state with one that {@link #saveTo} wrote, here or on another node. The state is

@@ -26,6 +26,7 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
+import org.highwater.consensus.ReplicatedState.DamagedFileException;
 import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.Trail;
@@ -180,6 +181,11 @@ public final class RatisStateMachine extends BaseStateMachine {
     }
     try {
       remember(snapshots.take(position, replica::saveTo));
+    } catch (DamagedFileException e) {
+      // The last snapshot and the log give the same state again, unless they are damaged too.
+      replica.invalidate();
+      onFailure.accept(e);
+      throw e;
     } catch (RuntimeException e) {
       throw new IOException(e);
     }

@@ -94,7 +94,7 @@ final class RollCall {
     if (!absent.isEmpty()) {
       return Optional.of(
           "%s, which may hold saved data that no disk here has (the newest log here is on %s). If a machine is gone for good, start another in its place"
-              .formatted(String.join(" and ", absent), newest.name()));
+              .formatted(String.join(" and ", absent), newestOfAll()));
     }
     List<NodeStatus> blank =
         voters.stream().filter(one -> condition(one) == DiskCondition.BLANK).toList();
@@ -105,16 +105,27 @@ final class RollCall {
           "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data"
               .formatted(
                   String.join(" and ", blank.stream().map(NodeStatus::name).sorted().toList()),
-                  newest.name()));
+                  newestOfAll()));
     }
     return answers.stream()
         .filter(one -> isMember(one) && !newest.log().last().reaches(one.saved()))
         .findFirst()
         .map(
             witness ->
-                "a disk with %s, which %s knows to be saved (the newest log here is on %s, up to %s)"
-                    .formatted(
-                        witness.saved(), witness.name(), newest.name(), newest.log().last()));
+                "a disk with %s, which %s knows to be saved (the newest log here is on %s)"
+                    .formatted(witness.saved(), witness.name(), newestOfAll()));
+  }
+
+  /** For the operator, who forces a start from it. A non-voter's log will do for that too. */
+  private String newestOfAll() {
+    NodeStatus newest =
+        answers.stream()
+            .filter(this::isMember)
+            .max(
+                Comparator.comparing((NodeStatus one) -> one.log().last())
+                    .thenComparing(NodeStatus::name, Comparator.reverseOrder()))
+            .orElseThrow();
+    return newest.name() + ", up to " + newest.log().last();
   }
 
   /** For the operator: those that answer, and yet count for nothing. */

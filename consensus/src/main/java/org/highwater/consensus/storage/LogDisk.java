@@ -94,14 +94,21 @@ public final class LogDisk implements Recovery.Disk {
   private final LogFormat format;
   private final CatchUpHolds holds;
   private final Snapshots snapshots;
+  private final Snapshots.FileCheck stateFiles;
   private boolean endsInTornWrite;
   private volatile long termWriteMs;
 
+  /** For a state whose files have no checksums of their own. */
   public LogDisk(Path dataDir, Clock clock) {
-    this(dataDir.toAbsolutePath().normalize(), "log", clock);
+    this(dataDir, clock, Snapshots.FileCheck.NONE);
   }
 
-  private LogDisk(Path dataDir, String name, Clock clock) {
+  public LogDisk(Path dataDir, Clock clock, Snapshots.FileCheck stateFiles) {
+    this(dataDir.toAbsolutePath().normalize(), "log", clock, stateFiles);
+  }
+
+  private LogDisk(Path dataDir, String name, Clock clock, Snapshots.FileCheck stateFiles) {
+    this.stateFiles = stateFiles;
     this.clock = clock;
     this.dataDir = dataDir;
     this.root = dataDir.resolve(name);
@@ -110,7 +117,7 @@ public final class LogDisk implements Recovery.Disk {
     this.kept = group.resolve("kept");
     this.format = new LogFormat(dataDir, root);
     this.holds = new CatchUpHolds(clock, this::isShortOfRoom);
-    this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes);
+    this.snapshots = new Snapshots(group.resolve("sm"), holds::indexes, stateFiles);
   }
 
   public Path root() {
@@ -211,7 +218,7 @@ public final class LogDisk implements Recovery.Disk {
    * the place of a log that was set aside for it, which may be the only one left.
    */
   private void settleDraft() throws IOException {
-    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
+    LogDisk draft = new LogDisk(dataDir, DRAFT, clock, stateFiles);
     if (!Files.exists(root) && draft.snapshots.latest().isPresent()) {
       DurableFiles.move(draft.root, root);
     } else {
@@ -402,7 +409,7 @@ public final class LogDisk implements Recovery.Disk {
   public void found(SeatTable table, RaftMembers members, Snapshots.Saver state)
       throws IOException {
     LogPosition start = new LogPosition(1, 1);
-    LogDisk draft = new LogDisk(dataDir, DRAFT, clock);
+    LogDisk draft = new LogDisk(dataDir, DRAFT, clock, stateFiles);
     DurableFiles.delete(draft.root);
     draft.reset(table.cluster());
     draft.save(table);

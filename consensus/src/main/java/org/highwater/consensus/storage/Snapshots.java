@@ -51,7 +51,15 @@ public final class Snapshots {
     void saveTo(Path directory) throws IOException;
   }
 
+  /** Throws if a file of a state is not as it was written. */
+  public interface FileCheck {
+    FileCheck NONE = file -> {};
+
+    void verify(Path file) throws IOException;
+  }
+
   private final Path root;
+  private final FileCheck check;
   private final Supplier<Set<Long>> held;
 
   /** Most of a snapshot is hard links to the files of the last, which need not be read again. */
@@ -60,7 +68,8 @@ public final class Snapshots {
   /**
    * @param held the indexes of the snapshots that are on their way to other nodes
    */
-  Snapshots(Path root, Supplier<Set<Long>> held) {
+  Snapshots(Path root, Supplier<Set<Long>> held, FileCheck check) {
+    this.check = check;
     this.held = held;
     this.root = root;
   }
@@ -76,7 +85,7 @@ public final class Snapshots {
       return copy;
     }
     Snapshot snapshot = new Snapshot(LogPosition.NONE, copy);
-    new Snapshots(copy, Set::of).verify(snapshot);
+    new Snapshots(copy, Set::of, FileCheck.NONE).verify(snapshot);
     return snapshot.state();
   }
 
@@ -203,7 +212,7 @@ public final class Snapshots {
     return lines.toString();
   }
 
-  private static long checksum(Path file) throws IOException {
+  private long checksum(Path file) throws IOException {
     CRC32C crc = new CRC32C();
     ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
     try (FileChannel in = FileChannel.open(file)) {
@@ -211,6 +220,8 @@ public final class Snapshots {
         crc.update(buffer.flip());
       }
     }
+    // Afterwards, so that the checksum vouches for no damage that came before it.
+    check.verify(file);
     return crc.getValue();
   }
 }

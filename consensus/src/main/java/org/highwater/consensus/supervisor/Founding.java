@@ -51,7 +51,7 @@ public final class Founding {
   public Founding(LogSettings settings, ReplicatedState state, Clock clock) {
     this.settings = settings;
     this.state = state;
-    this.disk = new LogDisk(settings.dataDir(), clock);
+    this.disk = new LogDisk(settings.dataDir(), clock, state::verify);
     this.replica = new Replica(state);
   }
 

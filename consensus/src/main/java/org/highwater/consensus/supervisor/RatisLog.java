@@ -130,7 +130,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       Clock clock,
       MachineGeneration machine)
       throws IOException {
-    LogDisk disk = new LogDisk(settings.dataDir(), clock);
+    LogDisk disk = new LogDisk(settings.dataDir(), clock, state::verify);
     Seats seats = new Seats(settings.name(), clock);
     Replica replica = new Replica(state);
     RevokedSerials revoked =

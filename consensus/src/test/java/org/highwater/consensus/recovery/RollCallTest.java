@@ -84,6 +84,17 @@ class RollCallTest {
   }
 
   @Test
+  void everyWaitNamesTheNewestLogThoughANonVoterHasIt() {
+    NodeStatus a = starting("a", 7);
+    NodeStatus x = status("x", Stage.ASKING, DiskCondition.WHOLE, 8, 8);
+    String newest = "on x, up to entry 8 of term 8";
+
+    assertWaits(newest, decide(a, x));
+    assertWaits(newest, decide(x, a, empty("b", false), empty("c", false)));
+    assertWaits(newest, decide(a, starting("b", 7), starting("c", 7), x));
+  }
+
+  @Test
   void aDiskOfAnotherClusterCountsForNothing() {
     NodeStatus a = starting("a", 2);
     NodeStatus b = starting("b", 2);

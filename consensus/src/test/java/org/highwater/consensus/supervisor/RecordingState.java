@@ -17,6 +17,8 @@ final class RecordingState implements ReplicatedState {
   /** A note that begins so revokes the serial number that follows. */
   static final String REVOKE = "revoke-";
 
+  private static final String GONE_BAD = "(gone-bad)";
+
   private volatile Set<BigInteger> revoked = Set.of();
   private final List<String> notes = new ArrayList<>();
   private long lastIndex = -1;
@@ -48,6 +50,18 @@ final class RecordingState implements ReplicatedState {
     for (int i = 0; i < Integer.getInteger("log.snapshotMegabytes", 0); i++) {
       Files.write(directory.resolve("ballast-" + i), new byte[1_000_000]);
     }
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    if (file.endsWith("notes") && Files.readAllLines(file).contains(GONE_BAD)) {
+      throw new DamagedFileException(file, "a note has gone bad");
+    }
+  }
+
+  /** As a bad bit in the store does, which no snapshot shares yet. */
+  synchronized void spoil() {
+    notes.set(0, GONE_BAD);
   }
 
   @Override

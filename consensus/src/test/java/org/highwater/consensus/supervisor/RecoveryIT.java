@@ -103,6 +103,21 @@ class RecoveryIT {
   }
 
   @Test
+  void aSoleVoterBuildsADamagedStateAgainFromItsLog() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 1).form()) {
+      Node node = cluster.leader();
+      cluster.write(node, 5, 0);
+      node.ask("spoil").join();
+
+      cluster.write(node, 1_020, 0);
+
+      Cluster.await("a snapshot to find it", () -> node.output().contains("The log failed"));
+      Cluster.await("the state to be loaded", () -> node.output().contains("Resuming"));
+      cluster.assertNothingLost();
+    }
+  }
+
+  @Test
   void anOldDiskWaitsForTheOnlyCurrentNode() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {
       Node current = cluster.leader();

@@ -35,6 +35,7 @@ import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Token;
 import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.IncidentArchive;
+import org.highwater.state.store.CheckpointFiles;
 import org.highwater.state.store.Tables;
 import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.WireVersion;
@@ -420,6 +421,11 @@ public final class ClusterState implements ReplicatedState {
     store.checkpointTo(directory);
     DurableFiles.write(directory.resolve(SNAPSHOT_FILE), parts.save().toByteArray());
     sample.stop(saving);
+  }
+
+  @Override
+  public void verify(Path file) throws IOException {
+    CheckpointFiles.verify(file);
   }
 
   @Override

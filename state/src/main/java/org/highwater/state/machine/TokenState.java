@@ -175,9 +175,14 @@ public final class TokenState {
   }
 
   private void put(Token token) {
-    if (byId.put(token.getId(), token) == null && token.getPerson().isEmpty()) {
-      savedBytes += SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().build());
-    }
+    Token former = byId.put(token.getId(), token);
+    savedBytes += bytesInBackup(token) - (former == null ? 0 : bytesInBackup(former));
     byHash.put(token.getSha256(), token);
+  }
+
+  private static long bytesInBackup(Token token) {
+    return token.getPerson().isEmpty()
+        ? SizeLimits.bytesOf(token.toBuilder().clearRevokedAtMs().build())
+        : 0;
   }
 }

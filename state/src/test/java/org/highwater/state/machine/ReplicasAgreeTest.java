@@ -3,17 +3,34 @@ package org.highwater.state.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Command.KindCase;
+import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Snapshot;
+import org.highwater.state.model.RecentEvents;
+import org.highwater.state.model.RereadEvents;
+import org.highwater.state.model.StoredList;
+import org.highwater.state.store.AnswerTable;
+import org.highwater.state.store.Store;
+import org.highwater.wire.disk.DurableFiles;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +66,93 @@ class ReplicasAgreeTest {
       assertThat(restarted.state.audit().after(0, 10_000))
           .isEqualTo(steady.state.audit().after(0, 10_000));
     }
+  }
+
+  /**
+   * A total that drifts shows in an outcome only at a limit, so every field is compared. Each
+   * history is offered the backup of the one before.
+   */
+  @Test
+  @Tag("slow")
+  void inEveryOutcomeAndFieldAfterEveryKindOfCommand() throws IOException {
+    Set<KindCase> carriedOut = EnumSet.of(KindCase.KIND_NOT_SET);
+    Backup backup = Backup.getDefaultInstance();
+    for (int seed = 0; seed < Integer.getInteger("state.seeds", 6); seed++) {
+      Random random = new Random(seed);
+      try (Replica steady = new Replica(directory.resolve("steady")).formed(seed);
+          Replica reloaded = new Replica(directory.resolve("reloaded")).formed(seed)) {
+        RandomCommands commands = new RandomCommands(steady, random, backup);
+        for (KindCase kind : history(random, seed % 2 == 1)) {
+          steady.nowMs += random.nextInt(1_000);
+          String administrator =
+              steady.state.tokens().all().stream()
+                  .filter(TokenState::isLastingAdministrator)
+                  .findFirst()
+                  .orElseThrow()
+                  .getId();
+          Command.Builder command =
+              commands
+                  .of(kind)
+                  .setAwaitsSwitches(random.nextBoolean())
+                  .setCaller(
+                      steady
+                          .administrator()
+                          .setToken(administrator)
+                          .setBodyDigest(random.nextInt(2)));
+          Outcome outcome = steady.apply(command);
+          assertThat(reloaded.replay(steady.commands.getLast()))
+              .as("seed %d", seed)
+              .isEqualTo(outcome);
+          if (outcome.getCode() == Outcome.Code.DONE) {
+            carriedOut.add(command.getKindCase());
+          }
+          if (random.nextInt(100) == 0 || kind == KindCase.SEAL) {
+            reload(reloaded);
+            assertSameFields(reloaded.state, steady.state, seed);
+          }
+        }
+        backup = TokenState.suspendedIn(steady.state.backup());
+      }
+    }
+    assertThat(carriedOut).containsExactlyInAnyOrder(KindCase.values());
+  }
+
+  private static List<KindCase> history(Random random, boolean restores) {
+    List<KindCase> kinds = new ArrayList<>(EnumSet.complementOf(EnumSet.of(KindCase.SEAL)));
+    kinds.addAll(List.of(KindCase.TICK, KindCase.PUBLISH, KindCase.CANCEL, KindCase.CANCEL));
+    List<KindCase> history = new ArrayList<>(List.of(KindCase.RESTORE_PART, KindCase.ENROL));
+    history.add(restores ? KindCase.RESTORE : KindCase.SUBMIT);
+    random.ints(1_500, 0, kinds.size()).mapToObj(kinds::get).forEach(history::add);
+    history.add(KindCase.SEAL);
+    return history;
+  }
+
+  private void reload(Replica replica) throws IOException {
+    Path snapshot = directory.resolve("snapshot");
+    DurableFiles.delete(snapshot);
+    replica.state.saveTo(snapshot);
+    replica.state.loadFrom(snapshot);
+  }
+
+  /** But for the store, and caches. */
+  private static void assertSameFields(ClusterState loaded, ClusterState replayed, int seed) {
+    assertThat(partsOf(loaded))
+        .as("seed %d", seed)
+        .usingRecursiveComparison()
+        .usingOverriddenEquals()
+        .ignoringOverriddenEqualsForTypes(Plan.class, StoredList.class, ListVersion.class)
+        .ignoringFieldsOfTypes(
+            Store.class,
+            WeakReference.class,
+            AnswerTable.class,
+            RecentEvents.class,
+            RereadEvents.class)
+        .ignoringFields("answers.revisions.recentSets")
+        .isEqualTo(partsOf(replayed));
+  }
+
+  private static StateParts partsOf(ClusterState state) {
+    return FieldSupport.extraction().fieldValue("parts", StateParts.class, state);
   }
 
   private static void act(Replica replica, Random random) {
