@@ -132,7 +132,7 @@ final class RandomCommands {
                   .setLog("log:" + small())
                   .setPeer("peer:" + small())
                   .setSwitches("switches:" + small())
-                  .setApi("api:" + small()));
+                  .setApi("http://api:" + small()));
       case REMOVE_MEMBER -> command.setRemoveMember(name());
       case REVOKE_CERTIFICATE -> command.setRevokeCertificate(small());
       case RESTORE ->

@@ -25,6 +25,7 @@ import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedCluster;
+import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.AdmissionCodec;
@@ -54,7 +55,7 @@ public final class Replica implements AutoCloseable {
     state = new ClusterState(wrapper.apply(store), new SimpleMeterRegistry());
   }
 
-  public Replica formed(long secret) {
+  public Replica formed(long secret, SavedMember... members) {
     replay(
         Command.newBuilder()
             .setForm(
@@ -62,7 +63,10 @@ public final class Replica implements AutoCloseable {
                     .setUnixMs(nowMs)
                     .setSecret(secret)
                     .setAdminTokenSha256(ADMIN_HASH)
-                    .setCluster(SavedCluster.newBuilder().setEnrolled("0-15")))
+                    .setCluster(
+                        SavedCluster.newBuilder()
+                            .setEnrolled("0-15")
+                            .addAllMembers(List.of(members))))
             .build()
             .toByteArray());
     return this;

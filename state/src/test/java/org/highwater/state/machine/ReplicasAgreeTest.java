@@ -3,7 +3,6 @@ package org.highwater.state.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.assertj.core.util.introspection.FieldSupport;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
@@ -22,6 +22,7 @@ import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Command.KindCase;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.message.SavedMember;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.model.RecentEvents;
 import org.highwater.state.model.RereadEvents;
@@ -76,11 +77,20 @@ class ReplicasAgreeTest {
   @Tag("slow")
   void inEveryOutcomeAndFieldAfterEveryKindOfCommand() throws IOException {
     Set<KindCase> carriedOut = EnumSet.of(KindCase.KIND_NOT_SET);
+    SavedMember voter =
+        SavedMember.newBuilder()
+            .setName("voter")
+            .setVoter(true)
+            .setLog("v:1")
+            .setPeer("v:2")
+            .setSwitches("v:3")
+            .setApi("http://v:4")
+            .build();
     Backup backup = Backup.getDefaultInstance();
     for (int seed = 0; seed < Integer.getInteger("state.seeds", 6); seed++) {
       Random random = new Random(seed);
-      try (Replica steady = new Replica(directory.resolve("steady")).formed(seed);
-          Replica reloaded = new Replica(directory.resolve("reloaded")).formed(seed)) {
+      try (Replica steady = new Replica(directory.resolve("steady")).formed(seed, voter);
+          Replica reloaded = new Replica(directory.resolve("reloaded")).formed(seed, voter)) {
         RandomCommands commands = new RandomCommands(steady, random, backup);
         for (KindCase kind : history(random, seed % 2 == 1)) {
           steady.nowMs += random.nextInt(1_000);
@@ -140,15 +150,15 @@ class ReplicasAgreeTest {
         .as("seed %d", seed)
         .usingRecursiveComparison()
         .usingOverriddenEquals()
+        .withEqualsForType((one, other) -> one.encoded().equals(other.encoded()), PrefixList.class)
         .ignoringOverriddenEqualsForTypes(Plan.class, StoredList.class, ListVersion.class)
         .ignoringFieldsOfTypes(
-            Store.class,
-            WeakReference.class,
-            AnswerTable.class,
-            RecentEvents.class,
-            RereadEvents.class)
+            Store.class, AnswerTable.class, RecentEvents.class, RereadEvents.class)
         .ignoringFields("answers.revisions.recentSets")
+        // These are read alike whether a rule has an empty list or none, and are saved whole.
+        .ignoringFields("alerts.sent", "alerts.decisions")
         .isEqualTo(partsOf(replayed));
+    assertThat(loaded.snapshot()).isEqualTo(replayed.snapshot());
   }
 
   private static StateParts partsOf(ClusterState state) {
