@@ -1,5 +1,7 @@
 # L-25. Removed voters and a very old disk revive an old log
 
+**Open.** With three voters, a replaced machine, an old disk and an empty one go on from an old log after all have rebooted, though a disk that has more exists.
+
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
 
 Removed voters that run again, unrevoked and with no record of their removal, can still go on from the old log of a voter whose disk was put back, while the present voters are away. That log lacks all that was saved since, and the cluster stays split. It takes configuration files that are as old as that disk, a second disk that is old and not empty, or new voters whose names that disk has as former ones. Those in the roll call then see the same as in a harmless restart. Stop removed coordinators for good, and list them in `tls.revoked`.

@@ -1,0 +1,23 @@
+# L-104. Coordinators disagree about an acknowledged query after one loads a snapshot
+
+**Fixed.** Tokens' bytes are counted alike before and after a load.
+
+## How it showed
+
+Found on real processes by a model that tested recovery and had not written it. A token was rotated, one coordinator restarted, and the state reached its size limit. That one accepted a query which the others refused.
+
+## Cause
+
+`TokenState` counted a token's bytes only when it was new, so the total drifted when a token changed.
+
+## Fix
+
+The total follows every change of a token.
+
+## Test
+
+`ReplicasAgreeTest.inEveryOutcomeAndFieldAfterEveryKindOfCommand` runs every kind of command from seeds, reloads one replica at random points, and compares outcomes and fields. Outcomes alone would show a drift only at a limit. Without the fix it failed at `tokens.savedBytes`. The only other differences were in caches and empty lists.
+
+## Cost, and what remains
+
+The fix costs nothing. A coordinator whose outcomes differ for another reason would still go on serving, since the trail hashes only commands. Outcomes can join the hash from a barrier entry on, so that earlier releases' trails still compare.
