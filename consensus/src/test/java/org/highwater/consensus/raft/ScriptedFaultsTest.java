@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chosen faults against the real recovery code, in virtual time. */
 class ScriptedFaultsTest {
@@ -287,6 +288,36 @@ class ScriptedFaultsTest {
         new SimulatedMachine.Image(
             image.disk(), image.mark(), b.clock.monotonicMs(), image.takenMs()));
     assertGoesOn(cluster, moreWasSaved);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-22: two voters go on from a replaced machine's log",
+      withExceptions = AssertionError.class)
+  void twoVotersLoseNothingWhileTheSuccessorsDiskExists() {
+    assertLosesNothingBesideAReplacedMachine(new SimulatedCluster(2, 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L-25: three voters go on from an old log, though a disk has more",
+      withExceptions = AssertionError.class)
+  void norDoThree() {
+    assertLosesNothingBesideAReplacedMachine(cluster);
+  }
+
+  private static void assertLosesNothingBesideAReplacedMachine(SimulatedCluster cluster) {
+    List<SimulatedMachine> first = List.copyOf(cluster.machines);
+    List<SimulatedMachine.Disk> old = first.stream().map(one -> one.disk).toList();
+    first.get(1).kill();
+    cluster.add("b", EMPTY);
+    cluster.assertAllServe();
+    cluster.machines.forEach(SimulatedMachine::kill);
+    cluster.run(1_000);
+    for (int i = 0; i < first.size(); i++) {
+      first.get(i).rebootWith(i == 0 ? EMPTY : old.get(i));
+    }
+    assertThat(cluster.saves()).isFalse();
   }
 
   private static void assertGoesOn(SimulatedCluster cluster, boolean losingData) {

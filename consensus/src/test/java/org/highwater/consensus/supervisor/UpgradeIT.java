@@ -9,6 +9,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs are turned into the previous format, and started on real processes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -33,6 +34,30 @@ class UpgradeIT {
       cluster.assertNothingLost();
       assertThat(cluster.nodes.stream().map(Node::cluster).distinct()).hasSize(1);
       assertThat(cluster.nodes).noneMatch(node -> Files.exists(node.disk.resolve("set-aside")));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O-104: the id is derived from the files that are upgraded",
+      withExceptions = AssertionError.class)
+  void aCopyThatIsUpgradedAgainGetsAnotherId() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 1).form()) {
+      Node node = cluster.leader();
+      node.powerOff();
+      Files.delete(node.file("seats"));
+      Files.writeString(node.file("history"), "format 2 history 1799061730412\n".repeat(2));
+      Path copy = node.copyDisk();
+      node.start();
+      cluster.assertNothingLost();
+      String first = node.cluster();
+
+      node.powerOff();
+      node.swapDisk(copy);
+      node.start();
+      cluster.assertNothingLost();
+
+      assertThat(node.cluster()).isNotEqualTo(first);
     }
   }
 }
