@@ -59,7 +59,7 @@ final class Appender extends LogAppenderBase {
 
   private final RatisServer server;
   private final HeartbeatSender heartbeats;
-  private final ElectionBackoff backoff;
+  private final VotePolicy votes;
   private final Semaphore wake = new Semaphore(0);
   private final Deque<Sent> unanswered = new ArrayDeque<>();
   private int unansweredBytes;
@@ -84,7 +84,7 @@ final class Appender extends LogAppenderBase {
       FollowerInfo follower) {
     super(division, leader, follower);
     this.server = server;
-    this.backoff = votes.backoff();
+    this.votes = votes;
     this.heartbeats = new HeartbeatSender(server, votes, followers, this);
     this.next = division.getRaftLog().getNextIndex();
   }
@@ -101,7 +101,8 @@ final class Appender extends LogAppenderBase {
           while (!unanswered.isEmpty() && unanswered.peek().reply().isDone()) {
             takeReply();
           }
-          idle = !send(idle) && !wake.tryAcquire(IDLE_MS, TimeUnit.MILLISECONDS);
+          // An idle request would put off the election that a leader has resigned for.
+          idle = !send(idle && !votes.hasResigned(heartbeats.term())) && !wake.tryAcquire(IDLE_MS, TimeUnit.MILLISECONDS);
         } catch (IOException | ExecutionException | RuntimeException e) {
           if (e instanceof RaftLogIOException
               && isRunning()
@@ -110,6 +111,10 @@ final class Appender extends LogAppenderBase {
           }
           LOG.debug("{}: {}", this, e.toString());
           probeFrom(unanswered.isEmpty() ? next : unanswered.peek().first());
+          if (getLeaderState().isFollowerBootstrapping(getFollower())) {
+            // This has Ratis review a newcomer. By itself it gives one up only while it is idle.
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+          }
           Thread.sleep(RETRY_MS);
         }
       }
@@ -210,7 +215,7 @@ final class Appender extends LogAppenderBase {
     LogDisk disk = server.context().disk();
     disk.holds().hold(heartbeats.name(), snapshot.getIndex());
     Snapshots.Snapshot files = disk.snapshots().at(LogPosition.of(snapshot.getTermIndex()));
-    backoff.onSnapshotBegun();
+    votes.backoff().onSnapshotBegun();
     try {
       SnapshotSender.send(
           SnapshotSender.checked(
@@ -233,7 +238,7 @@ final class Appender extends LogAppenderBase {
       LOG.debug("{}: {}", this, e.toString());
       Thread.sleep(SNAPSHOT_RETRY_MS);
     } finally {
-      backoff.onSnapshotEnded();
+      votes.backoff().onSnapshotEnded();
     }
     // Even after a failure, since the follower may only have been slow to check the last chunk.
     probeFrom(snapshot.getIndex() + 1);

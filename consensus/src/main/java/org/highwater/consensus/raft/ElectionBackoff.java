@@ -120,6 +120,15 @@ final class ElectionBackoff {
       leaderlessTerms += countedTerm == 0 ? 0 : 1;
       countedTerm = currentTerm;
     }
+    return extraRoundMs();
+  }
+
+  /** How much longer than usual a leader may go without a majority's replies, for all reasons. */
+  synchronized int allowanceMs(long nowMs) {
+    return extraTimeoutMs(nowMs) + extraRoundMs() + leadersPatienceMs();
+  }
+
+  private int extraRoundMs() {
     int failed = leaderlessTerms - FREE_TERMS;
     return Math.max(
         syncAllowanceMs, failed <= 0 ? 0 : STEP_MS << Math.min(failed - 1, MAX_DOUBLINGS));

@@ -59,6 +59,8 @@ public final class FollowerTracker {
   /** The newest for each name. One is among the followers only once its thread runs. */
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
+  private volatile boolean commitOverdue;
+
   FollowerTracker(RatisServer server, QuorumContact contact) {
     this.server = server;
     this.contact = contact;
@@ -144,13 +146,23 @@ public final class FollowerTracker {
     return result;
   }
 
+  /** Whether this leader's next commit should long have come. */
+  public void setCommitOverdue(boolean overdue) {
+    commitOverdue = overdue;
+  }
+
+  /** What a node must have applied to be current. None is, under a leader that commits nothing. */
+  long dueIndex() {
+    return server.commitIndex() + (commitOverdue ? 1 : 0);
+  }
+
   public synchronized void review() {
     DivisionInfo info = server.info();
     long term = info.getCurrentTerm();
     long heard = info.isLeaderReady() ? quorumNanos(term) : Heartbeat.NEVER;
     boolean leading = info.isLeader() && info.isAlive() && info.getCurrentTerm() == term;
     if (leading && heard != Heartbeat.NEVER) {
-      contact.onQuorum(heard, server.commitIndex());
+      contact.onQuorum(heard, dueIndex());
     }
     for (Read read; (read = reads.peek()) != null; reads.remove()) {
       if (!leading || read.term() != term) {

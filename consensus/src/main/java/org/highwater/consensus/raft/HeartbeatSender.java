@@ -116,7 +116,7 @@ final class HeartbeatSender implements FollowerTracker.Follower, AutoCloseable {
                       .getLeaderState()
                       .newAppendEntriesRequestProto(follower, List.of(), null, 0),
                   Long.MAX_VALUE),
-              server.commitIndex(),
+              followers.dueIndex(),
               quorumTimeOnFollowersClock());
     } catch (IllegalStateException termIsOver) {
       return;

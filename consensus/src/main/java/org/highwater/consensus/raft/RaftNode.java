@@ -1,5 +1,6 @@
 package org.highwater.consensus.raft;
 
+import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,17 +72,19 @@ public final class RaftNode implements AutoCloseable {
     votes.onResigned(term);
     return transferLeadership(TimeBudget.LEAD_TRANSFER_MS)
         .handleAsync((reply, failure) -> stepDown(term))
-        .thenCompose(steppedDown -> steppedDown);
+        .thenCompose(steppedDown -> steppedDown)
+        .thenAccept(steppedDown -> { if (steppedDown) { server.context().links().reset(); } });
   }
 
-  private CompletableFuture<Void> stepDown(long term) {
+  /** Returns whether this node still led in that term. It may stand again at once. */
+  public CompletableFuture<Boolean> stepDown(long term) {
     if (!server.info().isLeader() || server.info().getCurrentTerm() != term) {
-      return CompletableFuture.completedFuture(null);
+      return CompletableFuture.completedFuture(false);
     }
     try {
       return server
           .transferLeadership(Optional.empty(), TRANSFER_TIMEOUT_MS)
-          .thenRun(server.context().links()::reset);
+          .thenApply(reply -> true);
     } catch (IOException e) {
       return CompletableFuture.failedFuture(e);
     }
@@ -95,6 +98,53 @@ public final class RaftNode implements AutoCloseable {
     // Until it has applied its first entry, Ratis lets a leader step down but name no successor.
     return server.transferLeadership(
         server.info().isLeaderReady() ? successor : Optional.empty(), timeoutMs);
+  }
+
+  /** A node's part in its term. */
+  public enum Role {
+    FOLLOWER,
+    CANDIDATE,
+    /** It leads, but has not yet applied its first entry. */
+    ELECTED,
+    LEADER
+  }
+
+  /**
+   * How far this server has come in each kind of work.
+   *
+   * @param savedTerm the term that is on its disk
+   * @param quorumNanos the latest moment at which a majority accepted it as leader
+   * @param successorIndex the last entry of the voter best placed to lead instead, if there is one
+   * @param patienceMs how much longer everything may take, in an overload
+   * @param allowanceMs the same, with what slow disks and failed elections add
+   */
+  public record Progress(
+      Role role, long term, long savedTerm, long votesAsked, long quorumNanos,
+      long appended, long synced, long committed, long applied,
+      OptionalLong successorIndex, int patienceMs, int allowanceMs) {}
+
+  /** Touches no file, and does not take the server's lock. Empty once the server has closed. */
+  public Optional<Progress> progress() {
+    long term = server.info().getCurrentTerm();
+    try {
+      return Optional.of(
+          new Progress(
+              role(), term, server.savedTerm(), votes.asked(), followers.quorumNanos(term),
+              server.log().getNextIndex() - 1, server.log().getFlushIndex(), server.commitIndex(),
+              server.info().getLastAppliedIndex(),
+              followers.successor().stream().mapToLong(FollowerTracker.Follower::matchIndex).max(),
+              votes.patienceMs(),
+              votes.backoff().allowanceMs(server.context().clock().monotonicMs())));
+    } catch (IllegalStateException closed) {
+      return Optional.empty();
+    }
+  }
+
+  private Role role() {
+    if (server.info().isLeader()) {
+      return server.info().isLeaderReady() ? Role.LEADER : Role.ELECTED;
+    }
+    return server.info().isCandidate() ? Role.CANDIDATE : Role.FOLLOWER;
   }
 
   /** A snapshot that was refused for lack of room, and the free bytes that it needs. */

@@ -1,5 +1,7 @@
 package org.highwater.consensus.raft;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -37,6 +39,9 @@ final class RaftRequestDispatcher implements AutoCloseable {
 
   /** Room for the first segments after a snapshot. Chosen by hand. */
   private static final long SPARE_BYTES = 8 << 20;
+
+  /** About as long as a sync takes. */
+  private static final Executor SHORTLY = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
 
   private final AtomicReference<RaftNode.Shortage> shortage = new AtomicReference<>();
   private final RatisServer server;
@@ -113,20 +118,35 @@ final class RaftRequestDispatcher implements AutoCloseable {
     CompletableFuture<AppendEntriesReplyProto> stored =
         deliver(request).thenCombine(earlierAppends, (now, then) -> now);
     earlierAppends = stored;
-    return stored
-        .whenComplete(
-            (reply, failure) -> {
-              if (failure != null) {
-                server.fail(failure);
-              }
-            })
-        .thenApply(
-            reply -> {
-              if (reply.getResult() == AppendResult.SUCCESS) {
-                server.context().mark().raise(term, last);
-              }
-              return reply.toByteArray();
-            });
+    stored.whenComplete(
+        (reply, failure) -> {
+          if (failure != null) {
+            server.fail(failure);
+          }
+        });
+    server.saveTerm(term);
+    return stored.thenCompose(
+        reply ->
+            reply.getResult() == AppendResult.SUCCESS
+                ? acknowledgeOnceSynced(term, last, reply.toByteArray())
+                : CompletableFuture.completedFuture(reply.toByteArray()));
+  }
+
+  /**
+   * After a truncation, Ratis reports entries as written before it has synced them (RATIS-2906).
+   * It tells nobody when it has, so this looks again. A later leader may have replaced them by then.
+   */
+  private CompletableFuture<byte[]> acknowledgeOnceSynced(long term, LogPosition last, byte[] reply) {
+    long synced = Math.max(server.log().getFlushIndex(), server.log().getSnapshotIndex());
+    if (server.info().getCurrentTerm() != term || !server.info().isAlive()) {
+      return CompletableFuture.failedFuture(new IOException("that term is over"));
+    }
+    if (synced < last.index()) {
+      return CompletableFuture.completedFuture(reply)
+          .thenComposeAsync(same -> acknowledgeOnceSynced(term, last, same), SHORTLY);
+    }
+    server.context().mark().raise(term, last);
+    return CompletableFuture.completedFuture(reply);
   }
 
   private CompletableFuture<AppendEntriesReplyProto> deliver(AppendEntriesRequestProto request)
@@ -172,6 +192,7 @@ final class RaftRequestDispatcher implements AutoCloseable {
   }
 
   private CompletableFuture<byte[]> snapshot(InstallSnapshotRequestProto chunk) throws IOException {
+    requireNoQueuedWrite();
     if (chunk.getSnapshotChunk().getRequestIndex() == 0) {
       server.context().disk().dropUnfinishedTransfers();
       requireRoom(chunk);
@@ -184,6 +205,18 @@ final class RaftRequestDispatcher implements AutoCloseable {
       throw e;
     }
     return CompletableFuture.completedFuture(reply.toByteArray());
+  }
+
+  /**
+   * Ratis drops its queue of writes when it installs a snapshot, and never completes them
+   * (RATIS-2902). The leader offers the snapshot again.
+   */
+  private void requireNoQueuedWrite() throws IOException {
+    TermIndex last = server.log().getLastEntryTermIndex();
+    if (!earlierAppends.isDone()
+        || (last != null && last.getIndex() > server.log().getFlushIndex())) {
+      throw new IOException("earlier entries are still being written");
+    }
   }
 
   private void requireRoom(InstallSnapshotRequestProto first) throws IOException {
@@ -212,7 +245,9 @@ final class RaftRequestDispatcher implements AutoCloseable {
     }
     RequestVoteReplyProto reply = server.rpc().requestVote(request);
     votes.backoff().onTerm(reply.getTerm(), clock.monotonicMs());
-    server.context().mark().raise(reply.getTerm(), LogPosition.NONE);
+    // A refusal or a pre-vote promises nothing, and may name a term that the disk never gets.
+    boolean voted = !request.getPreVote() && reply.getServerReply().getSuccess();
+    server.context().mark().raise(voted ? reply.getTerm() : server.savedTerm(), LogPosition.NONE);
     return CompletableFuture.completedFuture(reply.toByteArray());
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.consensus.raft;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,6 +66,8 @@ public final class RatisServer {
   /** Ratis is built from parts that need this object, so this is filled in by {@link #start}. */
   private final CompletableFuture<RaftServer.Division> built = new CompletableFuture<>();
 
+  private volatile boolean started;
+
   RatisServer(NodeContext context, Predicate<String> mayCall) {
     this.mayCall = mayCall;
     this.context = context;
@@ -97,7 +100,12 @@ public final class RatisServer {
     try {
       RatisProperties.followBackoff(division(), backoff);
       server.start();
-      ListenerTimer.stop(division());
+      started = true;
+      RatisWorkarounds.stopListenerTimer(division());
+      // A sole voter may already lead, and commits under this lock.
+      synchronized (division()) {
+        RatisWorkarounds.keepCommitIndexRising(log());
+      }
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -193,7 +201,8 @@ public final class RatisServer {
         });
   }
 
-  void fail(Throwable cause) {
+  /** Has the supervisor restart this server. */
+  public void fail(Throwable cause) {
     failure.compareAndSet(null, cause);
   }
 
@@ -235,6 +244,22 @@ public final class RatisServer {
     return RaftMembers.of(division().getRaftConf());
   }
 
+  /** The term on the disk, as last written. The one in memory rises before that. */
+  long savedTerm() {
+    try {
+      return log().loadMetadata().getTerm();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns once the disk has that term, which this node has entered, or a later one. */
+  void saveTerm(long term) throws IOException {
+    if (savedTerm() < term) {
+      RatisWorkarounds.saveTerm(division());
+    }
+  }
+
   public long commitIndex() {
     return log().getLastCommittedIndex();
   }
@@ -265,6 +290,9 @@ public final class RatisServer {
   }
 
   void close() throws IOException {
+    if (started) {
+ RatisWorkarounds.stopCacheEviction(log());
+ }
     division().close();
     // If it was closing itself, that returned at once, with its files still open.
     for (int waitedMs = 0;

@@ -38,6 +38,7 @@ public final class VotePolicy {
 
   private long resignedTerm = -1;
   private long asideUntilMs;
+  private long asked;
   private long electionTerm;
   private List<Run> electionRuns = List.of();
 
@@ -80,6 +81,7 @@ public final class VotePolicy {
    */
   synchronized List<Run> checkOwnRequest(
       boolean preVote, long term, LogPosition log, List<Run> runs) throws IOException {
+    asked++;
     long nowMs = clock.monotonicMs();
     if (!log.reaches(minLog)) {
       throw new IOException("this node may not stand until it has caught up");
@@ -98,6 +100,11 @@ public final class VotePolicy {
       electionRuns = runs;
     }
     return electionRuns;
+  }
+
+  /** How many votes and pre-votes this node has tried to ask for. */
+  synchronized long asked() {
+    return asked;
   }
 
   /**

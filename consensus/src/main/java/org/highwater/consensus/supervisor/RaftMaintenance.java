@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The periodic work on a running Raft server: it takes snapshots, compacts the log, changes
- * non-voters, and moves the lead away from a node that holds up the log. One thread calls it. Its
+ * non-voters, and repairs a damaged snapshot. One thread calls it. Its
  * limits and times were chosen by hand, not measured.
  */
 final class RaftMaintenance {
@@ -32,15 +32,6 @@ final class RaftMaintenance {
 
   /** Snapshots are taken in this long after an epoch's deadline, so they delay no first answer. */
   private static final int SNAPSHOT_WINDOW_MS = 1_000;
-
-  /** A leader whose own disk is behind a follower's for this long transfers the lead. */
-  private static final int SLOW_DISK_MS = 700;
-
-  /** So does one that applies nothing of what is committed for this long. */
-  private static final int STUCK_MS = 1_500;
-
-  /** Ratis should depose a leader without a majority long before this, and once did not. */
-  private static final int NO_MAJORITY_MS = 10_000;
 
   private static final int TRANSFER_GAP_MS = 15_000;
   private static final int CHANGE_GAP_MS = 250;
@@ -57,10 +48,6 @@ final class RaftMaintenance {
   private long nextChangeMs;
   private @Nullable Throwable damage;
   private long nextRepairMs;
-  private long keptUpMs;
-  private long followedMs;
-  private long lastApplied;
-  private long appliedMs;
   private long nextTransferMs;
 
   RaftMaintenance(RaftNode node, Clock clock) {
@@ -70,37 +57,15 @@ final class RaftMaintenance {
     long nowMs = clock.monotonicMs();
     nextChangeMs = nowMs;
     nextRepairMs = nowMs;
-    keptUpMs = nowMs;
-    followedMs = nowMs;
-    appliedMs = nowMs;
     nextTransferMs = nowMs;
   }
 
-  void run(RaftMembers wanted, boolean excluded, Callable<Polls.Poll> polling) throws Exception {
+  void run(RaftMembers wanted, Callable<Polls.Poll> polling) throws Exception {
     repairIfDamaged(polling);
     snapshotIfDue();
     purge();
     if (server.info().isLeaderReady()) {
-      if (excluded && transfer.isDone()) {
-        resign();
-      }
       changeMembers(wanted, polling);
-    }
-    giveWayIfSlow();
-  }
-
-  /**
-   * The one part of the work that a node needs before it has caught up, since it may be elected.
-   */
-  void giveWayIfSlow() throws IOException {
-    stepDownWithoutMajority();
-    if (server.info().isLeaderReady()) {
-      transferIfSlow();
-    } else if (server.info().isLeader()) {
-      stepDownIfStuck();
-    } else {
-      keptUpMs = clock.monotonicMs();
-      appliedMs = keptUpMs;
     }
   }
 
@@ -141,14 +106,6 @@ final class RaftMaintenance {
     }
   }
 
-  private void resign() throws IOException {
-    boolean replaceable = node.followers().othersCanElect();
-    if (replaceable || node.followers().successor().isPresent()) {
-      LOG.info("This node is out of the coordinators' view, so another is asked to lead");
-      transfer = replaceable ? node.resign() : node.transferLeadership();
-    }
-  }
-
   /** Saving holds up commands, so it is done when no first answers are due. */
   private void snapshotIfDue() {
     SnapshotInfo last = node.stateMachine().getLatestSnapshot();
@@ -179,55 +136,6 @@ final class RaftMaintenance {
       purgedEpoch = snapshotEpoch;
       snapshot = server.log().purge(index);
     }
-  }
-
-  /**
-   * Ratis commits nothing that the leader has not synced, however many followers have it, and
-   * acknowledges nothing that the leader has not applied.
-   */
-  private void transferIfSlow() throws IOException {
-    long now = clock.monotonicMs();
-    long synced = server.log().getFlushIndex();
-    if (node.followers().successor().filter(best -> best.matchIndex() > synced).isEmpty()) {
-      keptUpMs = now;
-    }
-    if ((stuck(now) || now - keptUpMs > SLOW_DISK_MS + node.votes().patienceMs())
-        && now - nextTransferMs > 0) {
-      LOG.warn("This node is holding up the log, so another is asked to lead");
-      nextTransferMs = now + TRANSFER_GAP_MS;
-      node.transferLeadership();
-    }
-  }
-
-  private void stepDownWithoutMajority() throws IOException {
-    long now = clock.monotonicMs();
-    if (!server.info().isLeaderReady() || node.contact().inContact()) {
-      followedMs = now;
-    } else if (now - followedMs > NO_MAJORITY_MS) {
-      LOG.warn("No majority follows this node, so it steps down");
-      followedMs = now;
-      node.resign();
-    }
-  }
-
-  /** A node that cannot apply can still win an election, and would then serve nobody. */
-  private void stepDownIfStuck() throws IOException {
-    long now = clock.monotonicMs();
-    keptUpMs = now;
-    if (stuck(now) && node.followers().successor().isPresent()) {
-      LOG.warn("This node was elected but cannot apply the log, so it steps down");
-      appliedMs = now;
-      node.resign();
-    }
-  }
-
-  private boolean stuck(long now) {
-    long applied = server.info().getLastAppliedIndex();
-    if (applied != lastApplied || applied >= server.commitIndex()) {
-      lastApplied = applied;
-      appliedMs = now;
-    }
-    return now - appliedMs > STUCK_MS + node.votes().patienceMs();
   }
 
   private void changeMembers(RaftMembers wanted, Callable<Polls.Poll> polling) throws Exception {

@@ -94,6 +94,9 @@ final class RaftSupervisor {
   @SuppressWarnings("NullAway.Init")
   private RaftMaintenance maintenance;
 
+  @SuppressWarnings("NullAway.Init")
+  private Watchdog watchdog;
+
   private @Nullable CompletableFuture<?> barrier;
 
   RaftSupervisor(NodeContext context, MachineGeneration machine) {
@@ -279,6 +282,7 @@ final class RaftSupervisor {
     } finally {
       starting = Optional.empty();
     }
+    watchdog = new Watchdog(node, () -> yieldWanted.getAndSet(false), context.clock());
     maintenance = new RaftMaintenance(node, context.clock());
     barrier = null;
   }
@@ -331,7 +335,7 @@ final class RaftSupervisor {
     }
   }
 
-  /** Safe for any thread. The request lasts for one step. */
+  /** Safe for any thread. The request lasts until the watchdog's next check. */
   void yieldLead() {
     yieldWanted.set(true);
   }
@@ -348,14 +352,13 @@ final class RaftSupervisor {
     running.followers().review();
     running.votes().lowerMinLog(recovery.minLog());
     if (!isServing()) {
-      maintenance.giveWayIfSlow();
       passBarrier(running);
     } else if (running.server().members().listeners().containsKey(name)
         && !running.server().info().isListener()) {
       // Ratis takes up the role of a listener only as it starts.
       stop();
     } else {
-      maintenance.run(wanted, yieldWanted.getAndSet(false), () -> polls.start().join());
+      maintenance.run(wanted, () -> polls.start().join());
     }
   }
 
@@ -446,6 +449,7 @@ final class RaftSupervisor {
     RaftNode stopping = node;
     if (stopping != null) {
       node = null;
+      watchdog.close();
       stopping.close();
     }
   }
