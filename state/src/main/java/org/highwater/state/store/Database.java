@@ -1,5 +1,6 @@
 package org.highwater.state.store;
 
+import com.github.luben.zstd.util.Native;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -73,12 +74,17 @@ final class Database implements AutoCloseable {
   }
 
   /**
-   * Unpacks RocksDB's native code here and not in the temporary folder, where every crash would
-   * leave a copy behind. Call it before the first database is made.
+   * Unpacks the native code of RocksDB and Zstandard here. The temporary folder may be full or
+   * forbid execution, and every crash would leave a copy there. Call it before the first database is made.
    */
   static void loadLibrary(Path directory) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
     RocksDB.loadLibrary();
+    try {
+      Native.load(directory.toFile());
+    } catch (LinkageError e) {
+      throw new IOException(e.getMessage(), e);
+    }
   }
 
   ColumnFamilyHandle family(Table table) {
