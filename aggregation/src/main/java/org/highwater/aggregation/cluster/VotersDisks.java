@@ -23,6 +23,8 @@ public final class VotersDisks {
   private final Map<String, DiskRoom> byMember = new HashMap<>();
   private volatile DiskRoom ofMajority = DiskRoom.AMPLE;
 
+  private boolean othersHaveMoreRoom;
+
   VotersDisks(String name) {
     this.name = name;
   }
@@ -30,6 +32,15 @@ public final class VotersDisks {
   /** Safe for any thread. */
   public DiskRoom room() {
     return ofMajority;
+  }
+
+  /**
+   * Whether every other voter within reach has more room than this one, and they are a majority.
+   * One of them should then lead, since a leader that is short of room keeps no snapshot for a
+   * follower's copy.
+   */
+  public boolean othersHaveMoreRoom() {
+    return othersHaveMoreRoom;
   }
 
   public void setOwn(DiskRoom room) {
@@ -49,6 +60,11 @@ public final class VotersDisks {
 
   void count(List<Member> members, Predicate<String> isReached) {
     List<String> voters = members.stream().filter(Member::voter).map(Member::name).toList();
+    List<String> others =
+        voters.stream().filter(isReached).filter(voter -> !voter.equals(name)).toList();
+    othersHaveMoreRoom =
+        others.size() > voters.size() / 2
+            && others.stream().allMatch(voter -> roomOf(voter).compareTo(roomOf(name)) < 0);
     DiskRoom next =
         voters.stream()
             .filter(isReached)

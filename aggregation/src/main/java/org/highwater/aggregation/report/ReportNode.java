@@ -305,7 +305,7 @@ public final class ReportNode {
     boolean urgent =
         watermark.isClosing(now) && now - Epochs.startMs(Epochs.at(now)) >= pacedCutoffMs;
     log.setPatience(mesh.patienceWithLeaderMs(lastLeader, urgent));
-    if (mesh.isBlamed()) {
+    if (mesh.isBlamed() || mesh.disks().othersHaveMoreRoom()) {
       log.yieldLead();
     }
   }

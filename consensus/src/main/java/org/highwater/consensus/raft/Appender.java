@@ -102,7 +102,9 @@ final class Appender extends LogAppenderBase {
             takeReply();
           }
           // An idle request would put off the election that a leader has resigned for.
-          idle = !send(idle && !votes.hasResigned(heartbeats.term())) && !wake.tryAcquire(IDLE_MS, TimeUnit.MILLISECONDS);
+          idle =
+              !send(idle && !votes.hasResigned(heartbeats.term()))
+                  && !wake.tryAcquire(IDLE_MS, TimeUnit.MILLISECONDS);
         } catch (IOException | ExecutionException | RuntimeException e) {
           if (e instanceof RaftLogIOException
               && isRunning()

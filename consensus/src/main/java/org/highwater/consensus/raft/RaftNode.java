@@ -1,8 +1,8 @@
 package org.highwater.consensus.raft;
 
-import java.util.OptionalLong;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.highwater.consensus.recovery.LogPosition;
@@ -73,7 +73,12 @@ public final class RaftNode implements AutoCloseable {
     return transferLeadership(TimeBudget.LEAD_TRANSFER_MS)
         .handleAsync((reply, failure) -> stepDown(term))
         .thenCompose(steppedDown -> steppedDown)
-        .thenAccept(steppedDown -> { if (steppedDown) { server.context().links().reset(); } });
+        .thenAccept(
+            steppedDown -> {
+              if (steppedDown) {
+                server.context().links().reset();
+              }
+            });
   }
 
   /** Returns whether this node still led in that term. It may stand again at once. */
@@ -119,9 +124,18 @@ public final class RaftNode implements AutoCloseable {
    * @param allowanceMs the same, with what slow disks and failed elections add
    */
   public record Progress(
-      Role role, long term, long savedTerm, long votesAsked, long quorumNanos,
-      long appended, long synced, long committed, long applied,
-      OptionalLong successorIndex, int patienceMs, int allowanceMs) {}
+      Role role,
+      long term,
+      long savedTerm,
+      long votesAsked,
+      long quorumNanos,
+      long appended,
+      long synced,
+      long committed,
+      long applied,
+      OptionalLong successorIndex,
+      int patienceMs,
+      int allowanceMs) {}
 
   /** Touches no file, and does not take the server's lock. Empty once the server has closed. */
   public Optional<Progress> progress() {
@@ -129,8 +143,14 @@ public final class RaftNode implements AutoCloseable {
     try {
       return Optional.of(
           new Progress(
-              role(), term, server.savedTerm(), votes.asked(), followers.quorumNanos(term),
-              server.log().getNextIndex() - 1, server.log().getFlushIndex(), server.commitIndex(),
+              role(),
+              term,
+              server.savedTerm(),
+              votes.asked(),
+              followers.quorumNanos(term),
+              server.log().getNextIndex() - 1,
+              server.log().getFlushIndex(),
+              server.commitIndex(),
               server.info().getLastAppliedIndex(),
               followers.successor().stream().mapToLong(FollowerTracker.Follower::matchIndex).max(),
               votes.patienceMs(),

@@ -1,7 +1,5 @@
 package org.highwater.consensus.raft;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -9,9 +7,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -41,7 +41,8 @@ final class RaftRequestDispatcher implements AutoCloseable {
   private static final long SPARE_BYTES = 8 << 20;
 
   /** About as long as a sync takes. */
-  private static final Executor SHORTLY = CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
+  private static final Executor SHORTLY =
+      CompletableFuture.delayedExecutor(5, TimeUnit.MILLISECONDS);
 
   private final AtomicReference<RaftNode.Shortage> shortage = new AtomicReference<>();
   private final RatisServer server;
@@ -133,10 +134,11 @@ final class RaftRequestDispatcher implements AutoCloseable {
   }
 
   /**
-   * After a truncation, Ratis reports entries as written before it has synced them (RATIS-2906).
-   * It tells nobody when it has, so this looks again. A later leader may have replaced them by then.
+   * After a truncation, Ratis reports entries as written before it has synced them (RATIS-2906). It
+   * tells nobody when it has, so this looks again. A later leader may have replaced them by then.
    */
-  private CompletableFuture<byte[]> acknowledgeOnceSynced(long term, LogPosition last, byte[] reply) {
+  private CompletableFuture<byte[]> acknowledgeOnceSynced(
+      long term, LogPosition last, byte[] reply) {
     long synced = Math.max(server.log().getFlushIndex(), server.log().getSnapshotIndex());
     if (server.info().getCurrentTerm() != term || !server.info().isAlive()) {
       return CompletableFuture.failedFuture(new IOException("that term is over"));

@@ -87,7 +87,10 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
     int extraMs = request.getPreVote() ? 0 : votes.backoff().extraRoundMs(term);
     Seats seats = server.context().seats();
     List<Run> runs = votes.checkOwnRequest(request.getPreVote(), term, log, seats.vector().runs());
-    server.context().mark().raise(request.getPreVote() ? server.savedTerm() : term, LogPosition.NONE);
+    server
+        .context()
+        .mark()
+        .raise(request.getPreVote() ? server.savedTerm() : term, LogPosition.NONE);
     long askedMs = server.context().clock().monotonicMs();
     RequestVoteReplyProto reply =
         RequestVoteReplyProto.parseFrom(

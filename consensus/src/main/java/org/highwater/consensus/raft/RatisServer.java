@@ -1,7 +1,7 @@
 package org.highwater.consensus.raft;
 
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -291,8 +291,8 @@ public final class RatisServer {
 
   void close() throws IOException {
     if (started) {
- RatisWorkarounds.stopCacheEviction(log());
- }
+      RatisWorkarounds.stopCacheEviction(log());
+    }
     division().close();
     // If it was closing itself, that returned at once, with its files still open.
     for (int waitedMs = 0;

@@ -1,16 +1,16 @@
 package org.highwater.consensus.raft;
 
+import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.server.raftlog.RaftLogIndex;
 import org.apache.ratis.util.AwaitToRun;
-import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.util.Arrays;
-import org.apache.ratis.server.RaftServer;
 
 /** Mends defects of Ratis 3.3.0 that no setting avoids. Review each with a new release. */
 final class RatisWorkarounds {
@@ -70,12 +70,12 @@ final class RatisWorkarounds {
     return field;
   }
 
-/**
- * Call it before the server gets any request. Ratis gives a listener an election timer, which takes the
- * server's lock at every tick. When the listener is made a voter, Ratis waits for that thread to
- * end while holding the lock: a tick at that moment hangs the server for good. A listener never
- * stands, so its timer can be ended in advance. Ratis starts another on promotion.
- */
+  /**
+   * Call it before the server gets any request. Ratis gives a listener an election timer, which
+   * takes the server's lock at every tick. When the listener is made a voter, Ratis waits for that
+   * thread to end while holding the lock: a tick at that moment hangs the server for good. A
+   * listener never stands, so its timer can be ended in advance. Ratis starts another on promotion.
+   */
   static void stopListenerTimer(RaftServer.Division division) throws IOException {
     if (!division.getInfo().isListener()) {
       return;

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The periodic work on a running Raft server: it takes snapshots, compacts the log, changes
- * non-voters, and repairs a damaged snapshot. One thread calls it. Its
- * limits and times were chosen by hand, not measured.
+ * non-voters, and repairs a damaged snapshot. One thread calls it. Its limits and times were chosen
+ * by hand, not measured.
  */
 final class RaftMaintenance {
   private static final Logger LOG = LoggerFactory.getLogger(RaftMaintenance.class);

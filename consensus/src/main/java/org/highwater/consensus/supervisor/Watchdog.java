@@ -74,7 +74,8 @@ final class Watchdog implements AutoCloseable {
         && transfer.isDone()) {
       boolean replaceable = node.followers().othersCanElect();
       if (replaceable || progress.successorIndex().isPresent()) {
-        LOG.info("This node is out of the coordinators' view, so another is asked to lead");
+        LOG.info(
+            "This node is out of the coordinators' view or short of room, so another is asked to lead");
         transfer = replaceable ? node.resign() : node.transferLeadership();
       }
     }

@@ -1,7 +1,6 @@
 package org.highwater.consensus.supervisor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.highwater.consensus.supervisor.Cluster.await;
 import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 
 import java.nio.file.Files;
@@ -29,7 +28,8 @@ class ProgressIT {
       Node leader = cluster.leader();
       List<Path> obstacles = new ArrayList<>();
       for (Node node : cluster.others(leader)) {
-        obstacles.add(Files.createDirectory(node.file("raft-meta").resolveSibling("raft-meta.tmp")));
+        obstacles.add(
+            Files.createDirectory(node.file("raft-meta").resolveSibling("raft-meta.tmp")));
       }
       leader.kill();
       Thread.sleep(8_000);

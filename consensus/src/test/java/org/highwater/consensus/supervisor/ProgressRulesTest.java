@@ -112,8 +112,19 @@ class ProgressRulesTest {
       quorum += followed ? 1 : 0;
       step.run();
       Progress progress =
-          new Progress(role, term, 1, asked, quorum, appended, synced, committed, applied,
-              OptionalLong.of(copied), patienceMs, patienceMs);
+          new Progress(
+              role,
+              term,
+              1,
+              asked,
+              quorum,
+              appended,
+              synced,
+              committed,
+              applied,
+              OptionalLong.of(copied),
+              patienceMs,
+              patienceMs);
       verdicts.add(rules.judge(progress, nowMs));
     }
     verdicts.removeIf(Verdict.SOUND::equals);

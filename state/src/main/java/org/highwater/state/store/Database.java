@@ -75,7 +75,8 @@ final class Database implements AutoCloseable {
 
   /**
    * Unpacks the native code of RocksDB and Zstandard here. The temporary folder may be full or
-   * forbid execution, and every crash would leave a copy there. Call it before the first database is made.
+   * forbid execution, and every crash would leave a copy there. Call it before the first database
+   * is made.
    */
   static void loadLibrary(Path directory) throws IOException {
     NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
