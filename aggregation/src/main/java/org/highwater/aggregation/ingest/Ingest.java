@@ -33,6 +33,7 @@ import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.frame.EpochTrailer;
+import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.EarlyReport;
@@ -75,10 +76,12 @@ public final class Ingest implements Connection.Listener {
   private final CreditScheduler credits;
   private final MeterRegistry metrics;
   private final Counter receivedBytes;
+  private final Counter duplicates;
   private final Map<Connection, SwitchSession> sessions = new LinkedHashMap<>();
   private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
 
   private final SessionTable table = new SessionTable();
+  private final Incarnations incarnations = new Incarnations();
 
   /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told. */
   private final List<SwitchSession> toAcknowledge = new ArrayList<>();
@@ -118,6 +121,10 @@ public final class Ingest implements Connection.Listener {
         Counter.builder("highwater.ingest.received.bytes")
             .description("Received from switches")
             .register(metrics);
+    duplicates =
+        Counter.builder("highwater.contributions.duplicate")
+            .description("Reports that were left out because two processes ran as their switch")
+            .register(metrics);
   }
 
   public void setCatalog(Catalog next) {
@@ -131,6 +138,7 @@ public final class Ingest implements Connection.Listener {
     if (admissionChanged) {
       refuseUnwelcome();
       forgetRevokedProgress();
+      incarnations.forget(sender -> reasonToRefuse(sender) != null);
     }
   }
 
@@ -387,6 +395,12 @@ public final class Ingest implements Connection.Listener {
       throw new BadFrameException("a sampling rate that the certificate does not allow");
     }
     long incarnation = session.status.getIncarnation();
+    EpochTrailer seal = head.seal();
+    if (seal != null && !seal.isPartial() && ranTwice(session, head.epoch())) {
+      duplicates.increment();
+      // The frame itself is changed, so that its copies and files leave the switch out too.
+      frame = Frame.resealed(frame, _ -> EpochTrailer.PARTIAL);
+    }
     if (unjudged.areJudged()) {
       EpochReports.Outcome outcome =
           store.add(
@@ -405,6 +419,13 @@ public final class Ingest implements Connection.Listener {
     if (session.unacknowledgedBytes >= ACKNOWLEDGE_BYTES) {
       toAcknowledge.add(session);
     }
+  }
+
+  private boolean ranTwice(SwitchSession session, long epoch) {
+    long clusterAheadMs = mesh.time().nowMs() - clock.monotonicMs();
+    return session.status != null
+        && incarnations.hadAnother(
+            session.device, session.status.getIncarnation(), epoch, clusterAheadMs);
   }
 
   private static boolean isSamplingAllowed(SwitchSession session, @Nullable EpochTrailer seal) {
@@ -459,8 +480,12 @@ public final class Ingest implements Connection.Listener {
         session.clockToldMs = session.heardMs;
       }
 
+      StatsMessage.Builder stats = withAllowedSampling(session, message.getStats());
+      if (ranTwice(session, stats.getEpoch())) {
+        stats.setProblem(Incarnations.PROBLEM);
+      }
       recentStats.accept(
-          withAllowedSampling(session, message.getStats())
+          stats
               .setDevice(session.device)
               .setCertificateSerial(ByteString.copyFrom(session.identity.serial().toByteArray()))
               .setClockOffsetMs(session.clockOffsetMs)
@@ -487,6 +512,7 @@ public final class Ingest implements Connection.Listener {
   private void takeStatus(SwitchSession session, SwitchStatus status) {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     mayHaveDeliveredMore |= status.getHome();
+    incarnations.hear(session.identity, status, session.status == null, session.heardMs);
     session.status = status;
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && !status.getReturning() && due != null) {

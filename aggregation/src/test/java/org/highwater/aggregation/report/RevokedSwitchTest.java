@@ -62,7 +62,8 @@ class RevokedSwitchTest {
       value = "K-7: a false declaration of error cannot be told from a flood",
       withExceptions = AssertionError.class)
   void untilItIsRevokedItDegradesNoAnswer() {
-    sealWithFalseSlack();
+    // As the switch's only process: beside another, the thief would just make it missing.
+    sealWithFalseSlack(1);
 
     cluster.finish();
 

@@ -1,0 +1,90 @@
+package org.highwater.aggregation.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import java.util.List;
+import java.util.Set;
+import org.highwater.aggregation.report.ReportNodeFixture.Link;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.message.StatsMessage;
+import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
+import org.junit.jupiter.api.Test;
+
+/** Two incarnations of switch 1 are heard, at a node where no other is, just before a close. */
+class DuplicateSwitchTest {
+  private final ReportNodeFixture cluster = new ReportNodeFixture();
+
+  @Test
+  void aSwitchThatRunsTwiceIsMissingAndSaysWhy() {
+    connect(1, 0);
+    Link second = connect(2, 0);
+    StatsMessage.Builder stats = StatsMessage.newBuilder().setEpoch(FuzzTargets.EPOCH);
+    second.receive(
+        Messages.control(Upstream.newBuilder().setStats(stats.setSamplingRate(1)).build()));
+
+    assertThat(isInAnswersAfterReportOf(second)).containsOnly(false);
+    assertThat(cluster.nodes.get("b").fleet().devices().get(1).problem())
+        .startsWith("duplicate_switch");
+  }
+
+  @Test
+  void soItIsIfTheOthersClockIsAnHourSlow() {
+    for (int turn = 0; turn < 2; turn++) {
+      connect(1, 3_600_000);
+      connect(2, 0);
+    }
+    connect(1, 3_600_000);
+
+    assertThat(isInAnswersAfterReportOf(connect(2, 0))).containsOnly(false);
+  }
+
+  @Test
+  void oneThatOnlyReconnectsCounts() {
+    connect(1, 0);
+
+    assertThat(isInAnswersAfterReportOf(connect(1, 0))).containsOnly(true);
+  }
+
+  @Test
+  void soDoesOneWhosePredecessorsLastWordsArriveLate() {
+    connect(1, 8_000);
+    connect(2, 0);
+    connect(1, 7_000);
+
+    assertThat(isInAnswersAfterReportOf(connect(2, 0))).containsOnly(true);
+  }
+
+  @Test
+  void soDoesOneWhoseRivalHasBeenRevoked() {
+    cluster.connectHostile(BigInteger.TWO, 2);
+    cluster.run(50);
+    Catalog was = cluster.catalog;
+    cluster.catalog =
+        new Catalog(was.plan(), was.enrolled(), was.members(), Set.of(BigInteger.TWO));
+    cluster.run(100);
+
+    assertThat(isInAnswersAfterReportOf(cluster.connectHostile(BigInteger.ONE, 1)))
+        .containsOnly(true);
+  }
+
+  private Link connect(long incarnation, int datedAgoMs) {
+    Link link =
+        cluster
+        .new Link(cluster.nodes.get("b").switches(), Identity.Role.SWITCH, "switch-1", _ -> {});
+    Upstream.Builder first =
+        Messages.parseControl(cluster.status(true, incarnation), Upstream.parser()).toBuilder();
+    first.setStatus(
+        first.getStatus().toBuilder().setUnixMs(first.getStatus().getUnixMs() - datedAgoMs));
+    link.receive(Messages.control(first.build()));
+    return link;
+  }
+
+  private List<Boolean> isInAnswersAfterReportOf(Link link) {
+    link.receive(FuzzTargets.HONEST_FRAME);
+    cluster.run(6_000);
+    return cluster.answers.stream().map(answer -> answer.contributors().contains(1)).toList();
+  }
+}
