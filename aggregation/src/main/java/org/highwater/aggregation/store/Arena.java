@@ -30,6 +30,10 @@ public final class Arena {
     return chunk;
   }
 
+  synchronized long bytes() {
+    return (long) chunks.size() * ChunkPool.CHUNK_BYTES;
+  }
+
   public synchronized void retain() {
     if (references == 0) {
       throw new IllegalStateException("the chunks are back in the pool");

@@ -43,6 +43,9 @@ public final class ReportStore {
   private long firstEpoch = Long.MAX_VALUE;
   private long oldestArrival = Long.MAX_VALUE;
 
+  /** What its epochs take of the pool. */
+  private long frameBytes;
+
   /**
    * @param currentEpoch asked for each frame, since after a long pause frames come before any tick
    */
@@ -87,7 +90,10 @@ public final class ReportStore {
     } else if (epoch >= firstEpoch
         && epoch <= currentEpoch.getAsLong() + EPOCHS_AHEAD
         && !closed.contains(epoch)) {
-      outcome = open(epoch).add(device, incarnation, certificate, head, message, fromSwitch);
+      EpochReports reports = open(epoch);
+      long before = reports.arena().bytes();
+      outcome = reports.add(device, incarnation, certificate, head, message, fromSwitch);
+      frameBytes += reports.arena().bytes() - before;
     }
     oldestArrival = outcome == Outcome.KEPT ? Math.min(oldestArrival, epoch) : oldestArrival;
     requireNonNull(outcomes.get(outcome)).increment();
@@ -152,13 +158,17 @@ public final class ReportStore {
     closed.add(epoch);
     EpochReports dropped = epochs.remove(epoch);
     if (dropped != null) {
+      frameBytes -= dropped.arena().bytes();
       dropped.arena().release();
     }
   }
 
-  /** The bytes that it can add, while so many times what it holds leaves half of the pool free. */
+  /**
+   * The bytes that it can add, while so many times what it holds leaves half of the pool free.
+   * Decoded rows do not count: they can be made again, and are freed once half is used.
+   */
   public long roomFor(int copies) {
-    return pool.limitBytes() / (2L * copies) - pool.usedBytes();
+    return pool.limitBytes() / (2L * copies) - frameBytes;
   }
 
   /** Makes room by dropping the oldest epoch, unless it is one that can still be on time. */

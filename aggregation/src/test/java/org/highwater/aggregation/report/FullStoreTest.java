@@ -2,14 +2,35 @@ package org.highwater.aggregation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.highwater.aggregation.store.Arena;
+import org.highwater.aggregation.store.ChunkPool;
+import org.highwater.aggregation.store.ReportStore;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.Downstream;
 import org.junit.jupiter.api.Test;
 
 class FullStoreTest {
   private final ReportNodeFixture cluster = new ReportNodeFixture();
+
+  @Test
+  void decodedRowsTakeNoneOfTheRoomForAnOutagesFrames() {
+    ChunkPool pool = new ChunkPool(64 << 20);
+    ReportStore store = new ReportStore(pool, () -> FuzzTargets.EPOCH, new SimpleMeterRegistry());
+    store.setFirstEpoch(FuzzTargets.EPOCH);
+    long room = store.roomFor(2);
+    Arena rows = new Arena(pool);
+    while (!pool.isHalfFull()) {
+      rows.take();
+    }
+
+    store.add(0, 1, FuzzTargets.HONEST_FRAME, true);
+    assertThat(store.roomFor(2)).isEqualTo(room - ChunkPool.CHUNK_BYTES);
+
+    store.close(FuzzTargets.EPOCH);
+    assertThat(store.roomFor(2)).isEqualTo(room);
+  }
 
   @Test
   void aSwitchWhoseFrameFoundNoRoomIsAskedForItOnceWhenThereIsRoom() {
