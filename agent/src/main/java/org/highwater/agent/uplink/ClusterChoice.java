@@ -16,10 +16,10 @@ final class ClusterChoice {
    */
   static final int PATIENCE_MS = Epochs.LENGTH_MS;
 
-  /** Empty until a cluster has served the switch. */
+  /** Empty until a cluster has served the switch, or given it a plan. */
   private String cluster = "";
 
-  private long servedMs;
+  private long servedMs = Long.MIN_VALUE / 2;
   private Optional<String> other = Optional.empty();
 
   /** Notes a coordinator's message, and returns whether the switch is to act on it. */
@@ -37,6 +37,11 @@ final class ClusterChoice {
       other = Optional.of(sender.getCluster());
     }
     return isOwn;
+  }
+
+  /** A plan binds the switch to its cluster, even one that has not served it yet. */
+  void onPlan(Greeting sender) {
+    cluster = cluster.isEmpty() ? sender.getCluster() : cluster;
   }
 
   /** The switch stood still, so the silence until now was its own. */

@@ -21,6 +21,10 @@ final class Route {
   private static final int FIRST_WORD_MS = 35_000;
 
   final String address;
+
+  /** The name in the certificate that last answered at the address; empty if none has. */
+  String coordinator = "";
+
   @Nullable Connection connection;
   Greeting greeting = Greeting.getDefaultInstance();
   boolean open;

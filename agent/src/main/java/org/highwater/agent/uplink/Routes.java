@@ -45,6 +45,16 @@ final class Routes implements Iterable<Route> {
     known.values().forEach(Route::disconnect);
   }
 
+  /**
+   * Whether a configured address leads to a coordinator that is connected by another. That keeps
+   * one connection for each switch, so the two would end each other for ever.
+   */
+  boolean isAlias(Route route) {
+    return !told.contains(route.address)
+        && routes.stream()
+            .anyMatch(other -> other.open && other.coordinator.equals(route.coordinator));
+  }
+
   boolean prefers(Route route, Route other) {
     return routes.indexOf(route) < routes.indexOf(other);
   }

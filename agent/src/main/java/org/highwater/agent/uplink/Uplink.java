@@ -202,6 +202,9 @@ public final class Uplink implements Connection.Listener {
    */
   private Downstream heeded(Route route, Downstream said, long now) {
     route.greeting = said.hasGreeting() ? said.getGreeting() : route.greeting;
+    if (said.hasPlan()) {
+      cluster.onPlan(route.greeting);
+    }
     return cluster.hear(route.greeting, said.getServing(), now)
         ? said
         : Downstream.newBuilder()
@@ -251,6 +254,7 @@ public final class Uplink implements Connection.Listener {
       }
       if (route.connection == null
           && now >= route.retryAtMs
+          && !routes.isAlias(route)
           && (homeless || ((slow || behind) && route.failures <= 1) || mayDialStandby(route, now))
           && pacer.takeForControl(Pacer.HANDSHAKE_BYTES, now)) {
         route.dialedMs = now;
@@ -424,6 +428,7 @@ public final class Uplink implements Connection.Listener {
       lose(route, clock.monotonicMs());
     } else if (route != null) {
       route.open = true;
+      route.coordinator = peer.name();
       if (clock.monotonicMs() - route.dialedMs > SLOW_HANDSHAKE_MS) {
         pacer.takeAnyway(Pacer.HANDSHAKE_BYTES, clock.monotonicMs());
       }

@@ -233,7 +233,7 @@ public final class AnswerBuilder {
       ActiveListVersions lists = new ActiveListVersions(each, catalog.plan(), epoch);
       BitSet leftOut = new BitSet();
       for (Contributor from :
-          lists.isEmpty() && oldest >= each.addedVersion() ? unusual : complete) {
+          lists.isEmpty() && oldest >= each.measuredSinceVersion() ? unusual : complete) {
         if (!measured(from, each) || !lists.wereUsedFor(from.seal())) {
           leftOut.set(from.device());
         }
@@ -273,7 +273,7 @@ public final class AnswerBuilder {
         seal.unknownFields()
             | (seal.sampling().isSampled() ? seal.loss().unreadFields() : UnknownFields.NONE);
     return seal.planBaseVersion() == catalog.plan().baseVersion()
-        && seal.planVersion() >= planned.addedVersion()
+        && seal.planVersion() >= planned.measuredSinceVersion()
         && (hasSecret(seal) || !query.measure().isDistinct())
         && (seal.samplingRate() == 1 || !needsEveryPacket)
         && (unknown == UnknownFields.NONE

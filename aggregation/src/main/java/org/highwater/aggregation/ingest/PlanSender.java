@@ -161,7 +161,8 @@ final class PlanSender {
    * Once anything has failed, any coordinator sends changes, with or without a majority: what it
    * has applied is committed, and it may be the only one left that knows. Until then they are left
    * to the home, since three copies for 20,000 switches would fill the links when many queries
-   * change. Only a serving home sends a whole plan.
+   * change. Only the home sends a whole plan. One that does not serve may have missed a restore, so
+   * it replaces no other plan, but it does start a switch that has none.
    *
    * @param allServing whether every coordinator is in the view
    */
@@ -175,8 +176,8 @@ final class PlanSender {
     Sent sent = sentTo(session);
     session.wantsNewList = false;
     addRevocations(session, sent, news);
-    boolean leftToHome =
-        held == 0 ? !(serving && session.isHome()) : allServing && !session.isHome();
+    boolean sendsWhole = session.isHome() && (serving || session.planVersion == 0);
+    boolean leftToHome = held == 0 ? !sendsWhole : allServing && !session.isHome();
     if (leftToHome || sent.isHeldBack(held, now)) {
       return;
     }

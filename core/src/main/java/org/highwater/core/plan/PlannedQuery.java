@@ -14,6 +14,8 @@ import org.highwater.core.query.Query;
  * @param queryVersion 1 until the query is edited
  * @param isPendingEdit whether this is an edit that switches have yet to confirm. Until they do,
  *     the version before it is answered. Switches are not sent this mark, so they measure both
+ * @param measuredSinceVersion the first plan version by which a switch measures all that this entry
+ *     needs. It is before {@code addedVersion} for an edit that asks nothing new of the switches
  */
 public record PlannedQuery(
     long number,
@@ -26,8 +28,37 @@ public record PlannedQuery(
     long changedVersion,
     long entryId,
     int queryVersion,
-    boolean isPendingEdit) {
+    boolean isPendingEdit,
+    long measuredSinceVersion) {
   public static final long STANDING = Long.MAX_VALUE;
+
+  /** An entry that switches measure only once they have it. */
+  public PlannedQuery(
+      long number,
+      Query query,
+      Measurement measurement,
+      Envelope envelope,
+      long firstEpoch,
+      long lastEpoch,
+      long addedVersion,
+      long changedVersion,
+      long entryId,
+      int queryVersion,
+      boolean isPendingEdit) {
+    this(
+        number,
+        query,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPendingEdit,
+        addedVersion);
+  }
 
   /** The first version of a query, in a plan that has had no edit. */
   public PlannedQuery(
@@ -86,7 +117,8 @@ public record PlannedQuery(
         version,
         entryId,
         queryVersion,
-        isPendingEdit);
+        isPendingEdit,
+        measuredSinceVersion);
   }
 
   public PlannedQuery withQuery(Query other) {
@@ -101,7 +133,8 @@ public record PlannedQuery(
         changedVersion,
         entryId,
         queryVersion,
-        isPendingEdit);
+        isPendingEdit,
+        measuredSinceVersion);
   }
 
   public PlannedQuery withEpochs(long first, long last) {
@@ -116,7 +149,8 @@ public record PlannedQuery(
         changedVersion,
         entryId,
         queryVersion,
-        isPendingEdit);
+        isPendingEdit,
+        measuredSinceVersion);
   }
 
   public PlannedQuery withPlanVersions(long added, long changed) {
@@ -131,7 +165,8 @@ public record PlannedQuery(
         changed,
         entryId,
         queryVersion,
-        isPendingEdit);
+        isPendingEdit,
+        added == addedVersion ? measuredSinceVersion : added);
   }
 
   public PlannedQuery withPendingEdit(boolean isPending) {
@@ -146,6 +181,33 @@ public record PlannedQuery(
         changedVersion,
         entryId,
         queryVersion,
-        isPending);
+        isPending,
+        measuredSinceVersion);
+  }
+
+  /**
+   * This entry as the version after that one. A switch that has not heard of an edit measures the
+   * version before, and that serves as well if the edit asks no more of the same measurement.
+   */
+  public PlannedQuery following(PlannedQuery before) {
+    boolean needsNothingNew =
+        measurement.equals(before.measurement) && query.asksNoMoreThan(before.query);
+    return measuredSince(needsNothingNew ? before.measuredSinceVersion : addedVersion);
+  }
+
+  public PlannedQuery measuredSince(long version) {
+    return new PlannedQuery(
+        number,
+        query,
+        measurement,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPendingEdit,
+        version);
   }
 }

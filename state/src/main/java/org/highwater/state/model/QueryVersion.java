@@ -19,7 +19,7 @@ import org.highwater.wire.codec.PlanCodec;
  */
 public record QueryVersion(
     PlannedQuery planned, Receipt receipt, long savedBytes, long memoryBytes) {
-  /** Tags, lengths, and the numbers that a cancel, a restore or a larger envelope adds. */
+  /** Tags, lengths, and the numbers that an edit, a cancel, a restore or a larger envelope adds. */
   private static final int GROWTH_BYTES = 96;
 
   // Of the heap: for any query, and for each prefix or range of its filter.
@@ -137,7 +137,9 @@ public record QueryVersion(
   }
 
   SavedVersion save() {
-    return save(planned, receipt);
+    return save(planned, receipt).toBuilder()
+        .setMeasuredEarlierBy(planned.addedVersion() - planned.measuredSinceVersion())
+        .build();
   }
 
   private static SavedVersion save(PlannedQuery planned, Receipt receipt) {
@@ -154,7 +156,8 @@ public record QueryVersion(
     return new QueryVersion(
         planned
             .withQuery(planned.query().withName(saved.getName()))
-            .withPendingEdit(saved.getPendingEdit()),
+            .withPendingEdit(saved.getPendingEdit())
+            .measuredSince(planned.addedVersion() - saved.getMeasuredEarlierBy()),
         saved.getReceipt());
   }
 }

@@ -121,7 +121,7 @@ public record StoredQuery(
 
   public StoredQuery withPendingEdit(QueryVersion edit) {
     List<QueryVersion> all = new ArrayList<>(versions);
-    all.add(edit);
+    all.add(edit.with(edit.planned().following(newest().planned())));
     return with(all);
   }
 

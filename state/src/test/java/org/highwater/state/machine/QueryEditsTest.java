@@ -52,6 +52,38 @@ class QueryEditsTest {
   }
 
   @Test
+  void aRenamingNeedsNoNewPlanAtASwitchButAnotherFilterDoes() {
+    replica.request(edit(53));
+    deliver();
+    long filtered = query().planned().addedVersion();
+    assertThat(query().planned().measuredSinceVersion()).isEqualTo(filtered);
+
+    for (String name : List.of("one", "two")) {
+      PlannedQuery base = query().planned();
+      replica.request(
+          AdmissionCodec.editKeepingReservation(
+              base, base.query().withName(name), plan().version()));
+      deliver();
+    }
+
+    assertThat(query().planned().addedVersion()).isGreaterThan(filtered);
+    assertThat(plan().standing().getFirst().measuredSinceVersion()).isEqualTo(filtered);
+    assertThat(StoredQuery.load(query().save()).planned().measuredSinceVersion())
+        .isEqualTo(filtered);
+  }
+
+  @Test
+  void aTighterBoundNeedsANewPlanThoughTheMeasurementIsTheSame() {
+    PlannedQuery base = query().planned();
+    long added = base.addedVersion() + 1;
+    PlannedQuery tighter =
+        base.withPlanVersions(added, added)
+            .withQuery(base.query().withEpsilon(base.query().epsilon() / 2));
+
+    assertThat(tighter.following(base).measuredSinceVersion()).isEqualTo(added);
+  }
+
+  @Test
   void throughAnOutageTheOldVersionIsAnsweredAndSwitchesMeasureBoth() {
     replica.request(edit(53));
     replica.run(4);

@@ -19,10 +19,12 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
+import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -263,6 +265,48 @@ class OutagesTest {
     timeline.runUntil(Epochs.closeMs(EPOCH) + 50_000);
 
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  /** In the longer cut, the version that the switch measures leaves the plan. */
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void aSwitchThatIsCutOffWhileAQueryIsRenamedIsInItsRevisions(int epochs) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    List<Host> away = cluster.switches.subList(0, 1);
+    cut(away, cluster.coordinatorHosts(), 1);
+    cut(cluster.coordinatorHosts(), away, 1);
+    PlannedQuery base = cluster.seen.plan().queries().getFirst();
+    commit(
+        AdmissionCodec.editKeepingReservation(
+                base, base.query().withName("other"), cluster.seen.plan().version())
+            .setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
+    long last = EPOCH + epochs;
+    timeline.runUntil(Epochs.closeMs(last));
+    cut(away, cluster.coordinatorHosts(), -1);
+    cut(cluster.coordinatorHosts(), away, -1);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+
+    assertThat(cluster.seen.plan().activeIn(last).getFirst().queryVersion()).isEqualTo(2);
+    assertThat(missingFrom(last - 2, last)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSwitchThatRestartsInAnOutageMeasuresTheRestOfIt(int restarted) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    for (Host host : cluster.coordinatorHosts().subList(0, 2)) {
+      cluster.network.crash(host, false);
+      timeline.after(90_000, host::start);
+    }
+    cluster.network.crash(cluster.switches.get(restarted), false);
+    timeline.after(3_000, cluster.switches.get(restarted)::start);
+    timeline.runUntil(timeline.nowMs() + 130_000);
+
+    assertThat(missingFrom(EPOCH + 3, EPOCH + 18)).isEmpty();
   }
 
   @Test
@@ -863,7 +907,9 @@ class OutagesTest {
 
   private void commit(Command.Builder command) {
     Caller.Builder caller =
-        Caller.newBuilder().setRequest("request-" + requests++).setToken(cluster.seen.tokenId());
+        command.getCaller().toBuilder()
+            .setRequest("request-" + requests++)
+            .setToken(cluster.seen.tokenId());
     cluster.consensus.commit(
         command
             .setAwaitsSwitches(true)
