@@ -26,7 +26,13 @@ import org.highwater.language.grammar.QueryLanguageParser.ValueContext;
 /** Turns conditions into a filter in JSON. Conditions on one numeric field are intersected. */
 final class WhereClause {
   private final ObjectNode filter = JsonNodeFactory.instance.objectNode();
-  private final Map<String, NumberSet> numbers = new HashMap<>();
+
+  /**
+   * By numeric field. A condition only adds to what is excluded, so it takes time in proportion to
+   * its own length, however long the earlier ones were.
+   */
+  private final Map<String, NumberSet> excluded = new HashMap<>();
+
   private final DeviceNames names;
 
   @SuppressWarnings("NullAway.Init")
@@ -39,10 +45,10 @@ final class WhereClause {
   static ObjectNode toJson(List<ConditionContext> conditions, DeviceNames names) {
     WhereClause clause = new WhereClause(names);
     conditions.forEach(clause::add);
-    clause.numbers.forEach(
+    clause.excluded.forEach(
         (field, set) -> {
           ArrayNode ranges = clause.filter.putArray(field);
-          set.forEachRange((low, high) -> ranges.addArray().add(low).add(high));
+          set.complement(Field.labelled(field).max()).forEachRange((low, high) -> ranges.addArray().add(low).add(high));
         });
     return clause.filter;
   }
@@ -172,17 +178,14 @@ final class WhereClause {
   }
 
   private void addNumbers(ConditionContext condition, long max) {
-    NumberSet matching = matching(condition.test(), max);
-    if (numbers.containsKey(field)) {
-      matching = matching.intersection(numbers.get(field), max);
-    }
-    if (matching.isEmpty()) {
+    NumberSet leftOut = excluded.computeIfAbsent(field, first -> new NumberSet());
+    matching(condition.test(), max).complement(max).forEachRange(leftOut::add);
+    if (leftOut.covers(max)) {
       throw mistake(
           condition.field,
           "no " + field + " can match",
           "To match any of several values, write " + field + " IN (a, b).");
     }
-    numbers.put(field, matching);
   }
 
   private NumberSet matching(TestContext test, long max) {

@@ -4,8 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
@@ -50,6 +54,27 @@ class QueryTextTest {
     assertThat(
             QueryText.print(QueryText.parse("select proto from traffic where " + written + TAIL)))
         .isEqualTo("SELECT proto WHERE " + printed + " HAVING SUM(bytes) > 1 WITHIN 10%");
+  }
+
+  /** Allocation stands for the work, since it does not depend on the machine's load. */
+  @Test
+  void aConditionCostsNoMoreAfterALongListThanBeforeIt() {
+    String list =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> Integer.toString(2 * i))
+            .collect(Collectors.joining(",", "src_port NOT IN (", ")"));
+
+    long before = bytesAllocatedToParse("src_port > 0 AND ".repeat(1_000) + list);
+    long after = bytesAllocatedToParse(list + " AND src_port > 0".repeat(1_000));
+
+    assertThat(after).isLessThan(4 * before);
+  }
+
+  private static long bytesAllocatedToParse(String conditions) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long start = threads.getCurrentThreadAllocatedBytes();
+    QueryText.parse("SELECT proto WHERE " + conditions + TAIL);
+    return threads.getCurrentThreadAllocatedBytes() - start;
   }
 
   /** {@code @} stands before the word at fault, and {@code ...} for a valid ending. */

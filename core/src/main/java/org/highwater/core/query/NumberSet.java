@@ -56,6 +56,11 @@ public final class NumberSet {
     return lacking.complement(max);
   }
 
+  /** Whether it holds every number from 0 to {@code max}. */
+  public boolean covers(long max) {
+    return ranges.getOrDefault(0L, -1L) >= max;
+  }
+
   public boolean isEmpty() {
     return ranges.isEmpty();
   }
