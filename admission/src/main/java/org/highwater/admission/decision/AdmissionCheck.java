@@ -240,7 +240,11 @@ final class AdmissionCheck {
 
   /** What it would count against a quota. */
   double share() {
-    return added.highest().shareOf(limits::of);
+    return quotaCost().shareOf(limits::of);
+  }
+
+  Cost quotaCost() {
+    return added.highest().max(alone.highest());
   }
 
   /** The same query, if the standing ones held more by this part. */

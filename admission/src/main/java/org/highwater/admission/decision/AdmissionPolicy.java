@@ -131,12 +131,14 @@ public final class AdmissionPolicy {
       return new Verdict.Admitted(
           fit.envelope.withReservation(alone.counters(), alone.uplinkBytes(), fit.reservesNeeded()),
           fit.claim(),
-          fit.ownMeasurement);
+          fit.ownMeasurement,
+          fit.quotaCost());
     }
     Offers offers = CounterOffers.to(fit, proposal.maxShare(), catalog.enrolled());
     return new Verdict.Refused(
         fit.envelope,
         fit.added.highest(),
+        fit.quotaCost(),
         shortage.budget(),
         shortage.needed(),
         shortage.available(),

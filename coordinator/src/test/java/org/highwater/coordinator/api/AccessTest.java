@@ -115,6 +115,23 @@ class AccessTest extends TwoNodes {
   }
 
   @Test
+  void aCopyThatOutlastsItsOriginalCountsAgainstTheQuotaInFull() {
+    String bo = a.issue(BO).text("token");
+    double share = a.send(bo, "POST", "/v1/queries", QUERY).json().get("quota_share").asDouble();
+    String ana = a.issue(ANA + ", \"max_share\": " + 1.5 * share).text("token");
+    String other = QUERY.replace("dst_ip", "src_ip");
+
+    assertThat(a.send(ana, "POST", "/v1/queries", QUERY).status()).isEqualTo(201);
+    assertThat(a.send(bo, "DELETE", "/v1/queries/q-1", null).status()).isEqualTo(200);
+
+    assertThat(a.send(ana, "GET", "/v1/me", null).json().at("/usage/share").asDouble())
+        .isBetween(0.9 * share, 1.1 * share);
+    assertThat(a.send(ana, "POST", "/v1/queries", other).text("code")).isEqualTo("over_quota");
+    a.send(ana, "DELETE", "/v1/queries/q-2", null);
+    assertThat(a.send(ana, "POST", "/v1/queries", other).status()).isEqualTo(201);
+  }
+
+  @Test
   void ratesAndStreamsAreLimitedExceptForTheFirstToken() throws IOException {
     String ana = a.issue(ANA).text("token");
     try (Follower one = new Follower(a, ana, "", null);

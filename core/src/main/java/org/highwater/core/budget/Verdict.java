@@ -11,12 +11,23 @@ public sealed interface Verdict {
   Cost cost();
 
   /**
+   * What counts against a quota: what the query adds, or what it would take alone where that is
+   * more. A query keeps its measurement running when the others that share it are gone.
+   */
+  Cost quotaCost();
+
+  /**
    * It fits, provided that its claim still holds when the log reaches it.
    *
    * @param ownMeasurement whether it must not share a measurement, because that would cost more
    */
-  record Admitted(Envelope envelope, CapacityClaim claim, boolean ownMeasurement)
+  record Admitted(Envelope envelope, CapacityClaim claim, boolean ownMeasurement, Cost quotaCost)
       implements Verdict {
+    /** One whose claim pays for its whole measurement. */
+    public Admitted(Envelope envelope, CapacityClaim claim, boolean ownMeasurement) {
+      this(envelope, claim, ownMeasurement, claim.cost());
+    }
+
     @Override
     public Cost cost() {
       return claim.cost();
@@ -35,6 +46,7 @@ public sealed interface Verdict {
   record Refused(
       Envelope envelope,
       Cost cost,
+      Cost quotaCost,
       Budget budget,
       double needed,
       double available,

@@ -148,7 +148,7 @@ final class Assessment {
   private double share() {
     return allowance.token().getUnlimited() && allowance.replacedShare() == 0
         ? 0
-        : admission.shareOf(verdict.cost(), catalog);
+        : admission.shareOf(verdict.quotaCost(), catalog);
   }
 
   static void requireDiskRoom(Backend backend) {
