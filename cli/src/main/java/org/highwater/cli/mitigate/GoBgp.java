@@ -44,6 +44,10 @@ record GoBgp(InetSocketAddress api) {
     run(route.family(), words, TIMEOUT, InputStream::readAllBytes);
   }
 
+  void requireReply() throws IOException {
+    run("ipv4", List.of("summary"), TIMEOUT, InputStream::readAllBytes);
+  }
+
   /**
    * The routes that the speaker itself originates, each with its attributes. The listing is read as
    * a stream, since peers may have sent the speaker a full table.
@@ -59,14 +63,15 @@ record GoBgp(InetSocketAddress api) {
     return routes;
   }
 
-  private static void readListing(String family, InputStream output, Map<Route, JsonNode> into)
+  static void readListing(String family, InputStream output, Map<Route, JsonNode> into)
       throws IOException {
     try (JsonParser listing = JSON.createParser(output)) {
       listing.nextToken();
       for (String network; (network = listing.nextFieldName()) != null; ) {
         listing.nextToken();
         for (JsonNode path : listing.<JsonNode>readValueAsTree()) {
-          if (!path.has("neighbor-ip")) {
+          // GoBGP 3 names a path's peer by the first, and GoBGP 4 by the second.
+          if (!path.has("neighbor-ip") && !path.has("peer-address")) {
             into.put(GoBgpSyntax.read(family, network, path.path("nlri")), path.path("attrs"));
           }
         }

@@ -1,5 +1,6 @@
 package org.highwater.cli.mitigate;
 
+import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.vertx.core.net.KeyCertOptions;
@@ -152,7 +153,7 @@ public final class MitigateCommand implements Callable<Integer> {
     if (announce) {
       // GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends.
       routes.withdrawAll();
-      ExitWatcher.start(routes);
+      ExitWatcher.start(routes, address);
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, leases)));
     }
     server.start();
@@ -198,7 +199,7 @@ public final class MitigateCommand implements Callable<Integer> {
 
   private RoutePolicy policy() throws IOException {
     List<Prefix> allowed =
-        Files.readAllLines(allowedFile).stream()
+        TextFiles.read(allowedFile).lines()
             .map(line -> line.replaceFirst("#.*", "").strip())
             .filter(line -> !line.isEmpty())
             .map(

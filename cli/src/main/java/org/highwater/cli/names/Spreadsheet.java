@@ -1,5 +1,6 @@
 package org.highwater.cli.names;
 
+import org.highwater.cli.input.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -30,6 +31,14 @@ import org.highwater.cli.remote.ExitCodes;
 public record Spreadsheet(Path file, String separator, List<Row> rows) {
   private static final Pattern NAMED_SEPARATOR = Pattern.compile("\"?sep=(.)\"?(?=\\R)");
 
+  private static final Pattern SPACES = Pattern.compile("\\p{Z}");
+
+  /** Format characters, but for the two joiners that some scripts and emoji are spelt with. */
+  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}&&[^\\x{200C}\\x{200D}]]");
+
+  /** What {@code --csv} puts before text that a spreadsheet would take for a formula. */
+  private static final Pattern FORMULA_GUARD = Pattern.compile("^'(?='*[=+@-])");
+
   /** The separator is chosen by the first rows, as telling a key can be slow. */
   private static final int ROWS_JUDGED = 1_000;
 
@@ -48,7 +57,7 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
    * @param isKey tells a cell of the column that identifies a row
    */
   public static Spreadsheet read(Path file, Predicate<String> isKey) throws IOException {
-    String text = textOf(file);
+    String text = TextFiles.read(file);
     Matcher named = NAMED_SEPARATOR.matcher(text);
     boolean isNamed = named.lookingAt();
     List<Spreadsheet> readings = new ArrayList<>();
@@ -104,7 +113,7 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
       for (CSVRecord record : parser) {
         List<String> cells =
             record.toList().reversed().stream()
-                .map(cell -> cell.replace('\u00a0', ' ').strip())
+                .map(Spreadsheet::visibleText)
                 .dropWhile(String::isEmpty)
                 .toList()
                 .reversed();
@@ -116,19 +125,10 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
     return rows;
   }
 
-  /** Spreadsheets begin a file with a byte order mark. */
-  private static String textOf(Path file) throws IOException {
-    byte[] bytes =
-        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-    try {
-      return UTF_8
-          .newDecoder()
-          .decode(ByteBuffer.wrap(bytes))
-          .toString()
-          .replaceFirst("^\uFEFF", "");
-    } catch (CharacterCodingException e) {
-      throw malformed(file, "it is not UTF-8: save it as \"CSV UTF-8\"");
-    }
+  /** Two cells that look alike must be equal, or a customer would be split in two. */
+  private static String visibleText(String cell) {
+    String text = SPACES.matcher(INVISIBLE.matcher(cell).replaceAll("")).replaceAll(" ").strip();
+    return FORMULA_GUARD.matcher(text).replaceFirst("");
   }
 
   private static CommandException malformed(Path file, String problem) {

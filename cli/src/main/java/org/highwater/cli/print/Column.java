@@ -72,7 +72,7 @@ public record Column(
       return value.decimalValue().stripTrailingZeros().toPlainString();
     }
     // A spreadsheet would run another operator's query name as a formula.
-    return value.isTextual() && value.asText().matches("(?s)[=+@-].*")
+    return value.isTextual() && value.asText().matches("(?s)'*[=+@-].*")
         ? "'" + value.asText()
         : value.asText();
   }

@@ -75,7 +75,10 @@ final class ApplyCommand extends RemoteCommand {
               .put("name", name)
               .put("action", change.action())
               .put("id", change.keptId());
-      if (change.isNeeded()) {
+      if (change.wanted() == null && exitCode != 0) {
+        // The query that was refused may be this one under a new name.
+        row.put("action", "keep").put("detail", "nothing is pruned after a refusal");
+      } else if (change.isNeeded()) {
         differs = true;
         try {
           String consequence = change.consequence(client, owner);
@@ -126,10 +129,10 @@ final class ApplyCommand extends RemoteCommand {
     return wanted;
   }
 
-  /** Only the caller's own, even for an administrator. */
+  /** Only the caller's own, even for an administrator, and with what an interrupted run saved. */
   private static Map<String, List<JsonNode>> standingByName(HighwaterClient client, String owner) {
     return client
-        .call(Request.get("/v1/queries?state=standing&owner=" + Request.escape(owner)))
+        .call(Request.get("/v1/queries?state=standing&pending=await&owner=" + Request.escape(owner)))
         .path("queries")
         .valueStream()
         .filter(query -> !query.path("name").asText().isEmpty())

@@ -22,7 +22,7 @@ final class CancelCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) {
-    for (String id : queries.stream().map(query -> QueryNames.idOf(client, query)).toList()) {
+    for (String id : queries.stream().map(query -> QueryNames.idToChange(client, query)).toList()) {
       JsonNode reply = client.call(Request.delete("/v1/queries/" + id));
       output.done(
           "Cancelled %s. Its last answer is for %s."

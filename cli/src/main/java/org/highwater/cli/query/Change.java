@@ -1,5 +1,8 @@
 package org.highwater.cli.query;
 
+import org.highwater.client.ProblemException;
+import org.highwater.core.route.RouteAction;
+import org.highwater.core.route.RouteRefusedException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -25,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
   /** The guarantees allow clocks to differ by this much. */
   private static final long CLOCK_MARGIN_MS = 250;
-
-  /** A minute, for which both queries may run. Chosen by hand. */
-  private static final long MAX_OVERLAP_EPOCHS = 12;
 
   static Change of(@Nullable Query wanted, List<JsonNode> standing) {
     JsonNode kept =
@@ -110,7 +110,20 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
     if (stale.isEmpty()) {
       return id;
     }
+    try {
+      moveRules(client, owner, id, fromEpoch);
+    } catch (ProblemException | CommandException refusal) {
+      if (kept == null) {
+        client.cancel(id);
+      }
+      throw refusal;
+    }
+    staleIds().forEach(client::cancel);
+    return id;
+  }
 
+  /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
+  private void moveRules(HighwaterClient client, String owner, String id, long fromEpoch) {
     long lastEpoch = fromEpoch - 1;
     for (JsonNode rule : rulesToMove(client, owner)) {
       ObjectNode copy = rule.deepCopy();
@@ -121,13 +134,11 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
       lastEpoch =
           Math.max(
               lastEpoch,
-              firstEpoch + Math.min(rule.path("for_epochs").asLong(), MAX_OVERLAP_EPOCHS));
+              firstEpoch + rule.path("for_epochs").asLong());
     }
     awaitEpoch(client, lastEpoch);
     // Another owner may have added a rule meanwhile.
     rulesToMove(client, owner);
-    staleIds().forEach(client::cancel);
-    return id;
   }
 
   /**
@@ -145,8 +156,26 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
                     rule.path("id").asText(),
                     rule.path("query").asText()));
       }
+      requireRoutesFor(client, rule);
     }
     return rules;
+  }
+
+  /** The coordinator refuses the same, but only once the new query stands. */
+  private void requireRoutesFor(HighwaterClient client, JsonNode rule) {
+    for (JsonNode to : client.call(Request.get("/v1/alerts/destinations")).path("destinations")) {
+      for (RouteAction action : RouteAction.values()) {
+        if (wanted != null
+            && to.path("name").equals(rule.path("destination"))
+            && action.name().equalsIgnoreCase(to.path("kind").asText())) {
+          try {
+            action.check(wanted);
+          } catch (RouteRefusedException refused) {
+            throw new CommandException(describe(rule) + " could get no routes, since " + refused.getMessage());
+          }
+        }
+      }
+    }
   }
 
   private List<JsonNode> staleRules(HighwaterClient client) {

@@ -65,7 +65,7 @@ final class EditCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
-    String id = QueryNames.idOf(client, idOrName);
+    String id = QueryNames.idToChange(client, idOrName);
     Query present = QueryJson.parse(client.query(id).json().path("query"));
     ObjectNode patch = patch(present, DeviceNames.of(client::deviceNames));
     SavedEdit saved = Saving.once(key, output, used -> client.edit(id, patch, used));

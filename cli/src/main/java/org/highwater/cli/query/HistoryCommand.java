@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.language.KeyText;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -55,7 +56,7 @@ final class HistoryCommand extends RemoteCommand {
   @Option(
       names = "--key",
       paramLabel = "KEY",
-      description = "A row an epoch for this key, written as answers show it.")
+      description = "A row an epoch for this key, with commas or spaces between its parts.")
   String key;
 
   @Option(names = "--first", description = "Revision 0 of each answer, not its newest revision.")
@@ -80,6 +81,10 @@ final class HistoryCommand extends RemoteCommand {
             query.firstEpoch(),
             fromEpoch != null ? fromEpoch : to - (last.toMillis() - 1) / Epochs.LENGTH_MS);
     Query asked = AnswerPrinter.queryOf(query);
+    List<Object> wanted =
+        key == null
+            ? List.of()
+            : KeyText.parse(asked, key).orElseThrow(() -> QuerySources.malformed("--key " + KeyText.expectedBy(asked)));
     AnswerPrinter printer = new AnswerPrinter(client, output, top);
     ObjectNode keyHistory = object();
     ArrayNode rows = keyHistory.putArray("epochs");
@@ -97,7 +102,7 @@ final class HistoryCommand extends RemoteCommand {
         if (key == null) {
           printer.print(query, answer);
         } else {
-          rows.add(rowOfKey(printer, asked, answer));
+          rows.add(rowOfKey(wanted, asked, answer));
         }
       }
       from = page.path("next_epoch").asLong(Long.MAX_VALUE);
@@ -135,12 +140,11 @@ final class HistoryCommand extends RemoteCommand {
   }
 
   /** Without figures where the key was not listed: it was small, not zero. */
-  private JsonNode rowOfKey(AnswerPrinter printer, Query query, JsonNode answer) {
+  private static JsonNode rowOfKey(List<Object> wanted, Query query, JsonNode answer) {
     List<ObjectNode> rows = AnswerPrinter.rows(answer);
     List<Answer.ListedKey> keys = AnswerJson.parse(answer).keys();
     for (int i = 0; i < keys.size(); i++) {
-      if (key.equals(rows.get(i).path("key").asText())
-          || key.equals(printer.keyText(query, keys.get(i)))) {
+      if (wanted.equals(keys.get(i).key())) {
         return rows.get(i);
       }
     }

@@ -41,6 +41,24 @@ public final class QueryNames {
     return ids.get(0);
   }
 
+  /**
+   * For a change. A name passes to another owner's query when the caller's is cancelled or renamed,
+   * so a repeated command would otherwise change that one.
+   */
+  static String idToChange(HighwaterClient client, String idOrName) {
+    String id = idOf(client, idOrName);
+    if (id.equals(idOrName)) {
+      return id;
+    }
+    JsonNode owner = client.query(id).json().path("owner");
+    if (!owner.equals(client.call(Request.get("/v1/me")).path("owner"))) {
+      throw new CommandException(
+          ExitCodes.DENIED,
+          "you have no query named %s; to change %s's, give its id, %s".formatted(idOrName, owner.asText(), id));
+    }
+    return id;
+  }
+
   private static List<String> idsWith(List<JsonNode> queries, String field, String value) {
     return queries.stream()
         .filter(query -> query.path(field).asText().equals(value))

@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.input.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -25,14 +26,7 @@ final class QuerySources {
 
   /** {@code -} is standard input. */
   static List<Query> read(Path file, DeviceNames names) throws IOException {
-    byte[] bytes =
-        file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
-    try {
-      return parse(
-          UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString(), file + ": ", names);
-    } catch (CharacterCodingException e) {
-      throw malformed(file + ": it is not UTF-8");
-    }
+    return parse(TextFiles.read(file), file + ": ", names);
   }
 
   /**

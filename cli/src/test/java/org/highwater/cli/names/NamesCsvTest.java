@@ -20,6 +20,17 @@ class NamesCsvTest {
   @TempDir Path directory;
 
   @Test
+  void noUnseenCharacterSplitsALabel() throws IOException {
+    assertThat(read("::1,\"Acme\u202fInc\u2007\"\n::2,\u200eAcme Inc\u200b\n").values())
+        .containsExactly("Acme Inc", "Acme Inc");
+  }
+
+  @Test
+  void theApostropheThatAnExportAddsIsTakenOff() throws IOException {
+    assertThat(read("::1,'@Home\n::2,'t Hoekje\n").values()).containsExactly("@Home", "'t Hoekje");
+  }
+
+  @Test
   void readsWhatASpreadsheetWrites() throws IOException {
     assertThat(
             read(

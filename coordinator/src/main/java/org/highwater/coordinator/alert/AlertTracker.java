@@ -1,9 +1,11 @@
 package org.highwater.coordinator.alert;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,25 +46,37 @@ final class AlertTracker {
     }
   }
 
+  /** What the query's other answers show. */
+  interface Evidence {
+    /** Whether the key passes its threshold with the switches that the answer lacks, too. */
+    boolean holdsForWholeNetwork(ListedKey key, Answer answer);
+
+    /** Whether an answer that is not final yet lists the key. */
+    boolean isListedLater(String key);
+
+    /** A final epoch's latest revision, or null if the rule has none. */
+    @Nullable Answer latestFinal(long epoch);
+  }
+
   private static final Condition TOO_MANY = new Condition(Kind.TOO_MANY_KEYS, "");
 
   private final AlertRule rule;
   private final Query query;
   private final AlertKeys keys;
+  private final Evidence evidence;
   private final Map<Condition, AlertTrack> tracks = new LinkedHashMap<>();
   private final List<EndedIncident> ended;
   private DeviceSet suspects;
   private long nextEpoch;
-  private double finalThreshold;
   private boolean finished;
 
-  AlertTracker(AlertRule rule, Query query, AlertProgress from) {
+  AlertTracker(AlertRule rule, Query query, AlertProgress from, Evidence evidence) {
+    this.evidence = evidence;
     this.rule = rule;
     this.query = query;
     keys = new AlertKeys(query);
     ended = new ArrayList<>(from.getEndedList());
     nextEpoch = from.getNextEpoch();
-    finalThreshold = from.getThreshold();
     suspects = DeviceSet.parse(from.getSuspects());
     from.getTracksList().forEach(track -> tracks.put(Condition.of(track), track));
   }
@@ -77,7 +91,6 @@ final class AlertTracker {
         .setNextEpoch(nextEpoch)
         .addAllTracks(tracks.values())
         .addAllEnded(ended)
-        .setThreshold(finalThreshold)
         .setSuspects(suspects.toString())
         .setFinished(finished)
         .build();
@@ -90,6 +103,7 @@ final class AlertTracker {
    */
   List<Alert> accept(Answer answer, DeviceSet lost) {
     List<Alert> news = new ArrayList<>();
+    giveRoomToLastingKeys(answer);
     Map<Condition, AlertTrack.Builder> holding = conditionsIn(answer);
     DeviceSet stillAway =
         suspects.intersect(
@@ -118,9 +132,9 @@ final class AlertTracker {
       DeviceSet away = track.getUnknownEpochs() == 0 ? justGone : stillAway;
       if (isOfKeys && mayEnterAt(away, track)) {
         suspects = suspects.plus(away);
-        tracks.put(
-            Condition.of(track),
-            track.toBuilder().setUnknownEpochs(track.getUnknownEpochs() + 1).build());
+        // The backlog of an outage comes all at once, and gives a switch no time to return.
+        int unknownEpochs = Math.max(1, track.getUnknownEpochs() + (answer.late() ? 0 : 1));
+        tracks.put(Condition.of(track), track.toBuilder().setUnknownEpochs(unknownEpochs).build());
       } else if (!isOfKeys || (answer.status() != Answer.Status.NO_DATA && !isFilling)) {
         // An answer without contributors is no evidence that a key has gone. Nor is a window that
         // has restarted, and is still filling towards its threshold.
@@ -134,7 +148,6 @@ final class AlertTracker {
             && ended.get(0).getResolvedEpoch() + RevisionFollower.REVISED_EPOCHS < nextEpoch)) {
       ended.remove(0);
     }
-    finalThreshold = answer.status() == Answer.Status.NO_DATA ? finalThreshold : answer.threshold();
     return news;
   }
 
@@ -165,6 +178,37 @@ final class AlertTracker {
     return Optional.of(new Alert(rule, query, track, true, notice.epoch()));
   }
 
+  /**
+   * A key that is only waiting for the rule's duration gives way to one that has lasted. The
+   * answers show the run of a key that had no room, so it loses nothing by that.
+   */
+  private void giveRoomToLastingKeys(Answer answer) {
+    if (!rule.getOnKeys() || rule.getForEpochs() <= 1) {
+      return;
+    }
+    Set<String> lasting = new LinkedHashSet<>(alarmingKeys(answer));
+    Predicate<AlertTrack> isWaiting = track -> track.getKind() == Kind.KEY && !track.getFiring();
+    tracks.values().removeIf(isWaiting.and(track -> !lasting.contains(track.getKey())));
+    lasting.removeIf(key -> tracks.containsKey(new Condition(Kind.KEY, key)));
+    List<AlertTrack> yielding =
+        tracks.values().stream()
+            .filter(isWaiting.and(track -> !hasLasted(track.getSinceEpoch(), answer.epoch())))
+            .sorted(Comparator.comparingLong(AlertTrack::getSinceEpoch))
+            .collect(Collectors.toCollection(ArrayList::new));
+    long places = Math.max(0, room() + yielding.size());
+    long since = answer.epoch() - rule.getForEpochs() + 1;
+    for (long epoch = since; epoch < answer.epoch() && places > 0 && !lasting.isEmpty(); epoch++) {
+      lasting.retainAll(alarmingKeys(evidence.latestFinal(epoch)));
+    }
+    for (String key : lasting.stream().limit(places).toList()) {
+      if (room() <= 0) {
+        tracks.remove(Condition.of(yielding.removeLast()));
+      }
+      AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(since).build();
+      tracks.put(Condition.of(track), track);
+    }
+  }
+
   private long room() {
     return MAX_KEYS - tracks.keySet().stream().filter(c -> c.kind() == Kind.KEY).count();
   }
@@ -186,15 +230,17 @@ final class AlertTracker {
   }
 
   /**
-   * Returns the keys' alerts that fire with an answer that may still be revised. More switches can
-   * only add to a key, so there is no need to wait for them.
+   * Returns the keys' alerts that fire with an answer that may still be revised. What it proves
+   * needs no more switches, so there is no need to wait for them.
    *
    * @param open an epoch's answer if it is not final yet, and otherwise null
    */
   List<Alert> preview(Answer answer, LongFunction<Answer> open) {
-    Map<Long, Map<Condition, AlertTrack.Builder>> earlier = new HashMap<>();
+    Map<Long, Set<String>> listed = new HashMap<>();
+    LongFunction<Set<String>> keysAt =
+        epoch -> listed.computeIfAbsent(epoch, unread -> alarmingKeys(open.apply(epoch)));
     List<Alert> news = new ArrayList<>();
-    keysDespiteRevisions(answer)
+    keysIn(answer)
         .forEach(
             (condition, seen) -> {
               AlertTrack before = tracks.get(condition);
@@ -202,17 +248,20 @@ final class AlertTracker {
                 return;
               }
               long since = answer.epoch();
-              while (!hasLasted(since, answer.epoch())
-                  && earlier
-                      .computeIfAbsent(since - 1, epoch -> keysDespiteRevisions(open.apply(epoch)))
-                      .containsKey(condition)) {
+              long until = answer.epoch();
+              while (!hasLasted(since, until)
+                  && keysAt.apply(since - 1).contains(condition.key())) {
                 since--;
               }
               since = since == nextEpoch ? startOfRun(before, since) : since;
-              if (hasLasted(since, answer.epoch())) {
-                resolveIfInDoubt(before, answer.epoch(), news);
+              while (!hasLasted(since, until)
+                  && keysAt.apply(until + 1).contains(condition.key())) {
+                until++;
+              }
+              if (hasLasted(since, until)) {
+                resolveIfInDoubt(before, until, news);
                 tracks.put(condition, seen.setSinceEpoch(since).setFiring(true).build());
-                news.add(new Alert(rule, query, tracks.get(condition), true, answer.epoch()));
+                news.add(new Alert(rule, query, tracks.get(condition), true, until));
               }
             });
     return news;
@@ -279,13 +328,14 @@ final class AlertTracker {
     return track != null && track.getFiring();
   }
 
-  private Set<String> alarmingKeys(@Nullable Answer answer) {
+  /** The keys that the answer would raise, largest first. */
+  Set<String> alarmingKeys(@Nullable Answer answer) {
     return answer == null
         ? Set.of()
         : answer.keys().stream()
-            .filter(listed -> !mayBeFarBelowThreshold(listed, answer))
+            .filter(listed -> isProved(listed, answer))
             .map(this::keyOf)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /**
@@ -341,17 +391,6 @@ final class AlertTracker {
     return all;
   }
 
-  /** A share's threshold grows with more switches, so the last final answer's stands in for it. */
-  private Map<Condition, AlertTrack.Builder> keysDespiteRevisions(Answer answer) {
-    boolean isShare = query.threshold().isShare();
-    if (answer == null || (isShare && finalThreshold == 0)) {
-      return Map.of();
-    }
-    Map<Condition, AlertTrack.Builder> held = keysIn(answer);
-    held.values().removeIf(seen -> isShare && seen.getEstimate() < finalThreshold);
-    return held;
-  }
-
   private boolean hasLasted(long sinceEpoch, long epoch) {
     return epoch - sinceEpoch + 1 >= rule.getForEpochs();
   }
@@ -395,7 +434,9 @@ final class AlertTracker {
 
   private void absent(AlertTrack track, long epoch, List<Alert> news) {
     int absentEpochs = track.getAbsentEpochs() + 1;
-    if (track.getFiring() && !track.getInDoubt() && absentEpochs < rule.getHoldDownEpochs()) {
+    if (isSurelyFiring(track)
+        && (absentEpochs < rule.getHoldDownEpochs()
+            || (track.getKind() == Kind.KEY && evidence.isListedLater(track.getKey())))) {
       tracks.put(Condition.of(track), track.toBuilder().setAbsentEpochs(absentEpochs).build());
       return;
     }
@@ -474,8 +515,7 @@ final class AlertTracker {
     for (ListedKey listed : answer.keys()) {
       Condition condition = new Condition(Kind.KEY, keyOf(listed));
       AlertTrack track = tracks.get(condition);
-      if ((!isSurelyFiring(track) && mayBeFarBelowThreshold(listed, answer))
-          || !wanted.test(condition.key())) {
+      if ((!isSurelyFiring(track) && !isProved(listed, answer)) || !wanted.test(condition.key())) {
         continue;
       }
       if (track != null || room-- > 0) {
@@ -505,6 +545,10 @@ final class AlertTracker {
 
   String keyOf(ListedKey listed) {
     return keys.of(listed.key());
+  }
+
+  private boolean isProved(ListedKey listed, Answer answer) {
+    return !mayBeFarBelowThreshold(listed, answer) && evidence.holdsForWholeNetwork(listed, answer);
   }
 
   /** A degraded answer also lists keys that the query, at the accuracy it asked for, rules out. */

@@ -31,6 +31,9 @@ final class DeliveryQueue {
   /** Chosen, not measured: five rules can fire on all their keys in one request. */
   static final int BATCH_ALERTS = 500;
 
+  /** For a webhook that is behind: 2 MB of JSON, and 2,000 alerts an epoch at the slowest. */
+  private static final int LARGEST_BATCH_ALERTS = 8 * BATCH_ALERTS;
+
   /** The other destinations get a turn after so many rules: 20 ms if each follows 5,000 keys. */
   private static final int RULES_PER_STEP = 50;
 
@@ -63,6 +66,7 @@ final class DeliveryQueue {
   private long lastRuleOfBatch;
   private long lastRuleServed;
   private @Nullable CompletableFuture<WebhookClient.Result> attempt;
+  private int batchAlerts = BATCH_ALERTS;
   private int failures;
   private long retryAtMs;
   private String trouble = "";
@@ -98,6 +102,7 @@ final class DeliveryQueue {
   void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
     if (attempt != null && attempt.isDone()) {
       WebhookClient.Result result = attempt.join();
+      resizeBatch(!AlertState.holdsLeases(destination) && result.trouble().isEmpty());
       if (result.trouble().isEmpty()) {
         batch.forEach(outbox -> outbox.noteRoutes(result));
         succeeded(nowMs);
@@ -107,7 +112,7 @@ final class DeliveryQueue {
       attempt = null;
     }
     if (attempt == null) {
-      gather(rules, reader, AlertState.holdsLeases(destination), nowMs);
+      gather(destination, rules, reader, nowMs);
       repeats =
           destination.getKind() == AlertDestination.Kind.ALERTMANAGER
               ? dueRepeats(nowMs)
@@ -120,6 +125,16 @@ final class DeliveryQueue {
       }
     }
     lookAhead(rules, reader);
+  }
+
+  /** A webhook that accepts a full request is behind, so its next may be twice as large. */
+  private void resizeBatch(boolean mayGrow) {
+    boolean wasFull = batch.stream().mapToInt(outbox -> outbox.alerts().size()).sum() >= batchAlerts;
+    if (!mayGrow) {
+      batchAlerts = BATCH_ALERTS;
+    } else if (wasFull) {
+      batchAlerts = Math.min(LARGEST_BATCH_ALERTS, 2 * batchAlerts);
+    }
   }
 
   private List<Alert> dueRepeats(long nowMs) {
@@ -148,14 +163,16 @@ final class DeliveryQueue {
   }
 
   /** Fills the batch, beginning after the last rule that was served. */
-  private void gather(List<AlertRule> rules, AnswerReader reader, boolean leases, long nowMs) {
+  private void gather(
+      AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
+    boolean leases = AlertState.holdsLeases(destination);
     Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
     outboxes.keySet().retainAll(numbers);
     lookAheads.keySet().retainAll(numbers);
     List<AlertRule> inTurn = new ArrayList<>(rules);
     inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastRuleServed));
     batch.clear();
-    int room = BATCH_ALERTS;
+    int room = batchAlerts;
     int reads = 0;
     for (AlertRule rule : inTurn) {
       RuleOutbox outbox = outboxOf(rule);
@@ -168,9 +185,10 @@ final class DeliveryQueue {
       }
       lastRuleOfBatch = room > 0 ? rule.getNumber() : lastRuleOfBatch;
       if (leases) {
-        outbox.readLeases(rule, reader, nowMs);
+        outbox.readLeases(rule, destination.getKind(), reader, nowMs);
       } else if (room > 0) {
-        outbox.readEvents(rule, reader, room);
+        // A rule's alerts stay together, so they must fit the small request that follows a failure.
+        outbox.readEvents(rule, reader, Math.min(room, BATCH_ALERTS));
       }
       if (outbox.alerts().isEmpty()) {
         outbox.accepted();

@@ -6,14 +6,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -35,16 +39,21 @@ import org.jspecify.annotations.Nullable;
  * <p>The order of publication is the same on every coordinator, and no clock is read, so any
  * coordinator can carry on from {@link #progress} with the same result.
  */
-final class RevisionFollower {
+final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare.History {
 
   /** After an outage, switches are asked for the reports of this many epochs at once. */
   static final int REVISED_EPOCHS = 64;
 
-  /** The rule's published answers. */
+  /** The query's published answers. Each method gives null for one that is not kept. */
   interface Answers {
     @Nullable Answer read(long epoch, int revision);
+
+    @Nullable Coverage coverage(long epoch, int revision);
   }
 
+  private record Revision(long epoch, int number) {}
+
+  private final AlertRule rule;
   private final AlertTracker tracker;
   private final Answers stored;
   private final long firstEpoch;
@@ -52,6 +61,11 @@ final class RevisionFollower {
   private final NavigableMap<Long, Integer> finalRevisions = new TreeMap<>();
   private final NavigableMap<Long, Integer> openRevisions = new TreeMap<>();
   private final Map<Long, Answer> parsed = new HashMap<>();
+
+  // These two hold only until the next answer, which may show more of the network.
+  private final Map<Revision, Predicate<ListedKey>> proofs = new HashMap<>();
+  private final Map<Long, Set<String>> alarmingKeys = new HashMap<>();
+
   private @Nullable DeviceSet awaited;
   private long lateRevisionEpoch;
 
@@ -60,7 +74,8 @@ final class RevisionFollower {
    */
   RevisionFollower(
       AlertRule rule, Query query, AlertProgress from, long lastEpoch, Answers stored) {
-    this.tracker = new AlertTracker(rule, query, from);
+    this.rule = rule;
+    this.tracker = new AlertTracker(rule, query, from, this);
     this.stored = stored;
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
@@ -73,7 +88,8 @@ final class RevisionFollower {
   }
 
   /** The first epoch whose answer is not final yet. */
-  long nextEpoch() {
+  @Override
+  public long nextEpoch() {
     return tracker.nextEpoch();
   }
 
@@ -100,13 +116,19 @@ final class RevisionFollower {
     openRevisions.headMap(epoch).clear();
   }
 
+  /** Notes an answer from before the rule's first, which raises nothing but shows the network. */
+  void acceptEarlier(long epoch, int revision) {
+    noteFinal(epoch, revision);
+  }
+
   /** Returns the alerts that fire or are resolved with this answer or revision. */
   List<Alert> accept(Answer answer) {
+    proofs.clear();
+    alarmingKeys.clear();
     if (answer.revision() > 0 && awaited != null) {
       awaited = awaited.plus(answer.contributorsOfLastEpoch());
     }
-    long newestEpoch = openRevisions.isEmpty() ? nextEpoch() - 1 : openRevisions.lastKey();
-    if (answer.revision() > 0 && newestEpoch >= answer.epoch() + Epochs.revisableEpochs(0)) {
+    if (answer.revision() > 0 && newestEpoch() >= answer.epoch() + Epochs.revisableEpochs(0)) {
       lateRevisionEpoch = Math.max(lateRevisionEpoch, answer.epoch());
     }
     if (answer.epoch() < nextEpoch()) {
@@ -141,12 +163,19 @@ final class RevisionFollower {
   }
 
   /**
-   * Resolves everything if the last epoch has its answer, without waiting for revisions. Call it
-   * only at the end of the stream, since an earlier leader may have read that far.
+   * Resolves everything if every epoch has its answer. Call it only at the end of the stream, since
+   * an earlier leader may have read that far, and for a standing rule only once no revision is due.
    */
   List<Alert> finishIfEnded() {
-    boolean hasEnded = openRevisions.ceilingKey(lastEpoch) != null;
-    List<Alert> news = hasEnded ? acceptFinalAnswers(answer -> true) : new ArrayList<>();
+    List<Alert> news = new ArrayList<>();
+    if (openRevisions.containsKey(lastEpoch)) {
+      if (AlertState.isStanding(rule)) {
+        news.addAll(acceptFinalAnswers(answer -> true));
+      } else if (openRevisions.headMap(lastEpoch).size() == lastEpoch - nextEpoch()) {
+        // Revisions are still due, and what the open answers prove has been raised already.
+        skipTo(lastEpoch + 1);
+      }
+    }
     if (nextEpoch() > lastEpoch) {
       news.addAll(tracker.finish());
     }
@@ -179,6 +208,68 @@ final class RevisionFollower {
       }
     }
     return keys;
+  }
+
+  /**
+   * Whether the key was last listed this long ago, and its flood is over for all that the answers
+   * show: the switches that listed it have reported a later epoch, or are overdue.
+   *
+   * @param shownEpochs how much later that epoch must be
+   */
+  boolean hasBeenGoneFor(int epochs, int shownEpochs, AlertTrack track, long presentEpoch) {
+    long overdueEpoch = presentEpoch - Math.max(epochs, Epochs.MAX_REVISABLE_EPOCHS) - 2;
+    long listedEpoch = Math.max(newestEpoch(), track.getListedEpoch());
+    while (listedEpoch > track.getListedEpoch()
+        && listedEpoch >= overdueEpoch
+        && !alarmingKeysAt(listedEpoch).contains(track.getKey())) {
+      listedEpoch--;
+    }
+    if (listedEpoch < overdueEpoch) {
+      return true;
+    } else if (listedEpoch + epochs >= presentEpoch) {
+      return false;
+    }
+    Answer listing = latest(listedEpoch);
+    for (long epoch = listedEpoch + shownEpochs;
+        listing != null && epoch <= newestEpoch();
+        epoch++) {
+      Answer later = latest(epoch);
+      if (later != null
+          && later.missingInLastEpoch().intersect(listing.contributorsOfLastEpoch()).isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean holdsForWholeNetwork(ListedKey key, Answer answer) {
+    return answer.total() == null
+        || proofs
+            .computeIfAbsent(
+                new Revision(answer.epoch(), answer.revision()), unread -> proofBy(answer))
+            .test(key);
+  }
+
+  private Predicate<ListedKey> proofBy(Answer answer) {
+    Coverage own = stored.coverage(answer.epoch(), answer.revision());
+    return own == null
+        ? key -> false
+        : WholeNetworkShare.provedBy(answer, own, this, rule.getAbsent());
+  }
+
+  @Override
+  public boolean isListedLater(String key) {
+    return openRevisions.tailMap(nextEpoch(), false).keySet().stream()
+        .anyMatch(epoch -> alarmingKeysAt(epoch).contains(key));
+  }
+
+  private Set<String> alarmingKeysAt(long epoch) {
+    return alarmingKeys.computeIfAbsent(epoch, unread -> tracker.alarmingKeys(latest(epoch)));
+  }
+
+  private long newestEpoch() {
+    return openRevisions.isEmpty() ? nextEpoch() - 1 : openRevisions.lastKey();
   }
 
   private List<Alert> acceptFinalAnswers(Predicate<Answer> isFinal) {
@@ -220,9 +311,34 @@ final class RevisionFollower {
     }
   }
 
-  /** What was read of it, and not what is stored by now, so that every leader sees the same. */
-  private @Nullable Answer latestFinal(long epoch) {
-    return epoch < firstEpoch ? null : stored.read(epoch, finalRevisions.getOrDefault(epoch, 0));
+  /**
+   * What was read of it, and not what is stored by now, so that every leader sees the same. It is
+   * -1 if nothing was.
+   */
+  private int latestRevision(long epoch) {
+    return epoch < nextEpoch()
+        ? finalRevisions.getOrDefault(epoch, 0)
+        : openRevisions.getOrDefault(epoch, -1);
+  }
+
+  @Override
+  public List<Coverage> coverageOf(long epoch) {
+    int latest = latestRevision(epoch);
+    return IntStream.rangeClosed(0, latest)
+        .filter(revision -> revision == 0 || revision == latest)
+        .mapToObj(revision -> stored.coverage(epoch, revision))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  @Override
+  public @Nullable Answer latest(long epoch) {
+    return epoch < nextEpoch() ? stored.read(epoch, latestRevision(epoch)) : open(epoch);
+  }
+
+  @Override
+  public @Nullable Answer latestFinal(long epoch) {
+    return epoch < firstEpoch ? null : latest(epoch);
   }
 
   /** The latest revision that has been accepted; null if none has, or if the epoch is final. */

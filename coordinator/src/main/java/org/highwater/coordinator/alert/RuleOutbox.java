@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
-import org.highwater.core.answer.Answer;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
@@ -20,6 +20,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -56,7 +57,13 @@ final class RuleOutbox {
   /** Beyond those known to have a lease: a request that seemed to fail may have given more. */
   private static final int MAX_ENDED_LEASES = 2 * AlertTracker.MAX_KEYS;
 
+  /** A flood that has been gone for a minute, the default hold-down, has long ended. */
+  private static final int LONG_ENDED_EPOCHS = 12;
+
+  private static final String WITHHELD = "no recent answer lists it";
+
   private final ClusterState state;
+  private final StoredAnswers stored = new StoredAnswers();
   private final LongConsumer skippedEpochs;
   private final List<Alert> alerts = new ArrayList<>();
   private final List<SentAlert> raised = new ArrayList<>();
@@ -149,7 +156,7 @@ final class RuleOutbox {
   }
 
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
-  void readLeases(AlertRule rule, AnswerReader reader, long nowMs) {
+  void readLeases(AlertRule rule, AlertDestination.Kind kind, AnswerReader reader, long nowMs) {
     RevisionFollower follower = read(rule, reader, Integer.MAX_VALUE);
     raised.clear();
     if (follower != null && afterAlerts != null) {
@@ -162,10 +169,18 @@ final class RuleOutbox {
         owesRenewal = false;
         alerts.addAll(follower.firing());
       }
+      List<Alert> unleased = unleased(rule, follower);
+      unleased.stream().filter(this::isWithheld).forEach(alerts::add);
       alerts.replaceAll(this::withDecision);
+      Set<String> due = incidentsOf(alerts);
+      unleased =
+          unleased.stream()
+              .filter(alert -> due.contains(alert.incident()) || isUnseenSinceAGap(alert))
+              .toList();
+      withholdEnded(unleased, follower, kind, present);
       Set<String> inDoubt =
           follower.firing().stream()
-              .filter(alert -> alert.track().getInDoubt())
+              .filter(RuleOutbox::isUnseenSinceAGap)
               .map(Alert::incident)
               .collect(Collectors.toSet());
       alerts.removeIf(alert -> asksForLease(alert) && inDoubt.contains(alert.incident()));
@@ -176,9 +191,69 @@ final class RuleOutbox {
             alerts.removeIf(
                 alert -> asksForLease(alert) && !recent.contains(alert.track().getKey()));
       }
+      noteWithheld(unleased);
     }
     keepLastStates(rule);
     state.queries().find(rule.getQuery()).ifPresent(query -> noteTraffic(rule, query));
+  }
+
+  private static boolean isUnseenSinceAGap(Alert alert) {
+    return alert.track().getInDoubt() && alert.track().getRelistedEpoch() == 0;
+  }
+
+  /** The firing keys that the destination has not been told of, has refused, or will let lapse. */
+  private List<Alert> unleased(AlertRule rule, RevisionFollower follower) {
+    AlertProgress told = delivered(rule);
+    Set<String> leased =
+        told.getTracksList().stream()
+            .filter(track -> track.getFiring() && !told.containsRefusals(track.getKey()))
+            .map(track -> Alert.incident(rule, track))
+            .collect(Collectors.toSet());
+    return follower.firing().stream()
+        .filter(alert -> !leased.contains(alert.incident()) || isUnseenSinceAGap(alert))
+        .filter(Alert::isAboutKey)
+        .toList();
+  }
+
+  /**
+   * A hold-down keeps a lease, but begins none for a flood that is over. In doubt a route is better
+   * left out, and a person is better told.
+   */
+  private void withholdEnded(
+      List<Alert> unleased, RevisionFollower follower, AlertDestination.Kind kind, long present) {
+    Set<String> ended = new HashSet<>();
+    for (Alert alert : unleased) {
+      int holdDown = alert.rule().getHoldDownEpochs();
+      int patient = Math.max(holdDown, LONG_ENDED_EPOCHS);
+      if (kind == AlertDestination.Kind.ALERTMANAGER
+          ? follower.hasBeenGoneFor(patient, patient, alert.track(), present)
+          : follower.hasBeenGoneFor(
+              Math.min(holdDown, LONG_ENDED_EPOCHS), 1, alert.track(), present)) {
+        ended.add(alert.incident());
+      }
+    }
+    alerts.removeIf(
+        alert ->
+            alert.firing() && !alert.track().hasApproved() && ended.contains(alert.incident()));
+  }
+
+  /** The note tells operators why, and any later leader that the lease has yet to begin. */
+  private void noteWithheld(List<Alert> unleased) {
+    Set<String> sending = incidentsOf(alerts);
+    AlertProgress.Builder progress = requireNonNull(afterAlerts).toBuilder();
+    unleased.stream()
+        .filter(alert -> !sending.contains(alert.incident()))
+        .forEach(alert -> progress.putRefusals(alert.track().getKey(), WITHHELD));
+    afterAlerts = progress.build();
+  }
+
+  private static Set<String> incidentsOf(List<Alert> alerts) {
+    return alerts.stream().map(Alert::incident).collect(Collectors.toSet());
+  }
+
+  private boolean isWithheld(Alert alert) {
+    return WITHHELD.equals(
+        requireNonNull(afterAlerts).getRefusalsMap().get(alert.track().getKey()));
   }
 
   /** A withdrawal is sent however old the answers are. */
@@ -258,7 +333,10 @@ final class RuleOutbox {
             query,
             from,
             lastEpoch,
-            (epoch, revision) -> stored(reader, rule, epoch, revision));
+            stored.through(
+                reader,
+                rule.getQuery(),
+                epoch -> saved.map(all -> all.at(epoch).query()).orElse(query)));
     long firstEpoch = planned.map(PlannedQuery::firstEpoch).orElse(0L);
     if (follower.nextEpoch() < firstEpoch) {
       // The query was pending when the rule was added, and has been postponed since.
@@ -268,7 +346,14 @@ final class RuleOutbox {
     long position =
         planned.isEmpty()
             ? lastPosition
-            : advance(follower, reader, rule, from.getPosition(), lastEpoch, room);
+            : advance(
+                follower,
+                reader,
+                rule,
+                from.getPosition(),
+                lastEpoch,
+                query.threshold().isShare(),
+                room);
     adoptEarlyAlerts(follower, rule, position + 1);
     resolveOrphans(follower, rule, query, from.getPosition(), position);
     if (position >= lastPosition && AlertState.isStanding(rule)) {
@@ -311,6 +396,7 @@ final class RuleOutbox {
       AlertRule rule,
       long position,
       long lastEpoch,
+      boolean isShare,
       int room) {
     AnswerState answers = state.answers();
     long oldestEpoch = answers.oldestEpoch();
@@ -319,7 +405,9 @@ final class RuleOutbox {
       follower.skipTo(oldestEpoch);
     }
     if (position == 0 || position < answers.goneThroughPosition()) {
-      position = Math.max(position, answers.positionBefore(follower.nextEpoch()));
+      // A share is judged by the switches of the last minutes, even if the rule is newer.
+      int earlier = position == 0 && isShare ? TrafficStats.SILENT_EPOCHS : 0;
+      position = Math.max(position, answers.positionBefore(follower.nextEpoch() - earlier));
     }
     long firstEpoch = Math.max(rule.getFirstEpoch(), oldestEpoch);
     long bytes = 0;
@@ -329,6 +417,9 @@ final class RuleOutbox {
         block++) {
       AnswerReader.Entries next = reader.after(position, rule.getQuery());
       for (StreamEntry entry : next.entries()) {
+        if (entry.epoch() < rule.getFirstEpoch()) {
+          follower.acceptEarlier(entry.epoch(), (int) entry.revision());
+        }
         if (entry.epoch() < firstEpoch || entry.epoch() > lastEpoch) {
           continue;
         }
@@ -414,12 +505,5 @@ final class RuleOutbox {
       }
     }
     alerts.addAll(0, orphans);
-  }
-
-  /** Null if it is past retention. */
-  private static @Nullable Answer stored(
-      AnswerReader reader, AlertRule rule, long epoch, int revision) {
-    AnswerReader.Parsed parsed = reader.read(rule.getQuery(), epoch, revision);
-    return parsed == null ? null : parsed.answer();
   }
 }

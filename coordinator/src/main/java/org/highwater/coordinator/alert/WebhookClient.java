@@ -94,14 +94,28 @@ public final class WebhookClient {
     return clients.computeIfAbsent(to.getCaCertificates(), WebhookClient::client);
   }
 
-  synchronized CompletableFuture<Result> send(
+  CompletableFuture<Result> send(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
-    boolean isWebhook = to.getKind() == AlertDestination.Kind.WEBHOOK;
-    String url = isWebhook ? to.getUrl() : to.getUrl().replaceAll("/+$", "") + "/api/v2/alerts";
-    Object body =
-        isWebhook
-            ? Payloads.webhook(alerts, deviceNames)
-            : Payloads.alertmanager(alerts, deviceNames, nowMs);
+    if (to.getKind() == AlertDestination.Kind.WEBHOOK) {
+      return post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames));
+    }
+    // The path ends where a query or a fragment begins.
+    String url = to.getUrl().replaceFirst("/*(?=[?#]|$)", "/api/v2/alerts");
+    JsonNode body = Payloads.alertmanager(alerts, deviceNames, nowMs);
+    if (to.getKind() == AlertDestination.Kind.ALERTMANAGER) {
+      return post(to, url, body);
+    }
+    // A request cannot be taken back: one that is left with a paused or unreachable process is
+    // obeyed when that returns. So routes are asked only of one that has just replied.
+    return post(to, url, Payloads.alertmanager(List.of(), deviceNames, nowMs))
+        .thenCompose(
+            probe ->
+                probe.trouble().isEmpty()
+                    ? post(to, url, body)
+                    : CompletableFuture.completedFuture(probe));
+  }
+
+  private CompletableFuture<Result> post(AlertDestination to, String url, JsonNode body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))
             .header("Content-Type", "application/json")

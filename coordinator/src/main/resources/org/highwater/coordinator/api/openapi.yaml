@@ -44,6 +44,7 @@ paths:
         - {name: state, in: query, schema: {enum: [standing, cancelled]}}
         - {name: owner, in: query, schema: {type: string}}
         - {name: envelope, in: query, description: Only standing queries whose last answer had more traffic than their envelope., schema: {enum: [outside]}}
+        - {name: pending, in: query, description: First wait for the saved queries and edits that the switches have yet to confirm. Use it to decide what to change after a request whose outcome is unknown., schema: {enum: [await]}}
       responses:
         "200":
           description: Oldest first.
@@ -939,7 +940,7 @@ components:
       in: query
       description: >-
         Send only this key of each answer, if it is listed, and add key_count. Give its parts with commas,
-        or its JSON array, which a label needs if it has a comma, a quote or only digits.
+        or its JSON array, which a label with a quote needs. One that the query could never list gets a 400.
       schema: {type: string, examples: ["203.0.113.0/24,53"]}
     Revision:
       name: revision

@@ -38,8 +38,16 @@ class AlertTrackerTest {
           .setHoldDownEpochs(3)
           .build();
 
+  private static final AlertTracker.Evidence NO_OTHER_ANSWERS =
+      new RevisionFollower(
+          RULE,
+          QUERY,
+          AlertProgress.getDefaultInstance(),
+          Long.MAX_VALUE,
+          new PublishedAnswers(epoch -> QUERY));
+
   private static AlertTracker tracker() {
-    return new AlertTracker(RULE, QUERY, AlertProgress.getDefaultInstance());
+    return new AlertTracker(RULE, QUERY, AlertProgress.getDefaultInstance(), NO_OTHER_ANSWERS);
   }
 
   private static Answer answer(long epoch, Status status, IntStream ports) {
@@ -151,7 +159,7 @@ class AlertTrackerTest {
     tracker.accept(answer(0, Status.OK, IntStream.of(53)), DeviceSet.EMPTY);
     tracker.accept(answer(1, Status.OK, IntStream.of(53)), DeviceSet.EMPTY);
     tracker.skipTo(2 + epochs);
-    return new AlertTracker(RULE, QUERY, tracker.progress());
+    return new AlertTracker(RULE, QUERY, tracker.progress(), NO_OTHER_ANSWERS);
   }
 
   @Test
@@ -326,7 +334,7 @@ class AlertTrackerTest {
       int bits = epochs.get(epoch);
       IntStream ports = IntStream.range(0, 3).filter(port -> (bits >> port & 1) != 0);
       Answer answer = answer(epoch, Status.values()[bits / 8], ports);
-      rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress());
+      rebuilt = new AlertTracker(RULE, QUERY, rebuilt.progress(), NO_OTHER_ANSWERS);
       List<Alert> news = lasting.accept(answer, DeviceSet.EMPTY);
       assertThat(rebuilt.accept(answer, DeviceSet.EMPTY)).isEqualTo(news);
       news.forEach(alert -> ids.add(alert.id()));

@@ -38,10 +38,11 @@ class RevisionFollowerTest {
           .setHoldDownEpochs(2)
           .build();
 
-  private final Map<List<Long>, Answer> published = new HashMap<>();
+  private final PublishedAnswers published = new PublishedAnswers(epoch -> SHARE);
   private int delayEpochs = 4;
+  private boolean isShare;
 
-  private static Answer answer(
+  private Answer answer(
       long epoch, int revision, String contributors, double threshold, double estimate) {
     DeviceSet present = DeviceSet.parse(contributors);
     return new Answer(
@@ -54,7 +55,7 @@ class RevisionFollowerTest {
         false,
         present,
         DeviceSet.parse("0-1").minus(present),
-        null,
+        isShare ? Math.round(10 * threshold) : null,
         threshold,
         0.1,
         1e-6,
@@ -64,16 +65,12 @@ class RevisionFollowerTest {
   }
 
   private RevisionFollower follower(Query query, AlertProgress from) {
-    return new RevisionFollower(
-        RULE,
-        query,
-        from,
-        Long.MAX_VALUE,
-        (epoch, revision) -> published.get(List.of(epoch, (long) revision)));
+    isShare = query.threshold().isShare();
+    return new RevisionFollower(RULE, query, from, Long.MAX_VALUE, published);
   }
 
   private List<Alert> publish(RevisionFollower follower, Answer answer) {
-    published.put(List.of(answer.epoch(), (long) answer.revision()), answer);
+    published.add(answer);
     return follower.accept(answer);
   }
 
@@ -84,7 +81,6 @@ class RevisionFollowerTest {
    */
   private List<String> newsOf(Query query, String prompt, String delayed) {
     RevisionFollower follower = follower(query, AlertProgress.getDefaultInstance());
-    boolean isShare = query.threshold().isShare();
     List<String> news = new ArrayList<>();
     for (int now = 0; now < prompt.length(); now++) {
       double promptBytes = prompt.charAt(now) != 'x' ? 0 : isShare ? 50 : 200;
@@ -171,12 +167,7 @@ class RevisionFollowerTest {
     AlertProgress progress = AlertProgress.newBuilder().setNextEpoch(100).build();
     for (long now = 100; now < 200; now++) {
       RevisionFollower leader =
-          new RevisionFollower(
-              rule,
-              ABSOLUTE,
-              progress,
-              Long.MAX_VALUE,
-              (epoch, revision) -> published.get(List.of(epoch, (long) revision)));
+          new RevisionFollower(rule, ABSOLUTE, progress, Long.MAX_VALUE, published);
       assertThat(publish(leader, answer(now, 0, "", 100, 0))).isEmpty();
       if (now >= 118) {
         assertThat(publish(leader, answer(now - 18, 1, "0-1", 100, 0))).isEmpty();
@@ -217,7 +208,7 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            (epoch, revision) -> published.get(List.of(epoch, (long) revision)));
+            published);
     assertThat(publish(follower, answer(0, 0, "0", 100, 200))).hasSize(1);
     for (int epoch = 1; epoch <= 3; epoch++) {
       publish(follower, answer(epoch, 0, "0", 100, 0));
@@ -318,7 +309,7 @@ class RevisionFollowerTest {
             ABSOLUTE,
             AlertProgress.newBuilder().setAwaited("0").build(),
             Long.MAX_VALUE,
-            (epoch, revision) -> published.get(List.of(epoch, (long) revision)));
+            published);
     List<Alert> news = new ArrayList<>();
     for (int epoch = 0; epoch < 9; epoch++) {
       news.addAll(

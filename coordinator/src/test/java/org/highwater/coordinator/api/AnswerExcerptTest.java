@@ -21,12 +21,13 @@ class AnswerExcerptTest extends TwoNodes {
   /** Holds all that the cutting looks for. */
   private static final String REASON = "},\"keys\":[{\"key\":[53]}]} é";
 
+  private long query;
   private Answer full;
   private Answer empty;
 
   @BeforeEach
   void publishTwo() {
-    long first = a.submit().number("first_epoch");
+    long first = submitBy("dst_ip/24");
     full =
         answer(
             first,
@@ -47,7 +48,9 @@ class AnswerExcerptTest extends TwoNodes {
   void keyKeepsOnlyAWholeMatch() throws IOException {
     assertThat(history("key=192.0.2.0/24,53")).containsExactly(with(full, 2), with(empty));
     assertThat(history("key=2001:db8::/48,53&top=1")).containsExactly(with(full, 1), with(empty));
-    assertThat(history("key=192.0.2.0/24")).containsExactly(with(full), with(empty));
+    assertThat(history("key=192.0.2.0/24,5")).containsExactly(with(full), with(empty));
+    assertThat(history("key=2001:0DB8::/48%20053")).containsExactly(with(full, 1), with(empty));
+    assertThat(a.get("/v1/queries/q-1/answers?key=192.0.2.0/24").text("field")).isEqualTo("key");
   }
 
   @Test
@@ -73,9 +76,11 @@ class AnswerExcerptTest extends TwoNodes {
   @Test
   void aLabelMayHoldAnyCharacter() throws IOException {
     String label = "a}, \"b\\ \u00e9\uD83C\uDF0A";
-    String from = "from_epoch=" + (empty.epoch() + 1) + "&";
+    a.send(ADMIN, "PUT", "/v1/lists/names", "{\"entries\": {\"192.0.2.0/24\": \"acme\"}}");
+    long epoch = submitBy("dst_ip@names");
+    String from = "from_epoch=" + epoch + "&";
     Answer answer =
-        answer(empty.epoch() + 1, List.of(key(label, 53), key("acme", 53), key("64512", 53)));
+        answer(epoch, List.of(key(label, 53), key("acme", 53), key("64512", 53)));
     a.publish(List.of(answer));
     assertThat(history(from + "top=1")).containsExactly(with(answer, 0));
     assertThat(history(from + "key=acme,53")).containsExactly(with(answer, 1));
@@ -86,8 +91,15 @@ class AnswerExcerptTest extends TwoNodes {
     }
   }
 
+  /** Returns its first epoch. */
+  private long submitBy(String address) {
+    query++;
+    String body = Node.QUERY.replace("dst_ip/24", address + "\", \"dst_port");
+    return a.send(ADMIN, "POST", "/v1/queries", body).number("first_epoch");
+  }
+
   private JsonNode history(String parameters) {
-    return a.get("/v1/queries/q-1/answers?" + parameters).json().path("answers");
+    return a.get("/v1/queries/q-" + query + "/answers?" + parameters).json().path("answers");
   }
 
   private static JsonNode with(Answer answer, int... kept) throws IOException {
@@ -104,9 +116,9 @@ class AnswerExcerptTest extends TwoNodes {
     return new Answer.ListedKey(List.of(parts), 20, 10.5, 30);
   }
 
-  private static Answer answer(long epoch, List<Answer.ListedKey> keys) {
+  private Answer answer(long epoch, List<Answer.ListedKey> keys) {
     return new Answer(
-        1,
+        query,
         epoch,
         0,
         Answer.Status.DEGRADED,

@@ -33,6 +33,23 @@ class DeliveryTest extends TwoNodes {
   }
 
   @Test
+  void aListThatAwaitsPendingChangesOmitsNoSavedQueryOrEdit() throws InterruptedException {
+    String path = "/v1/queries?pending=await";
+    Supplier<Response> edit = () -> a.send(Node.ADMIN, "PATCH", "/v1/queries/q-1", "{\"epsilon\": 0.3}");
+    int version = 0;
+    for (Supplier<Response> change : List.of(a::submit, edit)) {
+      CompletableFuture<Response> saved = savedButNotDelivered(change);
+      assertThat(b.get(path + "&owner=another").json().get("queries")).isEmpty();
+      CompletableFuture<Response> list =
+          CompletableFuture.supplyAsync(() -> b.get(path), task -> new Thread(task).start());
+      Thread.sleep(200);
+      fleet.delivered = EVERYTHING;
+      assertThat(list.join().json().at("/queries/0/version").asInt()).isEqualTo(++version);
+      saved.join();
+    }
+  }
+
+  @Test
   void aListsReplyNamesTheEpochFromWhichItReallyHolds() throws InterruptedException {
     put("zenith");
     CompletableFuture<Response> reply = savedButNotDelivered(() -> put("acme"));

@@ -174,6 +174,17 @@ class QueriesTest extends TwoNodes {
   }
 
   @Test
+  void aCancelThatIsRepeatedPastRetentionSaysSo() {
+    a.submit();
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-1", null, "Idempotency-Key", "k").status())
+        .isEqualTo(200);
+    passEpochs(60);
+    assertThat(a.get("/v1/queries/q-1").status()).isEqualTo(410);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-1", null, "Idempotency-Key", "k").status())
+        .isEqualTo(410);
+  }
+
+  @Test
   void takesTextAndPointsAtItsMistakes() throws Exception {
     Response plain = a.send(ADMIN, "POST", "/v1/queries", TEXT, "Content-Type", "text/plain");
     assertThat(plain.json().at("/query/measure/distinct/0").asText()).isEqualTo("dst_ip");

@@ -2,6 +2,7 @@ package org.highwater.system.operators;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -34,5 +35,30 @@ class KilledMitigationIT {
       }
       assertThat(speaker.ask(RIB)).contains("not in table");
     }
+  }
+
+  @Test
+  @Timeout(90)
+  void soTheyAreOnceASpeakerThatWasPausedMeanwhileGoesOn() throws Exception {
+    try (BgpSpeaker speaker = BgpSpeaker.alone(directory)) {
+      Mitigate mitigate = Mitigate.start(directory, speaker, "blackhole", Program.freePort());
+      try (mitigate) {
+        mitigate.send("{'dst_ip': ['" + VICTIM + "']}", Instant.now().plusSeconds(300));
+        assertThat(speaker.ask(RIB)).contains(VICTIM);
+        signal("-STOP", speaker);
+      }
+      while (!Files.readString(mitigate.log()).contains(" failed: ")) {
+        Thread.sleep(100);
+      }
+      signal("-CONT", speaker);
+
+      assertThat(speaker.await(RIB, reply -> reply.contains("not in table")))
+          .doesNotContain(VICTIM);
+    }
+  }
+
+  private static void signal(String signal, BgpSpeaker speaker) throws Exception {
+    Process kill = new ProcessBuilder("kill", signal, "" + speaker.process().pid()).start();
+    assertThat(kill.waitFor()).isZero();
   }
 }

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.BitSet;
 import java.util.List;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -13,9 +14,14 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.query.Measure;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
+import org.highwater.state.message.AbsentSwitches;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Command;
@@ -86,9 +92,6 @@ final class Alerts {
             .setOnDegraded(body.flag("on_degraded", true))
             .setForEpochs(body.count("for_epochs", 1))
             .setHoldDownEpochs(body.count("hold_down_epochs", DEFAULT_HOLD_DOWN_EPOCHS))
-            .setAwaitsExports(
-                backend.fleet().devices().stream()
-                    .anyMatch(each -> each.sourceDelayMs() > Epochs.LATE_REPORT_MS))
             .setQuery(query.number());
     if (!rule.getOnKeys() && !rule.getOnDegraded()) {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");
@@ -99,9 +102,51 @@ final class Alerts {
         .alerts()
         .destination(rule.getDestination())
         .ifPresent(destination -> RouteRules.check(destination, rule, query.planned().query()));
+    describeFleet(rule, query, call.token().getOwner());
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     return Reply.json(view(saved)).withStatus(201);
+  }
+
+  /**
+   * Adds what the rule needs to know of the fleet until answers show it. A repeat of a standing
+   * rule gets that rule's description, so that the log finds the two equal.
+   */
+  private void describeFleet(AlertRule.Builder rule, StoredQuery query, String owner) {
+    for (AlertRule other : backend.state().alerts().rules()) {
+      AlertRule.Builder described =
+          other.toBuilder()
+              .clearNumber()
+              .clearOwner()
+              .clearFirstEpoch()
+              .clearLastEpoch()
+              .clearQueryOutline();
+      if (AlertState.isStanding(other)
+          && other.getOwner().equals(owner)
+          && described.clone().clearAwaitsExports().clearAbsent().build().equals(rule.build())) {
+        rule.mergeFrom(described.build());
+        return;
+      }
+    }
+    List<Fleet.Device> devices = backend.fleet().devices();
+    long epoch = Epochs.at(backend.fleet().clusterTimeMs());
+    boolean inBytes = query.planned().query().measure().kind() == Measure.Kind.BYTES;
+    BitSet absent = new BitSet();
+    double traffic = 0;
+    for (Fleet.Device device : devices) {
+      TrafficStats stats = device.stats();
+      absent.set(device.id(), !device.connected());
+      if (!device.connected() && stats != null && stats.isRecentIn(epoch)) {
+        traffic += inBytes ? stats.bytes() : stats.packets();
+      }
+    }
+    rule.setAwaitsExports(
+            devices.stream().anyMatch(each -> each.sourceDelayMs() > Epochs.LATE_REPORT_MS))
+        .setAbsent(
+            AbsentSwitches.newBuilder()
+                .setSwitches(DeviceSet.copyOf(absent).toString())
+                .setEpoch(epoch)
+                .setTrafficPerEpoch(traffic));
   }
 
   Reply removeRule(Call call) {

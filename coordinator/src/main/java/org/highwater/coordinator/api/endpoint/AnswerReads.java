@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.endpoint;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -77,9 +78,9 @@ final class AnswerReads {
   /** Oldest first. An epoch that is not published is left out. */
   Reply history(Call call) {
     long revision = revision(call);
-    AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call);
     backend.catchUp();
     PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
+    AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call, Stream.of(query.query()), false);
     AnswerState stored = backend.state().answers();
     long newest = Math.min(query.lastEpoch(), stored.highestEpoch());
     long last = Math.min(newest, call.epoch("to").orElse(newest));

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.query;
 
+import java.util.function.Predicate;
+import org.highwater.state.message.Outcome;
 import java.util.List;
 import java.util.function.Function;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -31,15 +33,35 @@ public final class Queries {
     if (envelope != null && !envelope.equals("outside")) {
       throw Problem.malformed("envelope", "must be outside");
     }
+    String pending = call.parameters().get("pending");
+    if (pending != null && !pending.equals("await")) {
+      throw Problem.malformed("pending", "must be await");
+    }
     backend.catchUp();
+    Predicate<StoredQuery> isWanted =
+        query ->
+            (state == null || state.equals(QueryViews.state(query)))
+                && (owner == null || owner.equals(query.owner()))
+                && (envelope == null || backend.admission().isOutsideEnvelope(query.planned()));
+    return pending == null
+        ? listOf(isWanted)
+        : backend.onceSwitchesHave(
+            true, () -> hasPendingChange(isWanted) ? Optional.empty() : Optional.of(listOf(isWanted)));
+  }
+
+  private boolean hasPendingChange(Predicate<StoredQuery> isWanted) {
+    QueryState queries = backend.state().queries();
+    return queries.all().stream()
+        .filter(isWanted)
+        .anyMatch(query -> query.hasPendingEdit() || queries.findConfirmed(query.number()).isEmpty());
+  }
+
+  private Reply listOf(Predicate<StoredQuery> isWanted) {
     PublicNames names = backend.state().queries().publicNames();
     return ArrayReply.of(
         "queries",
         confirmed().stream()
-            .filter(query -> state == null || state.equals(QueryViews.state(query)))
-            .filter(query -> owner == null || owner.equals(query.owner()))
-            .filter(
-                query -> envelope == null || backend.admission().isOutsideEnvelope(query.planned()))
+            .filter(isWanted)
             .map(query -> QueryViews.current(query, names, backend.admission()))
             .iterator());
   }
@@ -81,9 +103,17 @@ public final class Queries {
   }
 
   public Reply cancel(Call call) {
-    Command.Builder cancel = Command.newBuilder().setCancel(number(call.pathParameter("id")));
-    StoredQuery cancelled = StoredQuery.load(backend.change(call, cancel).getQuery());
-    return Reply.json(QueryViews.cancelled(cancelled));
+    String id = call.pathParameter("id");
+    Outcome outcome = backend.change(call, Command.newBuilder().setCancel(number(id)));
+    if (!outcome.hasQuery()) {
+      // A retry's outcome can outlast its query.
+      throw forgotten(id);
+    }
+    return Reply.json(QueryViews.cancelled(StoredQuery.load(outcome.getQuery())));
+  }
+
+  private static Problem forgotten(String id) {
+    return new Problem(Problem.Kind.GONE, id + " was cancelled and is past retention");
   }
 
   /** Throws a 404 or 410 only where that is certain. */
@@ -94,7 +124,7 @@ public final class Queries {
         .orElseThrow(
             () ->
                 backend.state().queries().isForgotten(number)
-                    ? new Problem(Problem.Kind.GONE, id + " was cancelled and is past retention")
+                    ? forgotten(id)
                     : unknown(id));
   }
 

@@ -1,5 +1,11 @@
 package org.highwater.coordinator.api.stream;
 
+import org.highwater.language.KeyText;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.highwater.core.query.Query;
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -27,22 +33,42 @@ public final class AnswerExcerpt {
   private final long top;
 
   /** How the wanted keys' objects begin. Empty for any key. */
-  private final byte[] opening;
+  private final List<byte[]> openings;
 
-  private AnswerExcerpt(long top, byte[] opening) {
+  private AnswerExcerpt(long top, List<byte[]> openings) {
     this.top = top;
-    this.opening = opening;
+    this.openings = openings;
   }
 
-  public static AnswerExcerpt askedIn(Call call) {
+  /**
+   * A key is read by the fields of each query, and refused if none of them could list it.
+   *
+   * @param isOpenEnded whether queries may yet be added, so that the key also counts as it is spelt
+   */
+  public static AnswerExcerpt askedIn(Call call, Stream<Query> queries, boolean isOpenEnded) {
+    long top = call.number("top").orElse(ALL);
     String key = call.parameters().get("key");
-    return new AnswerExcerpt(
-        call.number("top").orElse(ALL), key == null ? new byte[0] : opening(key));
+    if (key == null) {
+      return new AnswerExcerpt(top, List.of());
+    }
+    JsonNode asSpelt = partsOf(key);
+    List<Query> asked = queries.toList();
+    List<byte[]> openings =
+        Stream.concat(
+                asked.stream().flatMap(query -> read(query, key, asSpelt).stream()),
+                isOpenEnded ? Stream.of(asSpelt) : Stream.empty())
+            .distinct()
+            .map(AnswerExcerpt::opening)
+            .toList();
+    if (openings.isEmpty()) {
+      throw Problem.malformed("key", KeyText.expectedBy(asked.getFirst()));
+    }
+    return new AnswerExcerpt(top, openings);
   }
 
   /** The same array if nothing less than the whole was asked for. */
   public byte[] of(byte[] answer) {
-    if (top == ALL && opening.length == 0) {
+    if (top == ALL && openings.isEmpty()) {
       return answer;
     }
     int[] starts = KeyOffsets.of(answer);
@@ -51,7 +77,7 @@ public final class AnswerExcerpt {
     excerpt.write(answer, 0, starts[0]);
     int kept = 0;
     for (int key = 0; key < count && kept < top; key++) {
-      if (KeyOffsets.holds(answer, starts[key], opening)) {
+      if (wantsKeyAt(answer, starts[key])) {
         int from = kept++ == 0 ? starts[key] : starts[key] - 1;
         excerpt.write(answer, from, starts[key + 1] - 1 - from);
       }
@@ -62,29 +88,55 @@ public final class AnswerExcerpt {
 
   /** Whether an object that begins as a listed key does is of a key that was asked for. */
   boolean wantsKey(byte[] json) {
-    return KeyOffsets.holds(json, 0, opening);
+    return wantsKeyAt(json, 0);
   }
 
-  private static byte[] opening(String key) {
-    ObjectNode listed = Json.object();
+  private boolean wantsKeyAt(byte[] json, int start) {
+    for (byte[] opening : openings) {
+      if (KeyOffsets.holds(json, start, opening)) {
+        return true;
+      }
+    }
+    return openings.isEmpty();
+  }
+
+  private static Optional<JsonNode> read(Query query, String key, JsonNode asSpelt) {
+    return (key.startsWith("[")
+            ? KeyText.parse(query, asSpelt.valueStream().map(JsonNode::asText).toList())
+            : KeyText.parse(query, key))
+        .map(parts -> arrayOf(parts.stream()));
+  }
+
+  private static JsonNode partsOf(String key) {
     if (key.startsWith("[")) {
       try {
-        listed.set("key", QueryJson.readTree(key.getBytes(UTF_8)));
+        return QueryJson.readTree(key.getBytes(UTF_8));
       } catch (InvalidQueryException e) {
         throw Problem.malformed("key", "starts like a JSON array, and is none");
       }
-    } else if (key.matches("[^\"]{1,400}")) {
-      ArrayNode parts = listed.putArray("key");
-      for (String part : key.split(",", -1)) {
-        if (part.matches("[0-9]{1,18}")) {
-          parts.add(Long.parseLong(part));
-        } else {
-          parts.add(part);
-        }
-      }
-    } else {
+    } else if (!key.matches("[^\"]{1,400}")) {
       throw Problem.malformed("key", "must be a key's parts with commas, or its JSON array");
     }
+    return arrayOf(
+        Stream.of(key.split(",", -1))
+            .<Object>map(part -> part.matches("[0-9]{1,18}") ? Long.valueOf(part) : part));
+  }
+
+  private static JsonNode arrayOf(Stream<Object> parts) {
+    ArrayNode array = Json.object().arrayNode();
+    parts.forEach(
+        part -> {
+          if (part instanceof Number number) {
+            array.add(number.longValue());
+          } else {
+            array.add(part.toString());
+          }
+        });
+    return array;
+  }
+
+  private static byte[] opening(JsonNode parts) {
+    ObjectNode listed = Json.object().set("key", parts);
     byte[] closed = Json.bytes(listed);
     return Arrays.copyOf(closed, closed.length - 1);
   }

@@ -1,0 +1,2 @@
+/** Reads the files that commands are given. */
+package org.highwater.cli.input;

@@ -1,0 +1,141 @@
+package org.highwater.cli.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.highwater.cli.print.Output;
+import org.highwater.client.HighwaterClient;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A scripted coordinator, at which desk has q-1 with a blackhole rule. It refuses all the rest. */
+@Timeout(60)
+class RefusedChangesTest {
+  private static final String FLOODS =
+      "{'id': 'q-1', 'first_epoch': 1, 'name': 'floods', 'public_name': 'floods', 'owner': 'desk',"
+          + " 'query': {'name': 'floods', 'key': ['dst_ip'], 'measure': 'bytes',"
+          + " 'threshold': {'absolute': 100}, 'epsilon': 0.1}}";
+
+  @TempDir Path directory;
+  private final Map<String, String> replies =
+      new ConcurrentHashMap<>(
+          Map.of(
+              "GET /v1/me", "{'owner': 'desk'}",
+              "GET /v1/queries", "{'queries': [" + FLOODS + "]}",
+              "GET /v1/queries/q-1", FLOODS,
+              "GET /v1/alerts/rules",
+                  "{'rules': [{'id': 'a-1', 'query': 'q-1', 'owner': 'desk', 'state': 'standing', 'destination': 'bgp'}]}",
+              "GET /v1/alerts/destinations", "{'destinations': [{'name': 'bgp', 'kind': 'blackhole'}]}",
+              "POST /v1/queries", "{'id': 'q-2', 'first_epoch': 10}",
+              "DELETE /v1/queries/q-1", "{'last_epoch': 12}",
+              "DELETE /v1/queries/q-2", "{'last_epoch': 12}"));
+  private final List<String> changes = new CopyOnWriteArrayList<>();
+  private final StringWriter printed = new StringWriter();
+  private final Output output =
+      new Output(Output.Format.JSON, new PrintWriter(printed), new PrintWriter(printed));
+  private HttpServer server;
+  private HighwaterClient client;
+
+  @BeforeEach
+  void start() throws IOException {
+    server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
+          if (!request.startsWith("GET") && replies.containsKey(request)) {
+            changes.add(request);
+          }
+          byte[] body =
+              replies.getOrDefault(request, "{'detail': 'no'}").replace('\'', '"').getBytes(UTF_8);
+          exchange.getResponseHeaders().add("Content-Type", "application/problem+json");
+          exchange.sendResponseHeaders(replies.containsKey(request) ? 200 : 422, body.length);
+          exchange.getResponseBody().write(body);
+          exchange.close();
+        });
+    server.start();
+    client =
+        HighwaterClient.connect(
+            List.of(URI.create("http://127.0.0.1:" + server.getAddress().getPort())), "t");
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    server.stop(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatARuleCouldNotRouteIsRefusedBeforeAnyChange(boolean dryRun) throws IOException {
+    assertThat(apply("dst_ip, proto", "floods", dryRun)).isNotZero();
+    assertThat(printed.toString()).contains("a-1 to bgp could get no routes");
+    assertThat(changes).isEmpty();
+  }
+
+  @Test
+  void theNewQueryIsTakenBackIfItsRuleIsRefused() throws IOException {
+    assertThat(apply("dst_ip/24", "floods", false)).isNotZero();
+    assertThat(changes).containsExactly("POST /v1/queries", "DELETE /v1/queries/q-2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueryIsPrunedOnlyIfNothingWasRefused(boolean isRefused) throws IOException {
+    if (isRefused) {
+      replies.remove("POST /v1/queries");
+    }
+    apply("dst_ip", "renamed", false);
+    assertThat(changes.contains("DELETE /v1/queries/q-1")).isNotEqualTo(isRefused);
+  }
+
+  @Test
+  void onlyAnIdCancelsAnotherOwnersQuery() {
+    replies.put("GET /v1/me", "{'owner': 'admin'}");
+    CancelCommand cancel = new CancelCommand();
+    cancel.queries = List.of("floods");
+    assertThatThrownBy(() -> cancel.run(client, output)).hasMessageContaining("give its id, q-1");
+    assertThat(changes).isEmpty();
+
+    cancel.queries = List.of("q-1");
+    cancel.run(client, output);
+    assertThat(changes).containsExactly("DELETE /v1/queries/q-1");
+  }
+
+  @Test
+  void jsonWithAByteOrderMarkIsNotRefused() throws IOException {
+    String json = FLOODS.substring(FLOODS.indexOf("{'name'"), FLOODS.length() - 1);
+    assertThat(apply("\uFEFF" + json.replace('\'', '"'), false)).isZero();
+    assertThat(changes).isEmpty();
+  }
+
+  private int apply(String key, String name, boolean dryRun) throws IOException {
+    return apply("SELECT " + key + " HAVING bytes > 100 WITHIN 10% NAMED '" + name + "'", dryRun);
+  }
+
+  private int apply(String text, boolean dryRun) throws IOException {
+    ApplyCommand apply = new ApplyCommand();
+    apply.files = List.of(Files.writeString(directory.resolve("queries"), text));
+    apply.prune = true;
+    apply.dryRun = dryRun;
+    return apply.run(client, output);
+  }
+}

@@ -1,0 +1,52 @@
+package org.highwater.coordinator.alert;
+
+import java.util.List;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.Query;
+
+/**
+ * Which reports an answer counts, and their total. It is small enough to keep for minutes.
+ *
+ * @param query the version that it answers
+ * @param gaps the contributors that each epoch lacks, for the epochs that lack any
+ * @param epochs how many it covers
+ * @param totalPerEpoch 0 unless the threshold is a share
+ */
+record Coverage(
+    Query query,
+    long epoch,
+    boolean late,
+    DeviceSet contributors,
+    List<DeviceSet> gaps,
+    int epochs,
+    double totalPerEpoch) {
+
+  static Coverage of(Answer answer, Query query) {
+    int epochs = (int) (answer.epoch() - answer.windowStartEpoch() + 1);
+    return new Coverage(
+        query,
+        answer.epoch(),
+        answer.late(),
+        answer.contributors(),
+        List.copyOf(answer.gaps().values()),
+        epochs,
+        answer.total() == null ? 0 : (double) answer.total() / epochs);
+  }
+
+  /** How many of these switches it counts. One that is in half of a window is a half. */
+  double countOf(DeviceSet switches) {
+    return contributors.intersect(switches).size()
+        - gaps.stream().mapToDouble(gap -> gap.intersect(switches).size()).sum() / epochs;
+  }
+
+  boolean hasSameSwitchesAs(Coverage other) {
+    return gaps.isEmpty() && other.gaps.isEmpty() && contributors.equals(other.contributors);
+  }
+
+  /** An edit can change what the total is a total of. */
+  boolean sumsSameTrafficAs(Coverage other) {
+    return query.threshold().basis() == other.query.threshold().basis()
+        && query.filter().equals(other.query.filter());
+  }
+}

@@ -1,0 +1,155 @@
+package org.highwater.coordinator.alert;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AbsentSwitches;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which keys of an answer have their share of the whole network, and not just of its
+ * contributors.
+ *
+ * <p>A switch that the answer lacks is taken to carry what it did in the fullest recent answer, and
+ * none of it for the key. One that has been silent for five minutes is out of service and carries
+ * nothing, as admission takes it. If a switch may be in service and nothing shows its traffic, no
+ * key has a proved share. journal/shares-of-the-whole-network.md has the alternatives.
+ */
+final class WholeNetworkShare {
+  /** The query's answers, as far as the rule has read them. */
+  interface History {
+    /**
+     * Of revision 0 and then of the latest, if that is another; empty if the epoch has no answer.
+     */
+    List<Coverage> coverageOf(long epoch);
+
+    @Nullable Answer latest(long epoch);
+
+    /** An earlier epoch that has no answer will never get one. */
+    long nextEpoch();
+  }
+
+  /** Bounds the reading after a long outage. By judgement: the longest window, and 12 minutes. */
+  static final int MAX_LOOK_BACK_EPOCHS = 204;
+
+  private final Answer answer;
+  private final History history;
+  private final Coverage own;
+
+  /** Newest first, beginning with the answer's own. */
+  private final List<Coverage> recent = new ArrayList<>();
+
+  /** The recent epochs in which a switch had its chance to report: an outage is no silence. */
+  private int watchedEpochs;
+
+  private WholeNetworkShare(Answer answer, Coverage own, History history) {
+    this.answer = answer;
+    this.history = history;
+    this.own = own;
+    recent.add(own);
+    int reach = TrafficStats.SILENT_EPOCHS + own.epochs() - 1;
+    long oldest = answer.epoch() - MAX_LOOK_BACK_EPOCHS;
+    for (long epoch = answer.epoch() - 1; watchedEpochs < reach && epoch >= oldest; epoch--) {
+      List<Coverage> revisions = history.coverageOf(epoch);
+      if (!revisions.isEmpty()) {
+        recent.addAll(revisions.reversed());
+        boolean isOutage =
+            revisions.getFirst().late() || revisions.getLast().contributors().isEmpty();
+        watchedEpochs += isOutage ? 0 : 1;
+      } else if (epoch < history.nextEpoch()) {
+        break;
+      }
+    }
+  }
+
+  /**
+   * Accepts every key of an absolute threshold, since more switches can only add to it.
+   *
+   * @param absent stands in for the answers that a new query does not have yet
+   */
+  static Predicate<ListedKey> provedBy(
+      Answer answer, Coverage own, History history, AbsentSwitches absent) {
+    DeviceSet lacking = own.gaps().stream().reduce(answer.missing(), DeviceSet::plus);
+    return own.totalPerEpoch() == 0 || lacking.isEmpty()
+        ? key -> true
+        : new WholeNetworkShare(answer, own, history).despite(lacking, absent);
+  }
+
+  private Predicate<ListedKey> despite(DeviceSet lacking, AbsentSwitches absent) {
+    Predicate<ListedKey> proved = key -> true;
+    double unseenPerEpoch = 0;
+    DeviceSet unknown = lacking;
+    for (Coverage fullest; (fullest = fullestWith(unknown)) != null; ) {
+      unknown = unknown.minus(fullest.contributors());
+      if (!fullest.equals(own)) {
+        unseenPerEpoch += fallSince(fullest);
+        proved = proved.and(hasShareOnTopOf(fullest));
+      }
+    }
+    if (!unknown.isEmpty() && watchedEpochs <= Epochs.MAX_REVISABLE_EPOCHS) {
+      // Their first reports may still be on their way.
+      if (answer.epoch() > absent.getEpoch() + TrafficStats.SILENT_EPOCHS
+          || !DeviceSet.parse(absent.getSwitches()).containsAll(unknown)) {
+        return key -> false;
+      }
+      unseenPerEpoch += absent.getTrafficPerEpoch();
+    }
+    for (Coverage beforeEdit : recent) {
+      if (beforeEdit.countOf(unknown) > 0) {
+        return key -> false;
+      }
+    }
+    double wholePerEpoch = own.totalPerEpoch() + unseenPerEpoch;
+    return unseenPerEpoch == 0 ? proved : proved.and(key -> hasShareOf(wholePerEpoch, key));
+  }
+
+  /** The newest of the answers that count most of these switches; null if none counts any. */
+  private @Nullable Coverage fullestWith(DeviceSet switches) {
+    DeviceSet enrolled = answer.contributors().plus(answer.missing());
+    return recent.stream()
+        .filter(other -> other.countOf(switches) > 0 && other.sumsSameTrafficAs(own))
+        .max(
+            Comparator.<Coverage>comparingDouble(other -> other.countOf(switches))
+                .thenComparingDouble(other -> other.countOf(enrolled))
+                .thenComparingLong(Coverage::epoch))
+        .orElse(null);
+  }
+
+  /** What went out of the total with the switches that the answer lacks. */
+  private double fallSince(Coverage fullest) {
+    double least =
+        recent.stream()
+            .filter(other -> other.epoch() >= fullest.epoch() && other.hasSameSwitchesAs(own))
+            .filter(own::sumsSameTrafficAs)
+            .mapToDouble(Coverage::totalPerEpoch)
+            .reduce(own.totalPerEpoch(), Math::min);
+    return Math.max(0, fullest.totalPerEpoch() - least);
+  }
+
+  /** A key that grows just as a switch goes hides that fall, by as much as it has grown. */
+  private Predicate<ListedKey> hasShareOnTopOf(Coverage fullest) {
+    Answer then = history.latest(fullest.epoch());
+    Map<List<Object>, Double> before =
+        then == null
+            ? Map.of()
+            : then.keys().stream()
+                .collect(Collectors.toMap(ListedKey::key, ListedKey::estimate, Math::min));
+    return key -> {
+      double growth =
+          key.estimate() / own.epochs() - before.getOrDefault(key.key(), 0.0) / fullest.epochs();
+      return hasShareOf(fullest.totalPerEpoch() + growth, key);
+    };
+  }
+
+  private boolean hasShareOf(double totalPerEpoch, ListedKey key) {
+    return key.estimate() >= answer.threshold() * totalPerEpoch / own.totalPerEpoch();
+  }
+}

@@ -1,0 +1,144 @@
+package org.highwater.coordinator.alert;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+
+/** Exact answers about four switches' traffic, for a rule that changes leader at every answer. */
+final class ModelNetwork {
+  static final DeviceSet ALL = DeviceSet.parse("0-3");
+
+  /** Stands for many ports that are each too small to be listed. */
+  static final int BACKGROUND = 0;
+
+  interface Traffic {
+    /** Bytes by port. */
+    Map<Integer, Long> at(int device, long epoch);
+  }
+
+  final AlertRule.Builder rule =
+      AlertRule.newBuilder()
+          .setOnKeys(true)
+          .setForEpochs(1)
+          .setHoldDownEpochs(12)
+          .setLastEpoch(Long.MAX_VALUE);
+  final List<Alert> alerts = new ArrayList<>();
+
+  private final NavigableMap<Long, Query> versions = new TreeMap<>();
+  private final PublishedAnswers published = new PublishedAnswers(this::queryAt);
+  private final Map<Long, DeviceSet> reported = new HashMap<>();
+  private final Map<Long, Integer> revisions = new HashMap<>();
+  private final Traffic traffic;
+  private AlertProgress progress;
+
+  ModelNetwork(String having, Traffic traffic) {
+    this.traffic = traffic;
+    edit(0, having);
+  }
+
+  void edit(long fromEpoch, String having) {
+    versions.put(
+        fromEpoch, QueryText.parse("SELECT dst_port HAVING bytes > " + having + " WITHIN 10%"));
+  }
+
+  Query queryAt(long epoch) {
+    return versions.floorEntry(epoch).getValue();
+  }
+
+  RevisionFollower follower() {
+    return new RevisionFollower(
+        rule.build(),
+        versions.lastEntry().getValue(),
+        progress == null
+            ? AlertProgress.newBuilder().setNextEpoch(rule.getFirstEpoch()).build()
+            : progress,
+        rule.getLastEpoch(),
+        published);
+  }
+
+  /** Publishes an answer or a revision for each epoch, with these switches added. */
+  void report(long first, long last, String switches) {
+    for (long epoch = first; epoch <= last; epoch++) {
+      report(epoch, DeviceSet.parse(switches), false);
+    }
+  }
+
+  void report(long epoch, DeviceSet switches, boolean late) {
+    reported.merge(epoch, switches, DeviceSet::plus);
+    Answer answer = answer(epoch, revisions.merge(epoch, 1, Integer::sum) - 1, late);
+    published.add(answer);
+    RevisionFollower follower = follower();
+    if (epoch < rule.getFirstEpoch()) {
+      follower.acceptEarlier(epoch, answer.revision());
+    } else {
+      alerts.addAll(follower.accept(answer));
+    }
+    progress = follower.progress().build();
+  }
+
+  /** Each alert's epoch, key and state. */
+  List<String> news() {
+    return alerts.stream()
+        .filter(Alert::isAboutKey)
+        .map(alert -> alert.epoch() + " " + alert.track().getKey() + " " + alert.state())
+        .toList();
+  }
+
+  private Answer answer(long epoch, int revision, boolean late) {
+    Query query = queryAt(epoch);
+    long start = Math.max(0, epoch - query.windowEpochs() + 1);
+    Map<Integer, Long> bytes = new HashMap<>();
+    DeviceSet contributors = DeviceSet.EMPTY;
+    for (long each = start; each <= epoch; each++) {
+      contributors = contributors.plus(reported.get(each));
+      for (int device : reported.get(each).stream().toArray()) {
+        traffic.at(device, each).forEach((port, size) -> bytes.merge(port, size, Long::sum));
+      }
+    }
+    Map<Long, DeviceSet> gaps = new HashMap<>();
+    for (long each = start; each <= epoch; each++) {
+      gaps.put(each, contributors.minus(reported.get(each)));
+    }
+    gaps.values().removeIf(DeviceSet::isEmpty);
+    long total = bytes.values().stream().mapToLong(size -> size).sum();
+    boolean isShare = query.threshold().isShare();
+    double threshold = query.threshold().value() * (isShare ? total : 1);
+    return new Answer(
+            1,
+            epoch,
+            revision,
+            contributors.isEmpty() ? Answer.Status.NO_DATA : Answer.Status.OK,
+            null,
+            0,
+            late && revision == 0,
+            contributors,
+            ALL.minus(contributors),
+            isShare ? total : null,
+            threshold,
+            0.1,
+            1e-6,
+            bytes.entrySet().stream()
+                .filter(port -> port.getKey() != BACKGROUND && port.getValue() > threshold)
+                .map(
+                    port ->
+                        new ListedKey(
+                            List.of(port.getKey()),
+                            port.getValue(),
+                            port.getValue(),
+                            port.getValue()))
+                .sorted(Comparator.comparingDouble(ListedKey::estimate).reversed())
+                .toList())
+        .withWindow(start, gaps);
+  }
+}

@@ -1,0 +1,163 @@
+package org.highwater.coordinator.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.coordinator.alert.ModelNetwork.BACKGROUND;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.state.message.AbsentSwitches;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Port 53 enters at switch 0. Of the other 430 bytes an epoch, switch 1 has 400. */
+class WholeNetworkTest {
+  private static final String WITHOUT_BUSIEST = "0,2-3";
+
+  private static ModelNetwork network(String having, LongUnaryOperator bytesOfKey) {
+    return new ModelNetwork(
+        having,
+        (device, epoch) ->
+            Map.of(
+                BACKGROUND,
+                device == 1 ? 400L : 10L,
+                53,
+                device == 0 ? bytesOfKey.applyAsLong(epoch) : 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"30%", "30% OVER 20s", "30% OVER 5m"})
+  void aRestartOfTheBusiestSwitchRaisesNoBystander(String having) {
+    ModelNetwork network = network(having, epoch -> 20);
+    network.report(0, 79, "0-3");
+    network.report(80, 139, WITHOUT_BUSIEST);
+    network.report(140, 220, "0-3");
+    assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 170, false", "10, 200, true", "15, 170, false", "15, 200, true"})
+  void meanwhileAKeyFiresAtOnceIfItHasItsShareOfAllSwitches(long from, long bytes, boolean fires) {
+    ModelNetwork network = network("30%", epoch -> epoch < from ? 0 : bytes);
+    network.report(0, 9, "0-3");
+    network.report(10, from, WITHOUT_BUSIEST);
+    assertThat(network.news()).hasSize(fires ? 1 : 0);
+  }
+
+  @Test
+  void aNewQueryRaisesNoBystanderWhileARoutersFirstExportsAreDue() {
+    ModelNetwork network = network("30%", epoch -> 20);
+    for (long first = 0; first < 60; first += 12) {
+      network.report(first, first + 11, WITHOUT_BUSIEST);
+      network.report(first, first + 11, "1");
+    }
+    assertThat(network.news()).isEmpty();
+  }
+
+  @Test
+  void aLongOutageDoesNotPutASwitchOutOfService() {
+    ModelNetwork network = network("30%", epoch -> 20);
+    network.report(0, 29, "0-3");
+    network.report(130, 130, WITHOUT_BUSIEST);
+    for (long epoch = 30; epoch < 130; epoch++) {
+      network.report(epoch, DeviceSet.parse(WITHOUT_BUSIEST), true);
+    }
+    network.report(131, 160, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @Test
+  void norDoesItResolveAFloodWhoseSwitchReturnsLast() {
+    ModelNetwork network = network("100", epoch -> 200);
+    network.report(0, 9, "0-3");
+    for (long epoch = 10; epoch < 100; epoch++) {
+      network.report(epoch, DeviceSet.parse("1-3"), true);
+    }
+    network.report(100, 102, "1-3");
+    network.report(103, 110, "0-3");
+    assertThat(network.news()).containsExactly("0 53 firing");
+  }
+
+  @Test
+  void anEditToAShareDoesNotForgetASwitchThatHasJustGone() {
+    ModelNetwork network = network("100", epoch -> 20);
+    network.report(0, 29, "0-3");
+    network.edit(30, "30%");
+    network.report(30, 80, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatIsLongOutOfServiceDelaysNoNewRule() {
+    ModelNetwork network = network("30%", epoch -> 200);
+    network.rule.setFirstEpoch(30);
+    network.report(0, 30, "0-2");
+    assertThat(network.news()).containsExactly("30 53 firing");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "400, false"})
+  void aNewQueryGoesByWhatTheFleetKnewOfAnAbsentSwitch(double traffic, boolean fires) {
+    ModelNetwork network = network("30%", epoch -> 20);
+    network.rule.setAbsent(
+        AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(traffic));
+    network.report(0, 0, WITHOUT_BUSIEST);
+    assertThat(network.news()).hasSize(fires ? 1 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WITHOUT_BUSIEST, ""})
+  void removingAQuietRuleRaisesNothingFromAnswersThatAwaitRevisions(String prompt) {
+    ModelNetwork network = network("30%", epoch -> 20);
+    network.rule.setOnDegraded(true);
+    network.report(0, 9, "0-3");
+    network.report(10, 13, prompt);
+    network.rule.setLastEpoch(13);
+    RevisionFollower follower = network.follower();
+    assertThat(follower.finishIfEnded()).isEmpty();
+    assertThat(follower.progress().getFinished()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"70, 1", "150, 1", "150, 2"})
+  void largerKeysThatPassDoNotKeepASteadyOneFromFiring(int others, int lifeEpochs) {
+    ModelNetwork network =
+        new ModelNetwork(
+            "100",
+            (device, epoch) -> {
+              Map<Integer, Long> bytes = new HashMap<>(Map.of(53, epoch < 2 ? 0 : 200L));
+              for (int other = 0; other < others; other++) {
+                bytes.put(1_000 * (1 + (int) epoch / lifeEpochs) + other, 300L);
+              }
+              return bytes;
+            });
+    network.rule.setForEpochs(3);
+    network.report(0, 12, "0-3");
+    assertThat(network.news()).containsExactly("4 53 firing");
+  }
+
+  @Test
+  void aFloodThatIsBackInAnOpenEpochIsNotResolved() {
+    ModelNetwork network = network("100", epoch -> epoch < 4 || epoch >= 18 ? 200 : 0);
+    network.report(0, 3, WITHOUT_BUSIEST);
+    for (long epoch = 4; epoch < 30; epoch++) {
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+      network.report(epoch - 4, epoch - 4, "1");
+    }
+    assertThat(network.news()).containsExactly("0 53 firing");
+  }
+
+  @Test
+  void aRevisionThatCompletesARunAtItsStartFiresIt() {
+    ModelNetwork network = network("100", epoch -> epoch >= 5 ? 200 : 0);
+    network.rule.setForEpochs(3);
+    network.report(0, 4, "0-3");
+    network.report(5, 5, "1-2");
+    network.report(6, 7, "0-2");
+    network.report(5, 5, "0");
+    assertThat(network.news()).containsExactly("7 53 firing");
+  }
+}
