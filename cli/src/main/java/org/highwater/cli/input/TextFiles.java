@@ -23,7 +23,11 @@ public final class TextFiles {
     byte[] bytes =
         file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString().replaceFirst("^\uFEFF", "");
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes))
+          .toString()
+          .replaceFirst("^\uFEFF", "");
     } catch (CharacterCodingException e) {
       throw new CommandException(
           ExitCode.USAGE, file + ": it is not UTF-8: save it as \"CSV UTF-8\" or as UTF-8 text");

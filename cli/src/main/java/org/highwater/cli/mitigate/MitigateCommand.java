@@ -1,6 +1,5 @@
 package org.highwater.cli.mitigate;
 
-import org.highwater.cli.input.TextFiles;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.vertx.core.net.KeyCertOptions;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.input.TextFiles;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.route.RouteAction;
@@ -199,7 +199,8 @@ public final class MitigateCommand implements Callable<Integer> {
 
   private RoutePolicy policy() throws IOException {
     List<Prefix> allowed =
-        TextFiles.read(allowedFile).lines()
+        TextFiles.read(allowedFile)
+            .lines()
             .map(line -> line.replaceFirst("#.*", "").strip())
             .filter(line -> !line.isEmpty())
             .map(

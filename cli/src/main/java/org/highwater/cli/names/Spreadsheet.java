@@ -1,14 +1,9 @@
 package org.highwater.cli.names;
 
-import org.highwater.cli.input.TextFiles;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +16,7 @@ import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.remote.ExitCodes;
 
 /**

@@ -78,6 +78,7 @@ final class AnswerPrinter {
     }
     Answer answer = AnswerJson.parse(json);
     Query query = queryOf(requireNonNull(saved));
+    Query covered = query.withWindowEpochs(answer.coveredEpochs());
     output.say(heading(saved, query, answer));
     warnings(query, answer).forEach(warning -> output.say("  ! " + warning));
     int keys = answer.keys().size();
@@ -90,9 +91,9 @@ final class AnswerPrinter {
           new ArrayList<>(
               List.of(
                   Column.text("KEY", "key"),
-                  Column.rate("ESTIMATE", "estimate", query),
-                  Column.rate("LOWER", "lower", query),
-                  Column.rate("UPPER", "upper", query)));
+                  Column.rate("ESTIMATE", "estimate", covered),
+                  Column.rate("LOWER", "lower", covered),
+                  Column.rate("UPPER", "upper", covered)));
       if (query.threshold().byLabel() != null) {
         columns.add(Column.rate("THRESHOLD", "threshold", query));
       }
@@ -104,7 +105,7 @@ final class AnswerPrinter {
     if (answer.unlistedUpper() != null && keys == query.limit()) {
       output.say(
           "  No key beyond the limit is above "
-              + Rates.format(query, answer.unlistedUpper())
+              + Rates.format(covered, answer.unlistedUpper())
               + ".");
     }
     output.say("");
@@ -164,7 +165,11 @@ final class AnswerPrinter {
                     query.hasLimit() && answer.keys().size() == query.limit() ? "the top " : "",
                     Figures.count(answer.keys().size(), "key", "keys"),
                     query.threshold().byLabel() == null
-                        ? Rates.format(query, answer.threshold())
+                        ? Rates.format(
+                            answer.total() == null
+                                ? query
+                                : query.withWindowEpochs(answer.coveredEpochs()),
+                            answer.threshold())
                         : query.threshold().byLabel(),
                     query.measure().isDistinct() ? " distinct" : "",
                     query.hasWindow() ? " in " + query.windowSeconds() + " s" : "",

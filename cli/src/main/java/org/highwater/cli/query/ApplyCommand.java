@@ -132,7 +132,8 @@ final class ApplyCommand extends RemoteCommand {
   /** Only the caller's own, even for an administrator, and with what an interrupted run saved. */
   private static Map<String, List<JsonNode>> standingByName(HighwaterClient client, String owner) {
     return client
-        .call(Request.get("/v1/queries?state=standing&pending=await&owner=" + Request.escape(owner)))
+        .call(
+            Request.get("/v1/queries?state=standing&pending=await&owner=" + Request.escape(owner)))
         .path("queries")
         .valueStream()
         .filter(query -> !query.path("name").asText().isEmpty())

@@ -1,8 +1,5 @@
 package org.highwater.cli.query;
 
-import org.highwater.client.ProblemException;
-import org.highwater.core.route.RouteAction;
-import org.highwater.core.route.RouteRefusedException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -11,9 +8,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.route.RouteAction;
+import org.highwater.core.route.RouteRefusedException;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -131,10 +131,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
       JsonNode moved = client.call(Request.post("/v1/alerts/rules", copy.put("query", id)));
       // The old rule's alerts are resolved only after the new rule can have raised them.
       long firstEpoch = Math.max(fromEpoch, moved.path("next_epoch").asLong());
-      lastEpoch =
-          Math.max(
-              lastEpoch,
-              firstEpoch + rule.path("for_epochs").asLong());
+      lastEpoch = Math.max(lastEpoch, firstEpoch + rule.path("for_epochs").asLong());
     }
     awaitEpoch(client, lastEpoch);
     // Another owner may have added a rule meanwhile.
@@ -171,7 +168,8 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
           try {
             action.check(wanted);
           } catch (RouteRefusedException refused) {
-            throw new CommandException(describe(rule) + " could get no routes, since " + refused.getMessage());
+            throw new CommandException(
+                describe(rule) + " could get no routes, since " + refused.getMessage());
           }
         }
       }

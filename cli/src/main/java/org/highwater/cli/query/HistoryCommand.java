@@ -1,6 +1,5 @@
 package org.highwater.cli.query;
 
-import org.highwater.language.KeyText;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -21,6 +20,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.language.KeyText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,7 +84,8 @@ final class HistoryCommand extends RemoteCommand {
     List<Object> wanted =
         key == null
             ? List.of()
-            : KeyText.parse(asked, key).orElseThrow(() -> QuerySources.malformed("--key " + KeyText.expectedBy(asked)));
+            : KeyText.parse(asked, key)
+                .orElseThrow(() -> QuerySources.malformed("--key " + KeyText.expectedBy(asked)));
     AnswerPrinter printer = new AnswerPrinter(client, output, top);
     ObjectNode keyHistory = object();
     ArrayNode rows = keyHistory.putArray("epochs");

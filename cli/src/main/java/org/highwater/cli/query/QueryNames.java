@@ -54,7 +54,8 @@ public final class QueryNames {
     if (!owner.equals(client.call(Request.get("/v1/me")).path("owner"))) {
       throw new CommandException(
           ExitCodes.DENIED,
-          "you have no query named %s; to change %s's, give its id, %s".formatted(idOrName, owner.asText(), id));
+          "you have no query named %s; to change %s's, give its id, %s"
+              .formatted(idOrName, owner.asText(), id));
     }
     return id;
   }

@@ -1,17 +1,14 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.input.TextFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.InvalidQueryException;

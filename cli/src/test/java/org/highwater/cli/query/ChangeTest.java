@@ -27,6 +27,7 @@ class ChangeTest {
       QueryText.parse("SELECT dst_ip HAVING SUM(bytes) > 1% WITHIN 10%");
   private static final String SUBMIT = "POST /v1/queries";
   private static final String CANCEL = "DELETE /v1/queries/q-1";
+  private static final String TAKE_BACK = "DELETE /v1/queries/q-2";
 
   /** The wait for the successor's first epoch begins by asking for the time. */
   private static final String WAIT = "GET /v1/status";
@@ -38,7 +39,7 @@ class ChangeTest {
     assertThatThrownBy(() -> replaceWhileARuleIsAddedTo("q-1"))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("intern has the alert rule r-7 on q-1");
-    assertThat(requests).contains(SUBMIT, WAIT).doesNotContain(CANCEL);
+    assertThat(requests).contains(SUBMIT, WAIT, TAKE_BACK).doesNotContain(CANCEL);
   }
 
   @Test
@@ -71,7 +72,7 @@ class ChangeTest {
         switch (request) {
           case SUBMIT -> "{'id': 'q-2', 'first_epoch': 10}";
           case WAIT -> "{'time_ms': 60000}";
-          case CANCEL -> "{'last_epoch': 12}";
+          case CANCEL, TAKE_BACK -> "{'last_epoch': 12}";
           default -> "{'rules': [%s]}".formatted(requests.contains(WAIT) ? rule : "");
         };
     byte[] body = json.replace('\'', '"').getBytes(UTF_8);

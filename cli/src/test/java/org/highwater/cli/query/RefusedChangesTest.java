@@ -43,7 +43,8 @@ class RefusedChangesTest {
               "GET /v1/queries/q-1", FLOODS,
               "GET /v1/alerts/rules",
                   "{'rules': [{'id': 'a-1', 'query': 'q-1', 'owner': 'desk', 'state': 'standing', 'destination': 'bgp'}]}",
-              "GET /v1/alerts/destinations", "{'destinations': [{'name': 'bgp', 'kind': 'blackhole'}]}",
+              "GET /v1/alerts/destinations",
+                  "{'destinations': [{'name': 'bgp', 'kind': 'blackhole'}]}",
               "POST /v1/queries", "{'id': 'q-2', 'first_epoch': 10}",
               "DELETE /v1/queries/q-1", "{'last_epoch': 12}",
               "DELETE /v1/queries/q-2", "{'last_epoch': 12}"));

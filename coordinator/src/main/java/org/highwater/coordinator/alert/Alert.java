@@ -80,8 +80,18 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
         : List.of(track.getKey().split(" "));
   }
 
+  /** The query with a window as long as what the figures cover, for their rates. */
+  Query covered() {
+    return query.withWindowEpochs(query.windowEpochs() - track.getUnfilledEpochs());
+  }
+
+  /** An absolute threshold is for the whole window, even while that fills. */
+  private String thresholdRate() {
+    return Rates.format(query.threshold().isShare() ? covered() : query, track.getThreshold());
+  }
+
   private String rate(double value) {
-    return Rates.format(query, value);
+    return Rates.format(covered(), value);
   }
 
   /** One line for a person. */
@@ -91,7 +101,7 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
       String key = QueryText.printKey(query, keyParts(), deviceNames);
       if (firing && track.getEarly()) {
         return "%s is in %s: already over its threshold of %s"
-            .formatted(key, name, rate(track.getThreshold()));
+            .formatted(key, name, thresholdRate());
       }
       return firing
           ? "%s is in %s: %s (%s to %s) against a threshold of %s"
@@ -101,7 +111,7 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
                   rate(track.getEstimate()),
                   rate(track.getLower()),
                   rate(track.getUpper()),
-                  rate(track.getThreshold()))
+                  thresholdRate())
           : key + " is no longer reported in " + name;
     }
     if (track.getKind() == AlertTrack.Kind.DEGRADED) {

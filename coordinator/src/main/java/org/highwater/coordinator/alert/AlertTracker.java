@@ -112,8 +112,7 @@ final class AlertTracker {
     suspects = answer.gaps().getOrDefault(answer.epoch(), DeviceSet.EMPTY);
     DeviceSet justGone = query.hasWindow() ? lost.plus(suspects).plus(stillAway) : lost;
     boolean isFilling =
-        answer.epoch() - answer.windowStartEpoch() + 1 < query.windowEpochs()
-            && !query.threshold().isShare();
+        answer.coveredEpochs() < query.windowEpochs() && !query.threshold().isShare();
     for (AlertTrack track : List.copyOf(tracks.values())) {
       boolean raisedByLaterEpoch = track.getSinceEpoch() > answer.epoch();
       if (raisedByLaterEpoch || holding.containsKey(Condition.of(track))) {
@@ -525,6 +524,7 @@ final class AlertTracker {
                 .setKey(condition.key())
                 .addAllKeyParts(listed.key().stream().map(String::valueOf).toList())
                 .setListedEpoch(answer.epoch())
+                .setUnfilledEpochs(query.windowEpochs() - answer.coveredEpochs())
                 .setEstimate(listed.estimate())
                 .setLower(listed.lower())
                 .setUpper(listed.upper())

@@ -23,7 +23,7 @@ record Coverage(
     double totalPerEpoch) {
 
   static Coverage of(Answer answer, Query query) {
-    int epochs = (int) (answer.epoch() - answer.windowStartEpoch() + 1);
+    int epochs = answer.coveredEpochs();
     return new Coverage(
         query,
         answer.epoch(),

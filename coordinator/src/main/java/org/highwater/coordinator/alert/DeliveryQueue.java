@@ -129,7 +129,8 @@ final class DeliveryQueue {
 
   /** A webhook that accepts a full request is behind, so its next may be twice as large. */
   private void resizeBatch(boolean mayGrow) {
-    boolean wasFull = batch.stream().mapToInt(outbox -> outbox.alerts().size()).sum() >= batchAlerts;
+    boolean wasFull =
+        batch.stream().mapToInt(outbox -> outbox.alerts().size()).sum() >= batchAlerts;
     if (!mayGrow) {
       batchAlerts = BATCH_ALERTS;
     } else if (wasFull) {

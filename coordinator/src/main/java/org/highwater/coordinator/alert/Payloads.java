@@ -130,7 +130,7 @@ public final class Payloads {
     Measure measure = alert.query().measure();
     return measure.isDistinct()
         ? json
-        : json.put("rate", Rates.perSecond(alert.query(), track.getEstimate()))
+        : json.put("rate", Rates.perSecond(alert.covered(), track.getEstimate()))
             .put("rate_unit", Rates.unit(measure.kind()));
   }
 

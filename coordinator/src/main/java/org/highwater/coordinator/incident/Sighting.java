@@ -35,7 +35,7 @@ record Sighting(
    */
   static List<Sighting> allIn(Answer answer, Query asked, Map<String, List<IncidentAlert>> alerts) {
     // A window that is still filling is as long as what it covers.
-    Query query = asked.withWindowEpochs((int) (answer.epoch() - answer.windowStartEpoch() + 1));
+    Query query = asked.withWindowEpochs(answer.coveredEpochs());
     AlertKeys keys = new AlertKeys(query);
     Map<Target, Sighting> byTarget = new LinkedHashMap<>();
     for (ListedKey listed : answer.keys()) {

@@ -160,4 +160,13 @@ class WholeNetworkTest {
     network.report(5, 5, "0");
     assertThat(network.news()).containsExactly("7 53 firing");
   }
+
+  @ParameterizedTest
+  @CsvSource({"30% OVER 5m, 2.61 kbps", "100 bps OVER 5m, 100 bps"})
+  void aRateIsOverWhatAWindowCoversSoFar(String having, String threshold) {
+    ModelNetwork network = network(having, epoch -> 5_000);
+    network.report(0, 0, "0-3");
+    assertThat(network.alerts.getFirst().summary(Map.of()))
+        .endsWith("8 kbps (8 kbps to 8 kbps) against a threshold of " + threshold);
+  }
 }

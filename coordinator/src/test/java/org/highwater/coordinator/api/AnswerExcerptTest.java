@@ -79,8 +79,7 @@ class AnswerExcerptTest extends TwoNodes {
     a.send(ADMIN, "PUT", "/v1/lists/names", "{\"entries\": {\"192.0.2.0/24\": \"acme\"}}");
     long epoch = submitBy("dst_ip@names");
     String from = "from_epoch=" + epoch + "&";
-    Answer answer =
-        answer(epoch, List.of(key(label, 53), key("acme", 53), key("64512", 53)));
+    Answer answer = answer(epoch, List.of(key(label, 53), key("acme", 53), key("64512", 53)));
     a.publish(List.of(answer));
     assertThat(history(from + "top=1")).containsExactly(with(answer, 0));
     assertThat(history(from + "key=acme,53")).containsExactly(with(answer, 1));

@@ -35,7 +35,8 @@ class DeliveryTest extends TwoNodes {
   @Test
   void aListThatAwaitsPendingChangesOmitsNoSavedQueryOrEdit() throws InterruptedException {
     String path = "/v1/queries?pending=await";
-    Supplier<Response> edit = () -> a.send(Node.ADMIN, "PATCH", "/v1/queries/q-1", "{\"epsilon\": 0.3}");
+    Supplier<Response> edit =
+        () -> a.send(Node.ADMIN, "PATCH", "/v1/queries/q-1", "{\"epsilon\": 0.3}");
     int version = 0;
     for (Supplier<Response> change : List.of(a::submit, edit)) {
       CompletableFuture<Response> saved = savedButNotDelivered(change);

@@ -17,7 +17,13 @@ class EarlyStreamsTest extends TwoNodes {
   @BeforeEach
   void submitTwo() {
     a.submit();
-    first = a.send(ADMIN, "POST", "/v1/queries", Node.QUERY.replace("dst_ip/24", "dst_ip\", \"dst_port")).number("first_epoch");
+    first =
+        a.send(
+                ADMIN,
+                "POST",
+                "/v1/queries",
+                Node.QUERY.replace("dst_ip/24", "dst_ip\", \"dst_port"))
+            .number("first_epoch");
   }
 
   @Test

@@ -263,6 +263,11 @@ public record Answer(
         saved);
   }
 
+  /** Fewer than its query's window has, while that is still filling. */
+  public int coveredEpochs() {
+    return (int) (epoch - windowStartEpoch + 1);
+  }
+
   public DeviceSet contributorsOfLastEpoch() {
     DeviceSet lacking = gaps.get(epoch);
     return lacking == null ? contributors : contributors.minus(lacking);

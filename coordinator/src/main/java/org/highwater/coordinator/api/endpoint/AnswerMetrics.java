@@ -177,42 +177,43 @@ final class AnswerMetrics {
   private int addFigures(
       Exposition text, String labels, Query query, Answer answer, long mostKeys, long fullSize) {
     String unit = unit(query.measure().kind());
+    Query covered = query.withWindowEpochs(answer.coveredEpochs());
     text.add("answer_epsilon_ratio", "The error bound that it achieved", labels, answer.epsilon());
     text.add(
         "answer_threshold_" + unit,
         "Its threshold",
         labels,
-        Rates.perSecond(query, answer.threshold()));
+        Rates.perSecond(answer.total() == null ? query : covered, answer.threshold()));
     if (answer.total() != null) {
       text.add(
           "answer_traffic_" + unit,
           "The traffic that its share is taken of",
           labels,
-          Rates.perSecond(query, answer.total()));
+          Rates.perSecond(covered, answer.total()));
     }
     if (answer.unlistedUpper() != null) {
       text.add(
           "answer_unlisted_upper_" + unit,
           "The most that a key beyond its limit can have",
           labels,
-          Rates.perSecond(query, answer.unlistedUpper()));
+          Rates.perSecond(covered, answer.unlistedUpper()));
     }
     int keys = 0;
     while (keys < Math.min(mostKeys, answer.keys().size()) && text.size < fullSize) {
       ListedKey key = answer.keys().get(keys++);
       String all = labels + keyLabels(query, key);
       text.add(
-          "key_" + unit, "A listed key's estimate", all, Rates.perSecond(query, key.estimate()));
+          "key_" + unit, "A listed key's estimate", all, Rates.perSecond(covered, key.estimate()));
       text.add(
           "key_lower_" + unit,
           "The least that its true value can be",
           all,
-          Rates.perSecond(query, key.lower()));
+          Rates.perSecond(covered, key.lower()));
       text.add(
           "key_upper_" + unit,
           "The most that its true value can be",
           all,
-          Rates.perSecond(query, key.upper()));
+          Rates.perSecond(covered, key.upper()));
       if (key.threshold() != null) {
         text.add(
             "key_threshold_" + unit,

@@ -28,7 +28,13 @@ final class StreamRequests {
 
   Reply open(Call call) {
     LongSet queries = queries(call);
-    AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call, backend.state().queries().all().stream().filter(query -> queries.isEmpty() || queries.contains(query.number())).map(query -> query.newest().query()), queries.isEmpty());
+    AnswerExcerpt excerpt =
+        AnswerExcerpt.askedIn(
+            call,
+            backend.state().queries().all().stream()
+                .filter(query -> queries.isEmpty() || queries.contains(query.number()))
+                .map(query -> query.newest().query()),
+            queries.isEmpty());
     boolean early = wantsNotices(call);
     String lastEventId = call.headers().get(LAST_EVENT_ID);
     OptionalLong requested = call.epoch("from");

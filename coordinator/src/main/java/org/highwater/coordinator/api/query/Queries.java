@@ -1,9 +1,9 @@
 package org.highwater.coordinator.api.query;
 
-import java.util.function.Predicate;
-import org.highwater.state.message.Outcome;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -12,6 +12,7 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.query.QueryIds;
 import org.highwater.state.machine.QueryState;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.Outcome;
 import org.highwater.state.model.PublicNames;
 import org.highwater.state.model.StoredQuery;
 
@@ -46,14 +47,16 @@ public final class Queries {
     return pending == null
         ? listOf(isWanted)
         : backend.onceSwitchesHave(
-            true, () -> hasPendingChange(isWanted) ? Optional.empty() : Optional.of(listOf(isWanted)));
+            true,
+            () -> hasPendingChange(isWanted) ? Optional.empty() : Optional.of(listOf(isWanted)));
   }
 
   private boolean hasPendingChange(Predicate<StoredQuery> isWanted) {
     QueryState queries = backend.state().queries();
     return queries.all().stream()
         .filter(isWanted)
-        .anyMatch(query -> query.hasPendingEdit() || queries.findConfirmed(query.number()).isEmpty());
+        .anyMatch(
+            query -> query.hasPendingEdit() || queries.findConfirmed(query.number()).isEmpty());
   }
 
   private Reply listOf(Predicate<StoredQuery> isWanted) {
@@ -122,10 +125,7 @@ public final class Queries {
     return backend
         .lookUp(() -> backend.state().queries().find(number))
         .orElseThrow(
-            () ->
-                backend.state().queries().isForgotten(number)
-                    ? forgotten(id)
-                    : unknown(id));
+            () -> backend.state().queries().isForgotten(number) ? forgotten(id) : unknown(id));
   }
 
   private static long number(String id) {

@@ -1,23 +1,23 @@
 package org.highwater.coordinator.api.stream;
 
-import org.highwater.language.KeyText;
-import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
-import org.highwater.core.query.Query;
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.query.Query;
+import org.highwater.language.KeyText;
 
 /**
  * The keys of an answer that a reader asked for, so that an overview or one key's plot need not
