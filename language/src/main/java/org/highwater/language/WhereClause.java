@@ -48,7 +48,8 @@ final class WhereClause {
     clause.excluded.forEach(
         (field, set) -> {
           ArrayNode ranges = clause.filter.putArray(field);
-          set.complement(Field.labelled(field).max()).forEachRange((low, high) -> ranges.addArray().add(low).add(high));
+          set.complement(Field.labelled(field).max())
+              .forEachRange((low, high) -> ranges.addArray().add(low).add(high));
         });
     return clause.filter;
   }
