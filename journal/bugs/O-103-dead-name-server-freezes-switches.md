@@ -1,6 +1,6 @@
 # O-103. A dead name server freezes switches
 
-**Open.** If coordinators have host names, and one of them and a name server are down, first answers lack healthy switches about every 35 s.
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,17 @@ Found by a model that tested the operator's tools, and had not written them. It 
 
 ## Cause
 
-By a reading: `TlsConnection.dial` looks names up on the switch's event loop.
+`TlsConnection.dial` left names to Netty, which looks them up on the event loop. On a switch that thread also counts. Only the log had threads of its own for lookups.
 
 ## Fix
 
-None has been tried. Proposed: look them up on other threads, as `Links` does.
+Every dial goes through `HostNames`, which asks the system's resolver on other threads, one at a time for each host. If that fails or takes over 50 ms, the last address is used.
+Netty's own DNS client was considered, but it ignores `nsswitch.conf`.
 
 ## Test
 
-None in the project yet.
+`HostNamesTest` holds a fake name server's answers back.
+
+## Cost
+
+Beside a slow name server, the first dial after a host has moved goes to its old address.

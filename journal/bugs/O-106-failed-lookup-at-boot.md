@@ -1,6 +1,6 @@
 # O-106. A failed lookup at boot leaves the service down
 
-**Open.** A process whose listening address is a host name exits for good if no name server answers when it starts.
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested the operator's tools, and had not written them. Bot
 
 ## Cause
 
-By a reading: `ApiConfig.read` and `SwitchProcess.open` take a failed lookup for a bad configuration.
+`ApiConfig` and `ListenAddress` took a failed lookup for a bad configuration.
 
 ## Fix
 
-None has been tried. Proposed: exit with 1, as for an address that cannot be bound yet.
+It is an I/O error, so the process exits with 1 and is started again. `mitigate` and the coordinator's other ports do the same.
 
 ## Test
 
-None in the project yet.
+`CoordinatorConfigTest.aHostThatCannotBeLookedUpIsNoFaultOfTheFile` and `ListenAddressTest`.
+
+## Cost
+
+With a mistyped host, the service starts again every second, and says why each time.

@@ -1,5 +1,6 @@
 package org.highwater.agent.process;
 
+import java.io.UncheckedIOException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -68,7 +69,7 @@ final class ConfiguredSwitches {
         complaint = "";
       }
       return true;
-    } catch (IOException | IllegalArgumentException | TraceException e) {
+    } catch (IOException | UncheckedIOException | IllegalArgumentException | TraceException e) {
       if (!complaint.equals(e.toString())) {
         complaint = e.toString();
         LOG.error("Going on with the former configuration: {}", e.getMessage());

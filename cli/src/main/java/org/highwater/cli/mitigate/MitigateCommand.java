@@ -132,7 +132,8 @@ public final class MitigateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    InetSocketAddress address = Addresses.resolve(listen);
+    InetSocketAddress named = Addresses.hostAndPort(listen);
+    InetSocketAddress address = Addresses.resolve(named.getHostString(), named.getPort());
     requireSafeOptions(address);
     String token = Files.readString(tokenFile).strip();
     if (token.length() < MIN_TOKEN_CHARS) {

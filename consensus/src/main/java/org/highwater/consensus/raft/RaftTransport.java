@@ -185,7 +185,7 @@ final class RaftTransport implements ServerFactory, RaftServerRpc {
 
   @Override
   public InetSocketAddress getInetSocketAddress() {
-    return Addresses.resolve(server.context().settings().self().logAddress());
+    return Addresses.hostAndPort(server.context().settings().self().logAddress());
   }
 
   // The links belong to the process, not to one run of the Raft server, and look after themselves.

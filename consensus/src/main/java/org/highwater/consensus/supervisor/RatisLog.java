@@ -155,13 +155,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             LogMeters.in(meters),
             clock);
     supervisor = new RaftSupervisor(context, machine);
-    String own = settings.self().logAddress();
-    InetSocketAddress address =
-        settings
-            .listen()
-            .map(listen -> new InetSocketAddress(listen, Addresses.hostAndPort(own).getPort()))
-            .orElseGet(() -> Addresses.resolve(own));
+    InetSocketAddress own = Addresses.hostAndPort(settings.self().logAddress());
     try {
+      InetSocketAddress address = Addresses.resolve(settings.listen().orElse(own.getHostString()), own.getPort());
       disk.upgrade(settings.name());
       port =
           new LinkServer(

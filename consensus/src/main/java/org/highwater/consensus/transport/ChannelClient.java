@@ -85,10 +85,6 @@ final class ChannelClient implements Connection.Listener {
   }
 
   void open(EventLoop thread, InetSocketAddress address) {
-    if (address.isUnresolved()) {
-      abort(new IOException("unknown host " + address.getHostString()));
-      return;
-    }
     loop = thread;
     DialOptions options =
         new DialOptions(CONNECT_TIMEOUT_MS, HANDSHAKE_TIMEOUT_MS, LinkMessage.MAX_BYTES);

@@ -52,8 +52,10 @@ public final class Links implements AutoCloseable {
           NioIoHandler.newFactory());
   private final EventLoop controlLoop = loops.next();
   private final EventLoop bulkLoop = loops.next();
-  private final ExecutorService lookups =
-      Executors.newCachedThreadPool(new DefaultThreadFactory("log-lookup", true));
+
+  /** A dial first looks at the files of the certificate, which may wait for the disk. */
+  private final ExecutorService dials =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("log-dial", true));
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
   private final Future<?> reconnecting;
@@ -146,9 +148,9 @@ public final class Links implements AutoCloseable {
   @Override
   public void close() {
     reconnecting.cancel(false);
-    controlLoop.submit(lookups::shutdown).awaitUninterruptibly();
+    controlLoop.submit(dials::shutdown).awaitUninterruptibly();
     try {
-      lookups.awaitTermination(1, TimeUnit.SECONDS);
+      dials.awaitTermination(1, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
@@ -205,10 +207,10 @@ public final class Links implements AutoCloseable {
         channels.put(channel, next);
         String target = address;
         EventLoop loop = channel == ChannelKind.BULK ? bulkLoop : controlLoop;
-        lookups.execute(
+        dials.execute(
             () -> {
               try {
-                next.open(loop, Addresses.resolve(requireNonNull(target)));
+                next.open(loop, Addresses.hostAndPort(requireNonNull(target)));
               } catch (RuntimeException e) {
                 next.abort(e);
               }

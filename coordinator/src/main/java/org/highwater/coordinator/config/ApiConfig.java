@@ -38,10 +38,7 @@ public record ApiConfig(
         "max_connections",
         "oidc");
     InetSocketAddress named = api.get("listen").parsed("host:port", Addresses::hostAndPort);
-    InetSocketAddress listen = new InetSocketAddress(named.getHostString(), named.getPort());
-    if (listen.isUnresolved()) {
-      throw api.get("listen").wrong("no such host: " + named.getHostString());
-    }
+    InetSocketAddress listen = Addresses.resolve(named.getHostString(), named.getPort());
     boolean https = api.get("certificate").isPresent() || api.get("key").isPresent();
     // On, the API needs no certificate beyond loopback. No gain in speed was measured, and no
     // journal entry weighs it: docs/how-to/access.md has the advice. It is off because tokens would

@@ -118,7 +118,7 @@ public record CoordinatorConfig(
   /** Where to bind one of this coordinator's own {@code host:port} addresses. */
   public InetSocketAddress bindAddress(String address) {
     InetSocketAddress named = Addresses.hostAndPort(address);
-    return new InetSocketAddress(listen != null ? listen : named.getHostString(), named.getPort());
+    return Addresses.resolve(listen != null ? listen : named.getHostString(), named.getPort());
   }
 
   private static void requireOwnCertificate(Setting tls, String name) {

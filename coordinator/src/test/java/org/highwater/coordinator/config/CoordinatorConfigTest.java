@@ -1,5 +1,6 @@
 package org.highwater.coordinator.config;
 
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -60,6 +61,14 @@ class CoordinatorConfigTest {
     assertThat(config.admission().headroom()).isEqualTo(2);
     assertThat(config.bindAddress(config.self().logAddress()))
         .isEqualTo(new InetSocketAddress("0.0.0.0", 1));
+  }
+
+  /** O-106. No name server is asked for a label that is too long. */
+  @Test
+  void aHostThatCannotBeLookedUpIsNoFaultOfTheFile() {
+    assertThatThrownBy(() -> load(GOOD.replace("127.0.0.1", "x".repeat(64))))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("cannot look up xxx");
   }
 
   @Test

@@ -1,9 +1,13 @@
 package org.highwater.wire.config;
 
+import java.net.UnknownHostException;
+import java.net.InetAddress;
+import java.io.UncheckedIOException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 
-/** The two forms of address in the configuration. Every method throws IllegalArgumentException. */
+/** The two forms of address in the configuration. A wrong form throws IllegalArgumentException. */
 public final class Addresses {
   private Addresses() {}
 
@@ -17,10 +21,18 @@ public final class Addresses {
         uri.getHost().replaceAll("[\\[\\]]", ""), uri.getPort());
   }
 
-  /** As {@link #hostAndPort}, but may block on a name lookup. */
-  public static InetSocketAddress resolve(String text) {
-    InetSocketAddress named = hostAndPort(text);
-    return new InetSocketAddress(named.getHostString(), named.getPort());
+  /**
+   * Looks up an address to listen on, which may block.
+   *
+   * @throws UncheckedIOException if the host is not found. That is no fault of the configuration,
+   *     since the name server may only be down, and a later start can succeed
+   */
+  public static InetSocketAddress resolve(String host, int port) {
+    try {
+      return new InetSocketAddress(InetAddress.getByName(host), port);
+    } catch (UnknownHostException e) {
+      throw new UncheckedIOException(new IOException("cannot look up " + e.getMessage(), e));
+    }
   }
 
   /** Checks an API's base URL, and returns it without a final slash. */

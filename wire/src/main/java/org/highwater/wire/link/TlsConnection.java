@@ -96,7 +96,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     return dial(Addresses.hostAndPort(address), DialOptions.DEFAULT, tls, threads, onSocket);
   }
 
-  /** The same, with other options. Netty looks up an unresolved address on the socket's thread. */
+  /** The same, with other options. An unresolved address is looked up by {@link HostNames}. */
   public TlsConnection dial(
       InetSocketAddress address,
       DialOptions options,
@@ -106,6 +106,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     ChannelFuture connecting =
         new Bootstrap()
             .group(threads)
+            .resolver(HostNames.SYSTEM)
             .channel(KernelSockets.typeFor(threads))
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, options.connectTimeoutMs())
             .handler(
