@@ -1,6 +1,6 @@
 # D-11. An Error leaves a coordinator up and failing
 
-**Open.** A coordinator that runs out of direct memory can stay up without working.
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,17 @@ Known from a reading of the code and the journal. A model that tested heavy use 
 
 ## Cause
 
-By a reading: `ExitOnOutOfMemoryError` does not cover direct buffers, and periodic tasks catch only `RuntimeException`.
+`ExitOnOutOfMemoryError` does not cover direct buffers. Netty, Ratis and the executors swallow an `Error`, and a periodic task that throws one is dropped.
 
 ## Fix
 
-None has been tried. Proposed: end the process on any `Error`.
+`FatalErrors` ends a coordinator or switch with status 3 when memory has run out or a class has failed to load. Sockets, the log's supervisor, threads that die and periodic tasks all report to it.
+The coordinator's periodic tasks now run through `PeriodicTask`, which outlasts any other error. Ending on every `Error` was dropped: one request's stack overflow would end the process.
 
 ## Test
 
-None in the project yet.
+`FatalErrorsTest`.
+
+## Cost
+
+A shortage of direct memory that might have passed now costs a restart.

@@ -1,5 +1,6 @@
 package org.highwater.coordinator;
 
+import org.highwater.wire.process.PeriodicTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -146,7 +147,7 @@ public final class Coordinator implements AutoCloseable {
     File disk = config.dataDir().toFile();
     Runnable readDisk =
         () -> proposals.setDiskRoom(DiskRoom.of(disk.getUsableSpace(), disk.getTotalSpace()));
-    var reading = timer.scheduleWithFixedDelay(readDisk, 0, MAINTENANCE_MS, TimeUnit.MILLISECONDS);
+    var reading = PeriodicTask.start(timer, MAINTENANCE_MS, readDisk);
     parts.push(() -> reading.cancel(false));
     ReportPath reports = owned(ReportPath.start(reportSettings(), proposals, metrics, clock));
     fleet = reports.fleet();
@@ -202,11 +203,7 @@ public final class Coordinator implements AutoCloseable {
     owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
     Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
-        timer.scheduleWithFixedDelay(
-            () -> maintain(periodicCommands, certificate.get(), confirmer, state, log),
-            0,
-            MAINTENANCE_MS,
-            TimeUnit.MILLISECONDS);
+        PeriodicTask.start(timer, MAINTENANCE_MS, () -> maintain(periodicCommands, certificate.get(), confirmer, state, log));
     parts.push(() -> repeating.cancel(false));
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.admission.decision;
 
+import org.highwater.wire.process.PeriodicTask;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -104,9 +105,8 @@ public final class Admission implements AutoCloseable {
     Admission admission =
         new Admission(
             new AdmissionPolicy(settings), settings.trustedSwitches(), fleet, catalog, publishing);
-    admission.threads.scheduleWithFixedDelay(admission::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
-    admission.threads.scheduleWithFixedDelay(
-        admission::readRates, 0, POLL_MS, TimeUnit.MILLISECONDS);
+    PeriodicTask.start(admission.threads, POLL_MS, admission::poll);
+    PeriodicTask.start(admission.threads, POLL_MS, admission::readRates);
     return admission;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.agent.process;
 
+import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -34,6 +35,7 @@ public final class SwitchProcess {
 
   /** The only argument is the configuration file. */
   public static void main(String[] args) {
+    FatalErrors.endThisProcess();
     System.exit(run(Path.of(args[0])));
   }
 

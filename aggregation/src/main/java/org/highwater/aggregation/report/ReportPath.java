@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import org.highwater.wire.process.PeriodicTask;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -126,7 +127,7 @@ public final class ReportPath implements AutoCloseable {
       path.close();
       throw e;
     }
-    path.thread.scheduleWithFixedDelay(path::tick, 0, ReportNode.TICK_MS, TimeUnit.MILLISECONDS);
+    PeriodicTask.start(path.thread, ReportNode.TICK_MS, path::tick);
     return path;
   }
 
@@ -149,7 +150,6 @@ public final class ReportPath implements AutoCloseable {
   }
 
   private void tick() {
-    try {
       node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
       inbox.drain();
       node.tick();
@@ -158,10 +158,6 @@ public final class ReportPath implements AutoCloseable {
         knowsFleet = true;
         MergeWarmUp.continueFor(log.catalog(), pool, clock);
       }
-    } catch (RuntimeException e) {
-      // A periodic task that throws is never run again.
-      LOG.error("The report path failed a tick", e);
-    }
   }
 
   public PeerCertificates switchCertificates() {

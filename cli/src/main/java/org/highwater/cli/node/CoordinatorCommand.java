@@ -1,5 +1,6 @@
 package org.highwater.cli.node;
 
+import org.highwater.wire.process.FatalErrors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -52,6 +53,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
           "%s is valid: %s, one of %d%n", file, config.name(), config.coordinators().size());
       return 0;
     }
+    FatalErrors.endThisProcess();
     Coordinator coordinator = Coordinator.start(config);
     Runtime.getRuntime().addShutdownHook(new Thread(coordinator::close, "shutdown"));
     new CountDownLatch(1).await();

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.consensus.transport.PeriodicTask;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 

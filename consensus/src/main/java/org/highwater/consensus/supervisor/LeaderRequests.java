@@ -17,7 +17,7 @@ import org.highwater.consensus.raft.LogMeters;
 import org.highwater.consensus.raft.QuorumContact;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.consensus.transport.PeriodicTask;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.core.time.Clock;
 import org.jspecify.annotations.Nullable;
 

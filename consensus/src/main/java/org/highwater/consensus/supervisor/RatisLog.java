@@ -1,5 +1,6 @@
 package org.highwater.consensus.supervisor;
 
+import org.highwater.wire.process.FatalErrors;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -305,6 +306,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       supervisor.step();
       return true;
     } catch (Throwable failure) {
+      FatalErrors.check(failure);
       LOG.error("The log failed, and will restart", failure);
       try {
         supervisor.onFailure(failure);

@@ -1,5 +1,6 @@
 package org.highwater.consensus.transport;
 
+import org.highwater.wire.process.PeriodicTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoopGroup;

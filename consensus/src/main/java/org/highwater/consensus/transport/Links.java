@@ -1,5 +1,6 @@
 package org.highwater.consensus.transport;
 
+import org.highwater.wire.process.PeriodicTask;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;

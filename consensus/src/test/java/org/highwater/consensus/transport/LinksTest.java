@@ -225,7 +225,7 @@ class LinksTest {
   @Test
   void aChannelCanBeAbortedWhileItsOwnThreadClosesIt() throws Exception {
     PeerAuthorizer authorizer = PeerAuthorizer.of(coordinator("client"), serial -> false);
-    InetSocketAddress target = Addresses.resolve(address.get("server").iterator().next());
+    InetSocketAddress target = Addresses.hostAndPort(address.get("server").iterator().next());
     IOException cause = new IOException("silent");
     EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {

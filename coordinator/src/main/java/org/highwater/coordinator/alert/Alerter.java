@@ -1,5 +1,6 @@
 package org.highwater.coordinator.alert;
 
+import org.highwater.wire.process.PeriodicTask;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -100,7 +101,7 @@ public final class Alerter implements AutoCloseable {
       BooleanSupplier knowsTime,
       MeterRegistry metrics) {
     Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, metrics);
-    alerter.thread.scheduleWithFixedDelay(alerter::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+    PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
     return alerter;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -144,7 +145,7 @@ public final class ApiServer implements AutoCloseable {
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx
         .createHttpServer(options())
-        .exceptionHandler(failure -> failedConnections.increment())
+        .exceptionHandler(failure -> {FatalErrors.check(failure); failedConnections.increment();})
         .invalidRequestHandler(Dispatcher::unreadable)
         .connectionHandler(connections::opened)
         .requestHandler(

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.incident;
 
+import org.highwater.wire.process.PeriodicTask;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -70,7 +71,7 @@ public final class IncidentRecorder implements AutoCloseable {
       Alerter alerter) {
     IncidentRecorder recorder = new IncidentRecorder(name, state, log, fleet, admission, alerter);
     var unused =
-        recorder.thread.scheduleWithFixedDelay(recorder::poll, 0, POLL_MS, TimeUnit.MILLISECONDS);
+        PeriodicTask.start(recorder.thread, POLL_MS, recorder::poll);
     return recorder;
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.monitor;
 
+import org.highwater.wire.process.PeriodicTask;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -68,8 +69,7 @@ public final class Monitor implements AutoCloseable {
           afterAnswers.run();
         };
     Monitor monitor = new Monitor();
-    monitor.thread.scheduleWithFixedDelay(
-        () -> monitor.poll(fleet.clusterTimeMs(), sample), 0, POLL_MS, TimeUnit.MILLISECONDS);
+    PeriodicTask.start(monitor.thread, POLL_MS, () -> monitor.poll(fleet.clusterTimeMs(), sample));
     return monitor;
   }
 

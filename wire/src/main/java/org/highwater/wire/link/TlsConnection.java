@@ -1,5 +1,6 @@
 package org.highwater.wire.link;
 
+import org.highwater.wire.process.FatalErrors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -204,8 +205,13 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
   private ByteBuf framed(int messageBytes) {
     int bytes = LENGTH_BYTES + messageBytes;
     ByteBufAllocator memory = channel.alloc();
+    try {
     return (nativeTls ? memory.directBuffer(bytes) : memory.heapBuffer(bytes))
         .writeInt(messageBytes);
+    } catch (OutOfMemoryError e) {
+      FatalErrors.check(e);
+      throw e;
+    }
   }
 
   private void enqueue(ByteBuf message) {
@@ -370,6 +376,7 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    FatalErrors.check(cause);
     established.completeExceptionally(cause);
     // A reset in the middle of a record reaches us as a decoding error, and is no news.
     if (!closed && !(cause instanceof IOException) && channel.isActive()) {

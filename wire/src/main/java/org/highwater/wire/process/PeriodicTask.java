@@ -1,4 +1,4 @@
-package org.highwater.consensus.transport;
+package org.highwater.wire.process;
 
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -7,7 +7,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a task at intervals, and goes on after it has thrown. An executor alone would end the task
+ * Runs a task at intervals, and goes on after it has thrown anything but one of the {@link FatalErrors}. An executor alone would end the task
  * for good, and log nothing.
  */
 public final class PeriodicTask implements Runnable {
@@ -21,7 +21,7 @@ public final class PeriodicTask implements Runnable {
   }
 
   /** Runs the task now, and then with this delay between runs. */
-  public static Future<?> start(ScheduledExecutorService executor, int delayMs, Runnable task) {
+  public static Future<?> start(ScheduledExecutorService executor, long delayMs, Runnable task) {
     return executor.scheduleWithFixedDelay(
         new PeriodicTask(task), 0, delayMs, TimeUnit.MILLISECONDS);
   }
@@ -32,8 +32,9 @@ public final class PeriodicTask implements Runnable {
       task.run();
       failing = false;
     } catch (RuntimeException | Error e) {
+      FatalErrors.check(e);
       if (!failing) {
-        LOG.error("A periodic task of the log failed, and will run again", e);
+        LOG.error("A periodic task failed, and will run again", e);
       }
       failing = true;
     }

@@ -1,4 +1,4 @@
-package org.highwater.consensus.transport;
+package org.highwater.wire.process;
 
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
