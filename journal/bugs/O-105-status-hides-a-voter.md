@@ -1,6 +1,6 @@
 # O-105. The status says that all is well while a voter is out of the log
 
-**Open.** `highwater status` reports nothing when a reachable voter has left the log, so stopping another voter can stop the cluster.
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested the operator's tools, and had not written them. One
 
 ## Cause
 
-By a reading: `Health.addCoordinators` reports only the peer port, and `StatusCommand.concerns` sees one coordinator's readiness.
+The status told only whether each member's peer port answers, and whether the coordinator that was asked is ready.
 
 ## Fix
 
-None has been tried. Proposed: show each member's log state and disk room, and make both concerns.
+It gives each member's `in_log` and `disk_room`, from the heartbeats. Both are concerns of `status`, and the console counts only voters in the log as spare.
 
 ## Test
 
-None in the project yet.
+`StatusIT.aMemberThatRunsButIsOutOfTheLogNeedsAttention`.
+
+## Cost
+
+None.

@@ -1,6 +1,6 @@
 # O-108. A resize undoes --no-aggregator
 
-**Open.** A voter that was taken out of the report path takes reports again after a resize.
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested the operator's tools, and had not written them. It 
 
 ## Cause
 
-By a reading: `MembershipState.replaceVoters` takes the file's default over the saved role.
+A resize took the file's default over the saved role.
 
 ## Fix
 
-None has been tried. Proposed: keep the saved role unless the file states one.
+The saved role stays, unless the file states one or no aggregator would be left.
 
 ## Test
 
-None in the project yet.
+`CoordinatorConfigTest.aDrainedMemberStaysSoUnlessTheFileSaysOtherwiseOrItIsNeeded`.
+
+## Cost
+
+None.

@@ -4,12 +4,14 @@ import { Badge, Card, Figure, Notice, Table } from '../parts/basics.js';
 import { Capacity } from '../parts/budgets.js';
 import { html } from '../view.js';
 
+const works = (member) => member.reachable && member.in_log !== false;
+
 function Member({ member, asked }) {
   const offset = member.clock_offset_ms;
   return html`
-    <tr class=${member.reachable ? '' : 'troubled'}>
+    <tr class=${works(member) ? '' : 'troubled'}>
       <td><b>${member.name}</b> ${member.name === asked && html`<small>serves this page's data</small>`}</td>
-      <td><${Badge} tone=${member.reachable ? 'good' : 'bad'}>${member.reachable ? 'reachable' : 'unreachable'}<//></td>
+      <td><${Badge} tone=${works(member) ? 'good' : 'bad'}>${works(member) ? 'reachable' : member.reachable ? 'out of the log' : 'unreachable'}<//></td>
       <td>${member.leader ? html`<${Badge} tone="info">leader<//>` : member.voter ? 'voter' : 'non-voter'}${member.aggregator ? '' : ', takes no reports'}</td>
       <td class="number">${whole(member.home_to_switches)}</td>
       <td class="number ${Math.abs(offset) > 250 ? 'bad-text' : ''}">${member.reachable && offset != null ? `${whole(offset)} ms` : '–'}</td>
@@ -21,7 +23,8 @@ function Member({ member, asked }) {
 export function ClusterPage({ status, recent }) {
   const voters = status.coordinators.filter((member) => member.voter);
   const up = voters.filter((member) => member.reachable).length;
-  const spare = up - (Math.floor(voters.length / 2) + 1);
+  const working = voters.filter(works).length;
+  const spare = working - (Math.floor(voters.length / 2) + 1);
   const firsts = [...recent.values()].flat().filter((answer) => answer.revision === 0);
   const delays = Float64Array.from(firsts, (answer) => answer.delayMs).sort();
   const behind = status.unpublished_epochs > 1;
@@ -30,7 +33,7 @@ export function ClusterPage({ status, recent }) {
     ${status.unanswered && html`<${Notice} tone="bad" title="No coordinator answers this browser">The other figures are from ${clock(status.time_ms)}.<//>`}
     ${!status.ready && !status.unanswered && html`<${Notice} tone="bad" title="${status.name} is not ready">${status.waiting_for}<//>`}
     <div class="figures">
-      <${Figure} label="Voters reachable" value="${up} of ${voters.length}" tone=${spare < 0 ? 'bad' : up < voters.length ? 'warn' : ''}>
+      <${Figure} label="Voters reachable" value="${up} of ${voters.length}" tone=${spare < 0 ? 'bad' : working < voters.length ? 'warn' : ''}>
         ${status.unanswered ? 'from this browser' : spare < 0 ? 'no majority: nothing can be published' : spare ? `${spare} more may fail` : 'no more may fail'}
       <//>
       <${Figure} label="Newest answer" value=${status.newest_published_epoch ? epochTime(status.newest_published_epoch) : '–'} tone=${behind ? 'bad' : ''}>

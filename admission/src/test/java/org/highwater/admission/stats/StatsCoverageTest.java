@@ -1,5 +1,6 @@
 package org.highwater.admission.stats;
 
+import org.highwater.core.catalog.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -230,7 +231,7 @@ class StatsCoverageTest implements Fleet {
   @Override
   public List<Peer> peers() {
     return List.of(
-        new Peer("a", true, 0, 0), new Peer("b", !cutOff, 0, 0), new Peer("c", false, 0, 0));
+        new Peer("a", true, true, DiskRoom.AMPLE, 0, 0), new Peer("b", !cutOff, true, DiskRoom.AMPLE, 0, 0), new Peer("c", false, true, DiskRoom.AMPLE, 0, 0));
   }
 
   @Override

@@ -477,6 +477,11 @@ public final class PeerMesh implements Connection.Listener {
     return awaitsRepairs;
   }
 
+  /** By that member's last statement. */
+  public boolean hasCurrentLog(String member) {
+    return (member.equals(name) ? statements.own() : statements.lastOf(member)).getLog() == LinkState.Log.CURRENT;
+  }
+
   public boolean reaches(String member) {
     return member.equals(name) || (peers.containsKey(member) && peers.get(member).reachable);
   }

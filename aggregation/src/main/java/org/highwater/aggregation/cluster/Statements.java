@@ -34,6 +34,12 @@ final class Statements {
     return own;
   }
 
+  /** An empty one for a peer that has not been heard. */
+  LinkState lastOf(String peer) {
+    Heard heard = byPeer.get(peer);
+    return heard == null ? LinkState.getDefaultInstance() : heard.state();
+  }
+
   void setOwn(LinkState state) {
     own = state;
   }

@@ -79,7 +79,7 @@ public final class VotersDisks {
     }
   }
 
-  private DiskRoom roomOf(String member) {
+  public DiskRoom roomOf(String member) {
     return byMember.getOrDefault(member, DiskRoom.AMPLE);
   }
 }

@@ -102,15 +102,7 @@ public final class StatusCommand extends RemoteCommand {
           "changes are refused: most voters' clocks are %d ms %s the switches'"
               .formatted(Math.abs(aheadMs), aheadMs > 0 ? "ahead of" : "behind"));
     }
-    for (JsonNode coordinator : status.path("coordinators")) {
-      String name = coordinator.path("name").asText();
-      long offsetMs = coordinator.path("clock_offset_ms").asLong();
-      if (!coordinator.path("reachable").asBoolean()) {
-        concerns.add(name + " is unreachable");
-      } else if (Math.abs(offsetMs) > CLOCK_TOLERANCE_MS) {
-        concerns.add(name + "'s clock is off by " + offsetMs + " ms");
-      }
-    }
+    status.path("coordinators").forEach(one -> addCoordinatorConcerns(one, concerns));
     long away =
         status.at("/switches/enrolled").asLong() - status.at("/switches/connected").asLong();
     if (away > 0) {
@@ -120,6 +112,25 @@ public final class StatusCommand extends RemoteCommand {
     }
     addAnswerConcerns(status, concerns);
     return concerns;
+  }
+
+  private static void addCoordinatorConcerns(JsonNode coordinator, List<String> concerns) {
+    String name = coordinator.path("name").asText();
+    if (!coordinator.path("reachable").asBoolean()) {
+      concerns.add(name + " is unreachable");
+      return;
+    }
+    if (!coordinator.path("in_log").asBoolean(true)) {
+      concerns.add(name + " is out of the log: its /readyz says why");
+    }
+    String room = coordinator.path("disk_room").asText("ample");
+    if (!room.equals("ample")) {
+      concerns.add(name + "'s disk has room for " + room.replace('_', ' '));
+    }
+    long offsetMs = coordinator.path("clock_offset_ms").asLong();
+    if (Math.abs(offsetMs) > CLOCK_TOLERANCE_MS) {
+      concerns.add(name + "'s clock is off by " + offsetMs + " ms");
+    }
   }
 
   private static void addAnswerConcerns(JsonNode status, List<String> concerns) {

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.config;
 
+import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -31,6 +32,7 @@ import org.highwater.wire.tls.Serials;
  * @param revokedSerials of certificates to refuse, beside those that the cluster has revoked
  * @param listen the host to bind the log, peer and switch ports to; null for each one's own host
  * @param coordinators the members that it knows, itself included
+ * @param statedAggregators those of them that are aggregators by the file, and not by default
  * @param switches enrolled when the cluster is formed
  * @param adminTokenSha256 in hex: the token installed when the cluster is formed; may be null on a
  *     coordinator that only joins
@@ -43,6 +45,7 @@ public record CoordinatorConfig(
     Set<BigInteger> revokedSerials,
     String listen,
     List<Member> coordinators,
+    Set<String> statedAggregators,
     DeviceSet switches,
     String adminTokenSha256,
     ApiConfig api,
@@ -89,6 +92,7 @@ public record CoordinatorConfig(
         tls.get("revoked").or(Set.of(), CoordinatorConfig::serials),
         root.get("listen").or(null, Setting::text),
         members,
+        root.get("coordinators").items().stream().filter(item -> item.get("aggregator").or(false, Setting::flag)).map(item -> item.get("name").text()).collect(Collectors.toUnmodifiableSet()),
         root.get("switches")
             .or(DeviceSet.EMPTY, ids -> ids.parsed("ids such as 0-15,20", DeviceSet::parse)),
         root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
@@ -100,6 +104,22 @@ public record CoordinatorConfig(
 
   public Member self() {
     return coordinators.stream().filter(member -> member.name().equals(name)).findAny().get();
+  }
+
+  /**
+   * The file's members, as successors of those. One that took no reports still takes none, unless
+   * the file says so or nobody else would.
+   */
+  public List<Member> coordinatorsAfter(List<Member> saved) {
+    Set<String> drained =
+        saved.stream()
+            .filter(old -> !old.aggregator() && !statedAggregators.contains(old.name()))
+            .map(Member::name)
+            .collect(Collectors.toSet());
+    List<Member> next =
+        coordinators.stream().map(one -> drained.contains(one.name()) ? one.withoutReports() : one).toList();
+    Stream<Member> unlisted = saved.stream().filter(old -> next.stream().noneMatch(one -> one.name().equals(old.name()) || one.logAddress().equals(old.logAddress())));
+    return Stream.concat(next.stream(), unlisted).anyMatch(Member::aggregator) ? next : coordinators;
   }
 
   public Path storeDir() {

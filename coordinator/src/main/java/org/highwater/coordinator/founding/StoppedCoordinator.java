@@ -73,7 +73,7 @@ public final class StoppedCoordinator implements AutoCloseable {
                     config.dataDir()
                         + " is not sealed. Start the cluster, run \"highwater members seal\", and stop this coordinator once its /readyz says so");
               }
-              state.foundFromSeal(config.coordinators());
+              state.foundFromSeal(config.coordinatorsAfter(state.catalog().members()));
             });
   }
 

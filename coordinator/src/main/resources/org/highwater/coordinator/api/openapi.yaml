@@ -1457,6 +1457,8 @@ components:
         aggregator: {type: boolean}
         leader: {type: boolean, description: This and what follows are only in the status.}
         reachable: {type: boolean}
+        in_log: {type: [boolean, "null"], description: Whether its copy of the log is current. Null if it is unreachable.}
+        disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers, null], description: What its own disk has room for.}
         clock_offset_ms: {type: [integer, "null"]}
         home_to_switches: {type: integer}
         version: {type: [string, "null"]}

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import org.highwater.core.catalog.DiskRoom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -62,7 +63,7 @@ final class StillFleet implements Fleet {
 
   @Override
   public List<Peer> peers() {
-    return List.of(new Peer("a", true, 0, 1));
+    return List.of(new Peer("a", true, true, DiskRoom.AMPLE, 0, 1));
   }
 
   @Override

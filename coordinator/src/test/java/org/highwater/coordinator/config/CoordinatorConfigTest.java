@@ -1,5 +1,6 @@
 package org.highwater.coordinator.config;
 
+import org.highwater.core.catalog.Member;
 import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,6 +70,19 @@ class CoordinatorConfigTest {
     assertThatThrownBy(() -> load(GOOD.replace("127.0.0.1", "x".repeat(64))))
         .isInstanceOf(UncheckedIOException.class)
         .hasMessageContaining("cannot look up xxx");
+  }
+
+  /** O-108. */
+  @Test
+  void aDrainedMemberStaysSoUnlessTheFileSaysOtherwiseOrItIsNeeded() throws IOException {
+    CoordinatorConfig silent = load(GOOD);
+    CoordinatorConfig stated = load(GOOD.replace("{name: one,", "{name: one, aggregator: true,"));
+    Member drained = silent.self().withoutReports();
+    Member other = new Member("two", "i:1", "i:2", "i:3", "http://i:4", false);
+
+    assertThat(silent.coordinatorsAfter(List.of(drained, other))).containsExactly(drained);
+    assertThat(stated.coordinatorsAfter(List.of(drained, other))).containsExactly(stated.self());
+    assertThat(silent.coordinatorsAfter(List.of(drained))).containsExactly(silent.self());
   }
 
   @Test

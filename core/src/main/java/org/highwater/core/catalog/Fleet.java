@@ -35,8 +35,12 @@ public interface Fleet {
       String problem,
       int sourceDelayMs) {}
 
-  /** One coordinator, this one included. */
-  record Peer(String name, boolean reachable, long clockOffsetMs, int switches) {}
+  /**
+   * One coordinator, this one included.
+   *
+   * @param inLog whether it last said that its copy of the log is current
+   */
+  record Peer(String name, boolean reachable, boolean inLog, DiskRoom diskRoom, long clockOffsetMs, int switches) {}
 
   /**
    * What every switch that is worth waiting for has confirmed.

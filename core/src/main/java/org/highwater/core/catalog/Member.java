@@ -29,6 +29,10 @@ public record Member(
     this(name, logAddress, peerAddress, switchAddress, api, voter, true);
   }
 
+  public Member withoutReports() {
+    return new Member(name, logAddress, peerAddress, switchAddress, api, voter, false);
+  }
+
   public Member withVote(boolean votes) {
     return new Member(name, logAddress, peerAddress, switchAddress, api, votes, aggregator);
   }

@@ -181,6 +181,7 @@ public final class Health {
         catalog.members().isEmpty() ? backend.config().coordinators() : catalog.members()) {
       Optional<Fleet.Peer> peer =
           peers.stream().filter(one -> one.name().equals(member.name())).findAny();
+      Optional<Fleet.Peer> reached = peer.filter(Fleet.Peer::reachable);
       list.add(
           Membership.view(member)
               .put(
@@ -191,7 +192,9 @@ public final class Health {
                       .map(NodeVersion::version)
                       .orElse(null))
               .put("leader", backend.log().leader().filter(member.name()::equals).isPresent())
-              .put("reachable", peer.map(Fleet.Peer::reachable).orElse(false))
+              .put("reachable", reached.isPresent())
+              .put("in_log", reached.map(Fleet.Peer::inLog).orElse(null))
+              .put("disk_room", reached.map(one -> Tokens.label(one.diskRoom())).orElse(null))
               .put("clock_offset_ms", peer.map(Fleet.Peer::clockOffsetMs).orElse(null))
               .put("home_to_switches", peer.map(Fleet.Peer::switches).orElse(0)));
     }
