@@ -1,6 +1,6 @@
 # D-8. A follower never acknowledges again after a snapshot
 
-**Open.** A follower whose disk stalled until it needed a snapshot may stay behind until it is restarted; the fix has no test yet.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,12 @@ Installing a snapshot drops Ratis's queued writes without completing them, and e
 
 ## Fix
 
-A follower refuses a snapshot while writes are queued. It also acknowledges only what the flushed index covers, which is the fix for D-9.
+A follower refuses a snapshot while writes are queued, and the leader offers it again.
 
 ## Test
 
-No test stages either.
+`RatisDefectsTest.aFollowerThatIsOfferedASnapshotWhileWritesAreQueuedGoesOnAcknowledging`. The case on real coordinators passes too.
 
 ## Cost
 
-A copy waits for the follower's disk. After a truncation, an acknowledgement can take 5 ms longer.
+A copy waits for the follower's disk.

@@ -1,6 +1,6 @@
 # K-33. A race in Ratis restarts a slow follower's log
 
-**Open.** A starved follower's log may restart once and rejoin; the fix has no test yet.
+**Fixed.**
 
 ## How it showed
 
@@ -16,7 +16,7 @@ Ratis raises its commit index without the lock once it has waited a second, so t
 
 ## Test
 
-The race has not been staged. That test passes.
+`RatisDefectsTest.aCommitThatIsOvertakenLowersNothing`.
 
 ## Cost
 

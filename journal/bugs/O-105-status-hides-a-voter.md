@@ -16,7 +16,7 @@ It gives each member's `in_log` and `disk_room`, from the heartbeats. Both are c
 
 ## Test
 
-`StatusIT.aMemberThatRunsButIsOutOfTheLogNeedsAttention`.
+`PeersLogsTest` and `MemberConcernsTest`.
 
 ## Cost
 

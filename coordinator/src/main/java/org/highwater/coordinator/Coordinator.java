@@ -1,6 +1,5 @@
 package org.highwater.coordinator;
 
-import org.highwater.wire.process.PeriodicTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -54,6 +53,7 @@ import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
 import org.highwater.state.submit.DeliveryConfirmer;
 import org.highwater.state.submit.Retention;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -203,7 +203,10 @@ public final class Coordinator implements AutoCloseable {
     owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
     Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
-        PeriodicTask.start(timer, MAINTENANCE_MS, () -> maintain(periodicCommands, certificate.get(), confirmer, state, log));
+        PeriodicTask.start(
+            timer,
+            MAINTENANCE_MS,
+            () -> maintain(periodicCommands, certificate.get(), confirmer, state, log));
     parts.push(() -> repeating.cancel(false));
   }
 

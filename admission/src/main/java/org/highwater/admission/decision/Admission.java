@@ -1,6 +1,5 @@
 package org.highwater.admission.decision;
 
-import org.highwater.wire.process.PeriodicTask;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -10,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.highwater.admission.AdmissionSettings;
@@ -33,6 +31,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.process.PeriodicTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

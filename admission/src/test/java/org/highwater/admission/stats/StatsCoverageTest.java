@@ -1,6 +1,5 @@
 package org.highwater.admission.stats;
 
-import org.highwater.core.catalog.DiskRoom;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
@@ -231,7 +231,9 @@ class StatsCoverageTest implements Fleet {
   @Override
   public List<Peer> peers() {
     return List.of(
-        new Peer("a", true, true, DiskRoom.AMPLE, 0, 0), new Peer("b", !cutOff, true, DiskRoom.AMPLE, 0, 0), new Peer("c", false, true, DiskRoom.AMPLE, 0, 0));
+        new Peer("a", true, true, DiskRoom.AMPLE, 0, 0),
+        new Peer("b", !cutOff, true, DiskRoom.AMPLE, 0, 0),
+        new Peer("c", false, true, DiskRoom.AMPLE, 0, 0));
   }
 
   @Override

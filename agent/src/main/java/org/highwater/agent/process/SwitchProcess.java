@@ -1,6 +1,5 @@
 package org.highwater.agent.process;
 
-import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -19,6 +18,7 @@ import org.highwater.traffic.TraceException;
 import org.highwater.traffic.decode.UnsuitableInputException;
 import org.highwater.wire.config.ConfigException;
 import org.highwater.wire.config.FileStamp;
+import org.highwater.wire.process.FatalErrors;
 
 /**
  * The main class of {@code highwater switch --config FILE}. It stands apart from the rest of the

@@ -479,7 +479,8 @@ public final class PeerMesh implements Connection.Listener {
 
   /** By that member's last statement. */
   public boolean hasCurrentLog(String member) {
-    return (member.equals(name) ? statements.own() : statements.lastOf(member)).getLog() == LinkState.Log.CURRENT;
+    return (member.equals(name) ? statements.own() : statements.lastOf(member)).getLog()
+        == LinkState.Log.CURRENT;
   }
 
   public boolean reaches(String member) {

@@ -196,7 +196,9 @@ final class FleetRegistry implements Fleet {
                 name ->
                     new Peer(
                         name,
-                        mesh.reaches(name), mesh.hasCurrentLog(name), mesh.disks().roomOf(name),
+                        mesh.reaches(name),
+                        mesh.hasCurrentLog(name),
+                        mesh.disks().roomOf(name),
                         mesh.time().errorOf(name),
                         switchesAt(name).cardinality()))
             .toList();

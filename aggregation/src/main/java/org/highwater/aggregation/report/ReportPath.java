@@ -1,6 +1,5 @@
 package org.highwater.aggregation.report;
 
-import org.highwater.wire.process.PeriodicTask;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -31,6 +30,7 @@ import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.PeerCertificates;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Credentials;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -150,14 +150,14 @@ public final class ReportPath implements AutoCloseable {
   }
 
   private void tick() {
-      node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
-      inbox.drain();
-      node.tick();
-      // A new cluster enrols its switches a moment after it has formed.
-      if (!knowsFleet && log.caughtUp() && !log.catalog().enrolled().isEmpty()) {
-        knowsFleet = true;
-        MergeWarmUp.continueFor(log.catalog(), pool, clock);
-      }
+    node.setInboxWaitMs(inbox.waitMs(clock.monotonicMs()));
+    inbox.drain();
+    node.tick();
+    // A new cluster enrols its switches a moment after it has formed.
+    if (!knowsFleet && log.caughtUp() && !log.catalog().enrolled().isEmpty()) {
+      knowsFleet = true;
+      MergeWarmUp.continueFor(log.catalog(), pool, clock);
+    }
   }
 
   public PeerCertificates switchCertificates() {

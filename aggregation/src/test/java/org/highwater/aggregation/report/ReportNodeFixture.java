@@ -61,6 +61,7 @@ final class ReportNodeFixture implements AnswerLog {
   boolean workersStalled;
 
   boolean caughtUp = true;
+  boolean secondIsOutOfTouch;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> work = new ArrayDeque<>();
@@ -170,10 +171,14 @@ final class ReportNodeFixture implements AnswerLog {
 
   private AnswerLog logOfSecond() {
     InvocationHandler calls =
-        (proxy, method, arguments) ->
-            method.getName().equals("catalog") && catalogOfSecond != null
-                ? catalogOfSecond
-                : method.invoke(this, arguments);
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("inTouch") && secondIsOutOfTouch) {
+            return false;
+          }
+          return method.getName().equals("catalog") && catalogOfSecond != null
+              ? catalogOfSecond
+              : method.invoke(this, arguments);
+        };
     return (AnswerLog)
         Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {AnswerLog.class}, calls);

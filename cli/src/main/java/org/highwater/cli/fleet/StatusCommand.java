@@ -82,7 +82,7 @@ public final class StatusCommand extends RemoteCommand {
     return concerns.isEmpty() ? 0 : ExitCodes.ATTENTION;
   }
 
-  private static List<String> concerns(JsonNode status) {
+  static List<String> concerns(JsonNode status) {
     List<String> concerns = new ArrayList<>();
     if (!status.path("ready").asBoolean()) {
       concerns.add(

@@ -1,6 +1,5 @@
 package org.highwater.cli.node;
 
-import org.highwater.wire.process.FatalErrors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -12,6 +11,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.founding.StoppedCoordinator;
 import org.highwater.core.time.Clock;
 import org.highwater.identity.AdminToken;
+import org.highwater.wire.process.FatalErrors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;

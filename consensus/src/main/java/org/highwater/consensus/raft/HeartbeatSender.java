@@ -11,9 +11,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LogAppender;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.wire.process.PeriodicTask;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.process.PeriodicTask;
 
 /**
  * Sends a leader's heartbeats to one follower for one term, and remembers the last that it

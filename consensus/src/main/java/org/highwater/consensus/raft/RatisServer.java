@@ -291,7 +291,7 @@ public final class RatisServer {
 
   void close() throws IOException {
     if (started) {
-      RatisWorkarounds.stopCacheEviction(log());
+      RatisWorkarounds.stopApplying(division());
     }
     division().close();
     // If it was closing itself, that returned at once, with its files still open.

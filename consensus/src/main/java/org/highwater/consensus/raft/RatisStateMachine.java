@@ -267,6 +267,15 @@ public final class RatisStateMachine extends BaseStateMachine {
     return phase;
   }
 
+  /** Ratis calls this just before it closes its log, also when it closes itself. */
+  @Override
+  public void close() throws IOException {
+    RaftLog closing = log;
+    if (closing != null) {
+      RatisWorkarounds.stopCacheEviction(closing);
+    }
+  }
+
   private void load() throws IOException {
     mark.onCommitted(requireNonNull(latest).position());
     replica.load(latest.position().index(), latest.state());

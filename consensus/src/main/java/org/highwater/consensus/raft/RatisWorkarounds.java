@@ -5,7 +5,9 @@ import java.io.InterruptedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.RaftLogBase;
@@ -44,16 +46,31 @@ final class RatisWorkarounds {
    */
   static void stopCacheEviction(RaftLog log) throws IOException {
     try {
-      ((AwaitToRun) field(log.getClass(), "cacheEviction").get(log)).close();
+      ((AwaitToRun) valueOf(log, "cacheEviction")).close();
     } catch (ReflectiveOperationException e) {
       throw new IOException("Ratis evicts in another way, so this needs a review", e);
+    }
+  }
+
+  /**
+   * Has the applying thread end after its present entry. A closing Ratis waits until that thread
+   * has applied every commit, and so for ever if an entry cannot be read (RATIS-2731).
+   */
+  @SuppressWarnings("unchecked")
+  static void stopApplying(RaftServer.Division division) throws IOException {
+    try {
+      Object updater =
+          ((Supplier<?>) valueOf(valueOf(division, "state"), "stateMachineUpdater")).get();
+      ((AtomicReference<Long>) valueOf(updater, "stopIndex")).set(Long.MIN_VALUE);
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("Ratis stops applying in another way, so this needs a review", e);
     }
   }
 
   /** Ratis goes on in a term that it failed to write, and does not try again by itself. */
   static void saveTerm(RaftServer.Division division) throws IOException {
     try {
-      Object state = field(division.getClass(), "state").get(division);
+      Object state = valueOf(division, "state");
       Method persist = state.getClass().getDeclaredMethod("persistMetadata");
       persist.setAccessible(true);
       synchronized (division) {
@@ -62,6 +79,10 @@ final class RatisWorkarounds {
     } catch (ReflectiveOperationException e) {
       throw new IOException("the term could not be saved", e);
     }
+  }
+
+  private static Object valueOf(Object owner, String name) throws ReflectiveOperationException {
+    return field(owner.getClass(), name).get(owner);
   }
 
   private static Field field(Class<?> owner, String name) throws NoSuchFieldException {

@@ -17,8 +17,8 @@ import org.highwater.consensus.raft.LogMeters;
 import org.highwater.consensus.raft.QuorumContact;
 import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.transport.MessageKind;
-import org.highwater.wire.process.PeriodicTask;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package org.highwater.consensus.supervisor;
 
-import org.highwater.wire.process.FatalErrors;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -50,6 +49,7 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.link.DroppedConnections;
+import org.highwater.wire.process.FatalErrors;
 import org.highwater.wire.tls.Identity;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -158,7 +158,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     supervisor = new RaftSupervisor(context, machine);
     InetSocketAddress own = Addresses.hostAndPort(settings.self().logAddress());
     try {
-      InetSocketAddress address = Addresses.resolve(settings.listen().orElse(own.getHostString()), own.getPort());
+      InetSocketAddress address =
+          Addresses.resolve(settings.listen().orElse(own.getHostString()), own.getPort());
       disk.upgrade(settings.name());
       port =
           new LinkServer(

@@ -8,8 +8,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import org.highwater.consensus.raft.RaftNode;
-import org.highwater.wire.process.PeriodicTask;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.process.PeriodicTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package org.highwater.consensus.transport;
 
-import org.highwater.wire.process.PeriodicTask;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.EventLoopGroup;
@@ -26,6 +25,7 @@ import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package org.highwater.consensus.transport;
 
-import org.highwater.wire.process.PeriodicTask;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.EventLoop;
@@ -26,6 +25,7 @@ import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +57,7 @@ public final class Links implements AutoCloseable {
   /** A dial first looks at the files of the certificate, which may wait for the disk. */
   private final ExecutorService dials =
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-dial", true));
+
   private final Map<String, Peer> peers = new ConcurrentHashMap<>();
 
   private final Future<?> reconnecting;

@@ -23,6 +23,7 @@ final class RecordingState implements ReplicatedState {
   private final List<String> notes = new ArrayList<>();
   private long lastIndex = -1;
   private boolean jammed;
+  private boolean heldUp;
 
   @Override
   public synchronized byte[] apply(long index, byte[] command) {
@@ -30,6 +31,7 @@ final class RecordingState implements ReplicatedState {
       throw new AssertionError("index " + index + " after " + lastIndex);
     }
     while (jammed) {
+      heldUp = true;
       try {
         wait();
       } catch (InterruptedException e) {
@@ -98,6 +100,11 @@ final class RecordingState implements ReplicatedState {
   synchronized void jam(boolean on) {
     jammed = on;
     notifyAll();
+  }
+
+  /** Whether a command has met the jam. */
+  synchronized boolean isHeldUp() {
+    return heldUp;
   }
 
   synchronized int size() {

@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api;
 
-import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -31,6 +30,7 @@ import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.coordinator.config.ApiKeyPair;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.link.DroppedConnections;
+import org.highwater.wire.process.FatalErrors;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the HTTP API and the console. {@link Endpoints} lists what there is. */
@@ -145,7 +145,11 @@ public final class ApiServer implements AutoCloseable {
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx
         .createHttpServer(options())
-        .exceptionHandler(failure -> {FatalErrors.check(failure); failedConnections.increment();})
+        .exceptionHandler(
+            failure -> {
+              FatalErrors.check(failure);
+              failedConnections.increment();
+            })
         .invalidRequestHandler(Dispatcher::unreadable)
         .connectionHandler(connections::opened)
         .requestHandler(

@@ -1,6 +1,5 @@
 package org.highwater.coordinator.config;
 
-import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -11,6 +10,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.aggregation.report.ReportPath;
@@ -92,7 +92,10 @@ public record CoordinatorConfig(
         tls.get("revoked").or(Set.of(), CoordinatorConfig::serials),
         root.get("listen").or(null, Setting::text),
         members,
-        root.get("coordinators").items().stream().filter(item -> item.get("aggregator").or(false, Setting::flag)).map(item -> item.get("name").text()).collect(Collectors.toUnmodifiableSet()),
+        root.get("coordinators").items().stream()
+            .filter(item -> item.get("aggregator").or(false, Setting::flag))
+            .map(item -> item.get("name").text())
+            .collect(Collectors.toUnmodifiableSet()),
         root.get("switches")
             .or(DeviceSet.EMPTY, ids -> ids.parsed("ids such as 0-15,20", DeviceSet::parse)),
         root.get("admin_token_sha256").or(null, CoordinatorConfig::sha256),
@@ -117,9 +120,21 @@ public record CoordinatorConfig(
             .map(Member::name)
             .collect(Collectors.toSet());
     List<Member> next =
-        coordinators.stream().map(one -> drained.contains(one.name()) ? one.withoutReports() : one).toList();
-    Stream<Member> unlisted = saved.stream().filter(old -> next.stream().noneMatch(one -> one.name().equals(old.name()) || one.logAddress().equals(old.logAddress())));
-    return Stream.concat(next.stream(), unlisted).anyMatch(Member::aggregator) ? next : coordinators;
+        coordinators.stream()
+            .map(one -> drained.contains(one.name()) ? one.withoutReports() : one)
+            .toList();
+    Stream<Member> unlisted =
+        saved.stream()
+            .filter(
+                old ->
+                    next.stream()
+                        .noneMatch(
+                            one ->
+                                one.name().equals(old.name())
+                                    || one.logAddress().equals(old.logAddress())));
+    return Stream.concat(next.stream(), unlisted).anyMatch(Member::aggregator)
+        ? next
+        : coordinators;
   }
 
   public Path storeDir() {

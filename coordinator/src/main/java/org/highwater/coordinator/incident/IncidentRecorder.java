@@ -1,12 +1,10 @@
 package org.highwater.coordinator.incident;
 
-import org.highwater.wire.process.PeriodicTask;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.highwater.admission.decision.Admission;
 import org.highwater.consensus.ReplicatedLog;
@@ -18,6 +16,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.submit.CommandSubmitter;
+import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,8 +69,7 @@ public final class IncidentRecorder implements AutoCloseable {
       Admission admission,
       Alerter alerter) {
     IncidentRecorder recorder = new IncidentRecorder(name, state, log, fleet, admission, alerter);
-    var unused =
-        PeriodicTask.start(recorder.thread, POLL_MS, recorder::poll);
+    var unused = PeriodicTask.start(recorder.thread, POLL_MS, recorder::poll);
     return recorder;
   }
 

@@ -1,16 +1,15 @@
 package org.highwater.coordinator.monitor;
 
-import org.highwater.wire.process.PeriodicTask;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleConsumer;
 import org.highwater.admission.decision.Admission;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.wire.process.PeriodicTask;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

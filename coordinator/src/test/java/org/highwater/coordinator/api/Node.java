@@ -123,7 +123,7 @@ final class Node implements AutoCloseable {
             Set.of(),
             null,
             List.of(new Member("a", "h:1", "h:2", "h:3", NEIGHBOUR, true)),
- Set.of(),
+            Set.of(),
             DeviceSet.parse("0-15"),
             Secrets.sha256(ADMIN),
             api,

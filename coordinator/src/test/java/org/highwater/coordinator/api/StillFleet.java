@@ -1,11 +1,11 @@
 package org.highwater.coordinator.api;
 
-import org.highwater.core.catalog.DiskRoom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.highwater.core.answer.EarlyNotice;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;

@@ -1,16 +1,16 @@
 package org.highwater.coordinator.config;
 
-import org.highwater.core.catalog.Member;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.highwater.core.catalog.Member;
 import org.highwater.identity.Authority;
 import org.highwater.wire.config.ConfigException;
 import org.junit.jupiter.api.BeforeEach;

@@ -40,7 +40,13 @@ public interface Fleet {
    *
    * @param inLog whether it last said that its copy of the log is current
    */
-  record Peer(String name, boolean reachable, boolean inLog, DiskRoom diskRoom, long clockOffsetMs, int switches) {}
+  record Peer(
+      String name,
+      boolean reachable,
+      boolean inLog,
+      DiskRoom diskRoom,
+      long clockOffsetMs,
+      int switches) {}
 
   /**
    * What every switch that is worth waiting for has confirmed.

@@ -1,11 +1,11 @@
 package org.highwater.wire.config;
 
-import java.net.UnknownHostException;
-import java.net.InetAddress;
-import java.io.UncheckedIOException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.net.UnknownHostException;
 
 /** The two forms of address in the configuration. A wrong form throws IllegalArgumentException. */
 public final class Addresses {

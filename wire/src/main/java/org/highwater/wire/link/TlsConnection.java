@@ -1,6 +1,5 @@
 package org.highwater.wire.link;
 
-import org.highwater.wire.process.FatalErrors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -35,6 +34,7 @@ import javax.net.ssl.SSLException;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.process.FatalErrors;
 import org.highwater.wire.tls.Identity;
 import org.highwater.wire.tls.WireVersion;
 import org.slf4j.Logger;
@@ -206,8 +206,8 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
     int bytes = LENGTH_BYTES + messageBytes;
     ByteBufAllocator memory = channel.alloc();
     try {
-    return (nativeTls ? memory.directBuffer(bytes) : memory.heapBuffer(bytes))
-        .writeInt(messageBytes);
+      return (nativeTls ? memory.directBuffer(bytes) : memory.heapBuffer(bytes))
+          .writeInt(messageBytes);
     } catch (OutOfMemoryError e) {
       FatalErrors.check(e);
       throw e;

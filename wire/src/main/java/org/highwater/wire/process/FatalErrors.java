@@ -23,7 +23,9 @@ public final class FatalErrors {
 
   private FatalErrors() {}
 
-  /** For a service's main method. A process that only embeds a node, as tests do, is never ended. */
+  /**
+   * For a service's main method. A process that only embeds a node, as tests do, is never ended.
+   */
   public static void endThisProcess() {
     isService = true;
     Thread.setDefaultUncaughtExceptionHandler(
@@ -38,7 +40,8 @@ public final class FatalErrors {
     if (isService
         && Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
             .limit(MAX_CAUSES)
-            .anyMatch(cause -> cause instanceof OutOfMemoryError || cause instanceof LinkageError)) {
+            .anyMatch(
+                cause -> cause instanceof OutOfMemoryError || cause instanceof LinkageError)) {
       try {
         LOG.error("This process cannot go on, and ends so that it can be started again", failure);
       } finally {

@@ -7,8 +7,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a task at intervals, and goes on after it has thrown anything but one of the {@link FatalErrors}. An executor alone would end the task
- * for good, and log nothing.
+ * Runs a task at intervals, and goes on after it has thrown anything but one of the {@link
+ * FatalErrors}. An executor alone would end the task for good, and log nothing.
  */
 public final class PeriodicTask implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(PeriodicTask.class);
