@@ -18,7 +18,7 @@ Two other ways were considered and not built. Charging an owner only her largest
 
 ## Test
 
-`AccessTest.aCopyThatOutlastsItsOriginalCountsAgainstTheQuotaInFull`. The case on real processes has not been rerun since the fix.
+`AccessTest.aCopyThatOutlastsItsOriginalCountsAgainstTheQuotaInFull`.
 
 ## Cost
 

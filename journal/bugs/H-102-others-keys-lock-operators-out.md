@@ -1,6 +1,6 @@
 # H-102. One token's idempotency keys lock every operator out
 
-**Open.** After an unlimited token has made 50,000 changes with idempotency keys, operators get 429 for theirs.
+**Fixed.** Keys of tokens with a quota are counted apart.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `Outcomes.requireRoomFor` compares everybody's keys with the limit for tokens that have a quota.
+`Outcomes.requireRoomFor` compares everybody's keys with the limit for tokens that have a quota.
 
 ## Fix
 
-None has been tried. Proposed: count those keys apart. That needs a new version of the rules, so that old logs replay alike.
+A kept outcome says whether its token had a quota, and only those count against the 50,000. The mark is set only by commands of edition 6, so an older log replays as it first did.
 
 ## Test
 
-None in the project yet.
+`IdempotencyKeysTest.anUnlimitedTokensKeysTakeNoRoomFromOperators`.
+
+## Cost
+
+Up to 50,000 more keys, 12 MB, if unlimited tokens fill their room first.

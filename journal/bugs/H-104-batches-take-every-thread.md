@@ -1,6 +1,6 @@
 # H-104. Batches occupy every planning thread
 
-**Open.** While many batches are being submitted, another user's cancel or submission can wait half a minute.
+**Fixed.** A batch that waits for its turn holds no thread.
 
 ## How it showed
 
@@ -8,12 +8,18 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `Batch.submit` keeps one of eight planning threads while it waits for the drafting lock, and keeps that lock while it waits for statistics.
+`Batch.submit` keeps one of eight planning threads while it waits for the drafting lock, and keeps that lock while it waits for statistics.
 
 ## Fix
 
-None has been tried. Proposed: queue batches without a thread, wait for statistics before taking the lock, and run cancels on the general workers.
+The lock is gone. Each kind of `Work` has its own threads and queue, and a request moves between them by returning `Continued`. Drafts have one thread, on which tokens take turns. A batch waits for statistics before it queues, so those waits overlap.
+
+Cancels stay on the planning threads, which batches no longer use: on the general ones, a rush of cancels could delay answers.
 
 ## Test
 
-None in the project yet.
+`BatchesTest.batchesThatWaitForTheirTurnDelayNoCancelOrSubmission`.
+
+## Cost
+
+Two more changes of thread for each second of drafting.

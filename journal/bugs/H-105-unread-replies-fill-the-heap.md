@@ -1,6 +1,6 @@
 # H-105. Unread replies fill the heap
 
-**Open.** A client that does not read the replies to a few large refused batches can fill a coordinator's heap.
+**Fixed.** A batch's refusals are kept compressed, and count as held until they are sent.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: each `Problem` holds JSON trees of the query and its offers, and `Exchange.send` counts only the piece being sent.
+each `Problem` holds JSON trees of the query and its offers, and `Exchange.send` counts only the piece being sent.
 
 ## Fix
 
-None has been tried. Proposed: keep results as bytes, and claim them in `Connections` until they are sent.
+`BatchResult.Refused` keeps a refusal as compressed JSON. Plain bytes would not do: offers repeat the query, so one legal batch could pass the 32 MB that the API holds, and be cut off every time. `Reply.restBytes` adds what later pieces need to the claim of an unread one.
 
 ## Test
 
-None in the project yet.
+`BatchResultTest`. No test in CI fills a heap.
+
+## Cost
+
+Each refusal in a batch is compressed once.

@@ -1,6 +1,6 @@
 # H-106. Unknown field names end a coordinator
 
-**Open.** A few hundred requests with very long unknown field names end a coordinator that has a 1 GB heap.
+**Fixed.** A field name of over 512 bytes is refused before it is kept.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `QueryJson.STRICT` lets Jackson keep field names in a shared table.
+`QueryJson.STRICT` lets Jackson keep field names in a shared table.
 
 ## Fix
 
-None has been tried. Proposed: limit a name's length, or turn that table off.
+A limit in the parser bounds its table at 3 MB. Turning the table off was rejected: Jackson then reads through a decoder that replaces bad UTF-8 without a word.
 
 ## Test
 
-None in the project yet.
+`QueriesTest.aFieldNameThatIsTooLongToKeepIsNotRead`.
+
+## Cost
+
+None. No known field is that long.

@@ -1,6 +1,6 @@
 # H-107. Large scrapes end a coordinator
 
-**Open.** Dozens of the largest scrapes of `/v1/answers/metrics` at once end a coordinator that has a 1 GB heap.
+**Fixed.** Two scrapes are built at a time.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `AnswerMetrics.scrape` builds the whole text on each of 64 threads before any of it is counted.
+`AnswerMetrics.scrape` builds the whole text on each of 64 threads before any of it is counted.
 
 ## Fix
 
-None has been tried. Proposed: claim the bytes before building.
+Scrapes have a queue of their own, as in [H-104](H-104-batches-take-every-thread.md), on which tokens take turns. A finished one counts as held, as before.
 
 ## Test
 
-None in the project yet.
+`LargestRepliesTest.onlyTwoScrapesAreBuiltAtOnce`.
+
+## Cost
+
+A scrape can wait for one of each other token.

@@ -1,6 +1,6 @@
 # H-108. Readers of a large list hold up reads of answers
 
-**Open.** While hundreds of clients read a large prefix list, a read of an answer can take over 20 s.
+**Fixed.** Readers of lists wait only for each other.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `PrefixLists.withEntries` renders the list for each reader, inside a monitor on which all workers then wait.
+`PrefixLists.withEntries` renders the list for each reader, inside a monitor on which all workers then wait.
 
 ## Fix
 
-None has been tried. Proposed: render each version once, or send it in pieces.
+The monitor is replaced by a queue with one thread, as in [H-104](H-104-batches-take-every-thread.md). Keeping each version's text was rejected: 24 lists could take 32 MB for good.
 
 ## Test
 
-None in the project yet.
+`LargestRepliesTest.readersOfALargeListWaitOnlyForEachOther`.
+
+## Cost
+
+None. The last of 200 readers waits as long as before.

@@ -1,6 +1,6 @@
 # H-109. A list within the limits cannot be changed
 
-**Open.** A change to a prefix list gets a 422 if its old and new versions, with the other lists, pass 6 MB.
+**Fixed.** Versions that are being replaced have 3 MB of their own.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `PrefixListState.requireWithinLimits` counts both versions.
+`PrefixListState.requireWithinLimits` counts both versions.
 
 ## Fix
 
-None has been tried. Proposed: allow one version in transit beyond the limit.
+The 6 MB now bound the newest version of each list, and one more list's worth may be in transit. Commands before edition 6 keep the old limit, so that a log replays as it first did.
 
 ## Test
 
-None in the project yet.
+`LargestRepliesTest.aListCanBeChangedWhenTheListsNearlyFillTheirRoom`.
+
+## Cost
+
+A switch can hold 3 MB more for a short time.

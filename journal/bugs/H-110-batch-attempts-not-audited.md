@@ -1,6 +1,6 @@
 # H-110. A batch's attempts past a quota are not audited
 
-**Open.** Queries of a batch that are refused for a quota do not appear in the audit log.
+**Fixed.** The audit log has a batch's attempts past a quota, with their number.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Found by a model that tested heavy use and bad input, and had not written the co
 
 ## Cause
 
-By a reading: `BatchDraft.add` sends the log only what fits, and refusals that have a key.
+`BatchDraft.add` sends the log only what fits, and refusals that have a key.
 
 ## Fix
 
-None has been tried. Proposed: send those attempts too, or one entry with their number.
+A draft sends each such attempt to the log, without its query. They share one audit entry for each log entry: with one each, 500 batches could push everything else out of the audit log.
 
 ## Test
 
-None in the project yet.
+`BatchesTest.attemptsPastAQuotaAreAudited`.
+
+## Cost
+
+About 200 bytes of log for each attempt.

@@ -1,6 +1,6 @@
 # K-53. Dead tokens fill the state for good
 
-**Open.** After about 70,000 tokens have been issued, new queries and tokens are refused, even once those tokens have expired.
+**Fixed.** Only the last 1,000 expired or revoked tokens stay on record.
 
 ## How it showed
 
@@ -8,12 +8,16 @@ Known from a reading of the code and the journal. A model that tested heavy use 
 
 ## Cause
 
-By a reading: nothing removes a token, and each counts towards the largest backup. Cancelled queries likewise take room for the whole retention.
+nothing removes a token, and each counts towards the largest backup. Cancelled queries likewise take room for the whole retention.
 
 ## Fix
 
-None has been tried. Proposed: forget dead tokens after a while, and keep cancelled queries in the store.
+A tick forgets those that have been dead for longest. A count was chosen over an age, so that a wrong clock forgets nothing in an ordinary cluster. Revoked administrators' tokens without an expiry go last, since a restore must know that a cluster's first token was revoked. A stream whose token is no longer on record ends.
 
 ## Test
 
-None in the project yet.
+`DeadTokensTest`.
+
+## Cost
+
+A forgotten token gets "not known" where it got "revoked". The audit log still has it.

@@ -16,12 +16,15 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.ext.web.Router;
 import java.io.IOException;
 import java.net.ServerSocket;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.highwater.coordinator.access.TokenLimits;
 import org.highwater.coordinator.api.call.Backend;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.Health;
 import org.highwater.coordinator.api.stream.StreamMeters;
@@ -48,8 +51,7 @@ public final class ApiServer implements AutoCloseable {
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   private final Connections connections;
   private final Vertx vertx;
-  private final Workers workers = Workers.general();
-  private final Workers planners;
+  private final Map<Work, Workers> workers = new EnumMap<>(Work.class);
 
   /** For streams that are behind. Each has at most one read waiting here. */
   private final ExecutorService diskReaders =
@@ -66,7 +68,10 @@ public final class ApiServer implements AutoCloseable {
     this.backend = backend;
     config = backend.config().api();
     keyPair = config.certificate() == null ? null : ApiKeyPair.following(config);
-    planners = Workers.forPlanning(new AnswersFirst(backend));
+    AnswersFirst answersFirst = new AnswersFirst(backend);
+    for (Work work : Work.values()) {
+      workers.put(work, Workers.of(work, answersFirst));
+    }
     limits = new TokenLimits(config.requestsPerSecond(), config.streamsPerToken());
     meters = StreamMeters.in(backend.metrics());
     failedConnections =
@@ -127,8 +132,7 @@ public final class ApiServer implements AutoCloseable {
   @Override
   public void close() {
     join(vertx.close());
-    workers.close();
-    planners.close();
+    workers.values().forEach(Workers::close);
     diskReaders.shutdownNow();
   }
 
@@ -138,8 +142,7 @@ public final class ApiServer implements AutoCloseable {
     // An answer is published only when a client can read it.
     Thread.currentThread().setPriority(Thread.MAX_PRIORITY);
     Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
-    Dispatcher dispatcher =
-        new Dispatcher(backend, new Authorizer(backend, limits), workers, planners);
+    Dispatcher dispatcher = new Dispatcher(backend, new Authorizer(backend, limits), workers);
     Router router = dispatcher.router(vertx, Endpoints.of(backend, streams));
     // To Vert.x, -1 means one free port for all loops, and 0 one for each.
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();

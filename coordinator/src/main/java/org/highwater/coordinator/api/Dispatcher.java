@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import io.vertx.core.MultiMap;
@@ -19,10 +21,12 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Continued;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Postponed;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.endpoint.Backups;
 import org.highwater.coordinator.api.endpoint.Endpoint;
 import org.highwater.coordinator.api.endpoint.Endpoints;
@@ -51,14 +55,12 @@ final class Dispatcher {
 
   private final Backend backend;
   private final Authorizer authorizer;
-  private final Workers workers;
-  private final Workers planners;
+  private final Map<Work, Workers> workers;
 
-  Dispatcher(Backend backend, Authorizer authorizer, Workers workers, Workers planners) {
+  Dispatcher(Backend backend, Authorizer authorizer, Map<Work, Workers> workers) {
     this.backend = backend;
     this.authorizer = authorizer;
     this.workers = workers;
-    this.planners = planners;
   }
 
   Router router(Vertx vertx, List<Endpoint> endpoints) {
@@ -200,10 +202,15 @@ final class Dispatcher {
       return;
     }
     // Without a majority each would hold its thread until it is refused.
-    Workers pool = endpoint.plans() && backend.isReady() ? planners : workers;
-    Workers.Waiting waiting = submit(pool, exchange, endpoint, call.token(), first, sample);
+    Work work = endpoint.plans() && backend.isReady() ? Work.PLANNING : Work.GENERAL;
+    enqueue(exchange, endpoint, call.token(), new Continued(work, first), sample);
+  }
+
+  private void enqueue(
+      Exchange exchange, Endpoint endpoint, Token token, Continued step, Timer.Sample sample) {
+    Workers.Waiting waiting = submit(step.work(), exchange, endpoint, token, step.next(), sample);
     exchange.atEnd(waiting::withdraw);
-    if (call.token() == null) {
+    if (token == null) {
       // Their work is small and has one thread, whereas refusing a flood would cost the event loop.
       return;
     }
@@ -218,28 +225,33 @@ final class Dispatcher {
   }
 
   private Workers.Waiting submit(
-      Workers pool,
+      Work work,
       Exchange exchange,
       Endpoint endpoint,
       Token token,
       Supplier<Reply> step,
       Timer.Sample sample) {
-    return pool.submit(
-        token,
-        () -> {
-          Reply reply = handle(endpoint, step);
-          if (reply instanceof Postponed later) {
-            exchange.resumeAfter(
-                later.afterMs(),
-                () -> submit(workers, exchange, endpoint, token, later.again(), sample));
-            return;
-          }
-          exchange.resume(
-              () -> {
-                finish(exchange, endpoint, reply, sample);
-                sendRest(exchange, token, reply.rest());
-              });
-        });
+    return workersFor(work)
+        .submit(
+            token,
+            () -> {
+              Reply reply = handle(endpoint, step);
+              if (reply instanceof Continued next) {
+                exchange.resume(() -> enqueue(exchange, endpoint, token, next, sample));
+                return;
+              }
+              if (reply instanceof Postponed later) {
+                exchange.resumeAfter(
+                    later.afterMs(),
+                    () -> submit(Work.GENERAL, exchange, endpoint, token, later.again(), sample));
+                return;
+              }
+              exchange.resume(
+                  () -> {
+                    finish(exchange, endpoint, reply, sample);
+                    sendRest(exchange, token, reply.rest());
+                  });
+            });
   }
 
   /** Each piece waits for a worker as a request does, and none is sent to a revoked token. */
@@ -264,7 +276,11 @@ final class Dispatcher {
           }
           exchange.resume(step);
         };
-    exchange.whenSent(() -> exchange.atEnd(workers.submit(token, work)::withdraw));
+    exchange.whenSent(() -> exchange.atEnd(workersFor(Work.GENERAL).submit(token, work)::withdraw));
+  }
+
+  private Workers workersFor(Work work) {
+    return requireNonNull(workers.get(work));
   }
 
   private void finish(Exchange exchange, Endpoint endpoint, Reply reply, Timer.Sample sample) {

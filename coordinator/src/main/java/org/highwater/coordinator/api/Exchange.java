@@ -155,7 +155,7 @@ final class Exchange {
     long before = response.bytesWritten();
     written = piece.sendTo(response);
     if (!written.isComplete()) {
-      FairShare.Claim unsent = client.hold(response.bytesWritten() - before);
+      FairShare.Claim unsent = client.hold(response.bytesWritten() - before + piece.restBytes());
       written.onComplete(done -> unsent.release());
     }
     if (before > 0 && response.ended() && request.version() == HttpVersion.HTTP_1_0) {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.state.message.Token;
 
 /**
@@ -56,22 +57,24 @@ final class Workers implements AutoCloseable {
   }
 
   /**
-   * Chosen, not measured: endpoints mostly wait for the log, so there are more threads than cores.
-   * The console's four follow-ups go at once, and it takes 16 tokens to occupy every thread.
+   * @param inBacklog runs before a change of queries if others are waiting for a thread, and may
+   *     block
    */
-  static Workers general() {
-    return new Workers("api-worker", 64, 4, 64, () -> {});
-  }
-
-  /**
-   * For requests that price or change queries. They take processor time, and their commands share
-   * the log with answers, so a rush of them waits here and not there. Eight at once were measured
-   * to delay no answer: see journal/isolation-between-users.md.
-   *
-   * @param inBacklog runs before a task if others are waiting for a thread, and may block
-   */
-  static Workers forPlanning(Runnable inBacklog) {
-    return new Workers("api-planner", 8, 2, 6, inBacklog);
+  static Workers of(Work work, Runnable inBacklog) {
+    return switch (work) {
+      // Chosen, not measured: endpoints mostly wait for the log, so there are more threads than
+      // cores. The console's four follow-ups go at once, and 16 tokens occupy every thread.
+      case GENERAL -> new Workers("api-worker", 64, 4, 64, () -> {});
+      // These commands share the log with answers, so a rush of them waits here and not there.
+      // Eight at once were measured to delay no answer: see journal/isolation-between-users.md.
+      case PLANNING -> new Workers("api-planner", 8, 2, 6, inBacklog);
+      // Two drafts at once would spoil each other.
+      case DRAFTING -> new Workers("api-drafter", 1, 1, 1, inBacklog);
+      // These bound the memory of replies that are being built: 16 MB of text for a list and 24 MB
+      // for a scrape, each in a few copies.
+      case LISTING -> new Workers("api-lister", 1, 1, 1, () -> {});
+      case SCRAPING -> new Workers("api-scraper", 2, 1, 2, () -> {});
+    };
   }
 
   /**

@@ -9,6 +9,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.state.message.Command;
@@ -124,6 +127,65 @@ class BatchesTest extends TwoNodes {
     assertThat(a.send(ADMIN, "POST", PATH, "{\"queries\": [" + Node.QUERY).status()).isEqualTo(400);
     assertThat(send(a, ADMIN, List.of()).json().get("results")).isEmpty();
     assertThat(a.get("/v1/queries").json().get("queries")).isEmpty();
+  }
+
+  @Test
+  void aFieldGivenTwiceSpoilsOnlyItsOwnQuery() {
+    String twice = Node.QUERY.replace("{\"name\"", "{\"epsilon\": 0.3, \"name\"");
+    assertThat(
+            statuses(send(a, ADMIN, List.of(Node.QUERY, twice, Node.QUERY)).json().path("results")))
+        .containsExactly(201, 400, 201);
+    assertThat(a.send(ADMIN, "POST", PATH, "{\"queries\": [], \"queries\": []}").status())
+        .isEqualTo(400);
+  }
+
+  @Test
+  void attemptsPastAQuotaAreAudited() {
+    String ana =
+        a.issue("\"owner\": \"ana\", \"role\": \"operator\", \"max_queries\": 2").text("token");
+    send(b, ana, Collections.nCopies(5, Node.QUERY));
+
+    assertThat(a.get("/v1/audit").json().get("entries"))
+        .filteredOn(entry -> entry.get("outcome").asText().equals("over_quota"))
+        .extracting(entry -> entry.get("owner").asText() + ": " + entry.get("subject").asText())
+        .containsExactly("ana: 3 of its queries");
+  }
+
+  @Test
+  void batchesThatWaitForTheirTurnDelayNoCancelOrSubmission() throws Exception {
+    a.submit();
+    List<String> owners =
+        IntStream.range(0, 12)
+            .mapToObj(
+                i -> a.issue("\"owner\": \"o" + i + "\", \"role\": \"operator\"").text("token"))
+            .toList();
+    CountDownLatch stalled = new CountDownLatch(1);
+    CountDownLatch released = new CountDownLatch(1);
+    a.log().beforeAppend =
+        () -> {
+          a.log().beforeAppend = () -> null;
+          stalled.countDown();
+          released.await();
+          return null;
+        };
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      var batches =
+          owners.stream()
+              .map(token -> clients.submit(() -> send(a, token, List.of(Node.QUERY))))
+              .toList();
+      try {
+        stalled.await();
+        Thread.sleep(500); // The others arrive.
+        var cancel = clients.submit(() -> a.send(ADMIN, "DELETE", "/v1/queries/q-1", null));
+        assertThat(cancel.get(20, TimeUnit.SECONDS).status()).isEqualTo(200);
+        assertThat(a.submit().status()).isEqualTo(201);
+      } finally {
+        released.countDown();
+      }
+      for (var batch : batches) {
+        assertThat(statuses(batch.get().json().path("results"))).containsExactly(201);
+      }
+    }
   }
 
   private static Response send(Node node, String token, List<String> queries, String... headers) {

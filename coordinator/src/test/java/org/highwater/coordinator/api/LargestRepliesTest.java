@@ -8,13 +8,18 @@ import static org.highwater.coordinator.api.Node.ADMIN;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.highwater.coordinator.api.Node.Response;
 import org.highwater.coordinator.config.ApiConfig;
 import org.highwater.core.answer.Answer;
@@ -115,6 +120,94 @@ class LargestRepliesTest {
         .singleElement()
         .asString()
         .endsWith(" " + (double) (ListingCutoff.MAX_KEYS - shown));
+  }
+
+  @Test
+  void aListCanBeChangedWhenTheListsNearlyFillTheirRoom() {
+    ObjectNode first = largeList();
+    assertThat(put("a", first).status()).isEqualTo(201);
+    fleet.nowMs = Epochs.closeMs(put("b", largeList()).number("first_epoch"));
+    node.periodicCommands.run();
+
+    first.withObjectProperty("entries").put("192.0.2.0/24", "acme");
+    assertThat(put("a", first).status()).isEqualTo(200);
+    assertThat(put("c", largeList()).text("detail")).contains("can hold 6,000,000");
+  }
+
+  @Test
+  void readersOfALargeListWaitOnlyForEachOther() throws IOException {
+    put("a", largeList());
+    List<Socket> readers = new ArrayList<>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        readers.add(ask("/v1/lists/a"));
+      }
+      assertThat(readers.getFirst().getInputStream().read()).isPositive();
+
+      assertThat(node.get("/v1/me").status()).isEqualTo(200);
+      assertThat(
+              node.backend
+                  .metrics()
+                  .get("highwater.api.requests")
+                  .tag("endpoint", "GET /v1/lists/{name}")
+                  .timer()
+                  .count())
+          .as("lists sent before that reply")
+          .isLessThan(150);
+    } finally {
+      for (Socket reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  @Test
+  void onlyTwoScrapesAreBuiltAtOnce() throws Exception {
+    long first = node.submit().number("first_epoch");
+    fleet.nowMs = Epochs.closeMs(first);
+    node.publish(List.of(Samples.answer(1, first, 0, "0-15", 5_000)));
+    long most = 0;
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      var scrapes =
+          IntStream.range(0, 12)
+              .mapToObj(
+                  i -> clients.submit(() -> node.get("/v1/answers/metrics?top=5000").status()))
+              .toList();
+      while (!scrapes.stream().allMatch(Future::isDone)) {
+        most = Math.max(most, threadsThatWriteKeys());
+        Thread.sleep(2);
+      }
+      assertThat(scrapes).extracting(Future::resultNow).containsOnly(200);
+    }
+    assertThat(most).isBetween(1L, 2L);
+  }
+
+  private static long threadsThatWriteKeys() {
+    return Thread.getAllStackTraces().values().stream()
+        .filter(stack -> Arrays.toString(stack).contains("AnswerMetrics.add("))
+        .count();
+  }
+
+  private Socket ask(String path) throws IOException {
+    Socket socket = new Socket("127.0.0.1", node.port());
+    String request = "GET %s HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\n\r\n";
+    socket.getOutputStream().write(request.formatted(path, ADMIN).getBytes(UTF_8));
+    return socket;
+  }
+
+  private Response put(String name, ObjectNode list) {
+    return node.send(ADMIN, "PUT", "/v1/lists/" + name, list.toString());
+  }
+
+  /** It takes 2.3 MB when compressed. */
+  private ObjectNode largeList() {
+    ObjectNode list = Node.JSON.createObjectNode();
+    for (int i = 0; i < 60_000; i++) {
+      list.withObjectProperty("entries")
+          .put(
+              "10.%d.%d.0/24".formatted(i >> 8, i & 255), new BigInteger(256, random).toString(16));
+    }
+    return list;
   }
 
   private Answer largestAnswer(long epoch) throws IOException {

@@ -30,6 +30,12 @@ class QueriesTest extends TwoNodes {
       "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%";
 
   @Test
+  void aFieldNameThatIsTooLongToKeepIsNotRead() {
+    String body = "{\"" + "x".repeat(2_000) + "\": 1}";
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", body).text("detail")).contains("Name length");
+  }
+
+  @Test
   void aRetryGetsTheSame201AnywhereEvenAfterACancel() {
     Response first = a.send(ADMIN, "POST", "/v1/queries", QUERY, "Idempotency-Key", "k");
     assertThat(first.status()).isEqualTo(201);

@@ -33,12 +33,18 @@ import org.jspecify.annotations.Nullable;
 public final class QueryJson {
   public static final int MAX_NAME_CHARS = 200;
 
+  /** Jackson keeps up to 6,000 field names between requests, unknown ones too: 3 MB of these. */
+  private static final int MAX_FIELD_NAME_BYTES = 512;
+
   private static final JsonMapper STRICT =
       JsonMapper.builder(
               // A backup is one long string. Each caller bounds what it reads.
               JsonFactory.builder()
                   .streamReadConstraints(
-                      StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
+                      StreamReadConstraints.builder()
+                          .maxStringLength(Integer.MAX_VALUE)
+                          .maxNameLength(MAX_FIELD_NAME_BYTES)
+                          .build())
                   .build())
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)

@@ -15,8 +15,11 @@ public final class ListLimits {
   /** Of one encoded list, which is one entry of the log. */
   public static final int MAX_BYTES = 3_000_000;
 
-  /** Of the encoded versions that are in force or waiting to be, which every switch holds. */
+  /** Of the newest encoded version of each list. */
   public static final int MAX_BYTES_IN_ALL = 6_000_000;
+
+  /** With the versions that are being replaced, so that any one list can always be changed. */
+  public static final int MAX_BYTES_HELD = MAX_BYTES_IN_ALL + MAX_BYTES;
 
   /** What one coordinator sends at most, so that a large list cannot crowd out reports. */
   public static final int COORDINATOR_BYTES_PER_MS = 32_000;

@@ -54,7 +54,13 @@ public final class BatchDraft {
       return Outcome.getDefaultInstance();
     } catch (CommandRejectedException refusal) {
       Outcome outcome = refusal.outcome();
-      if (outcome.getCode() == Outcome.Code.REFUSED
+      if (outcome.getCode() == Outcome.Code.OVER_QUOTA) {
+        send(
+            Submit.newBuilder()
+                .setOverQuota(outcome.getDetail())
+                .setReceipt(submit.getReceipt())
+                .build());
+      } else if (outcome.getCode() == Outcome.Code.REFUSED
           && !submit.getReceipt().getIdempotencyKey().isEmpty()) {
         // It was true while the client waited, so room that has been freed since does not undo it.
         send(
@@ -70,7 +76,10 @@ public final class BatchDraft {
     }
   }
 
-  /** How many submissions go to the log: those that fit, and refusals that a retry must repeat. */
+  /**
+   * How many submissions go to the log: those that fit, and refusals that a retry must repeat or
+   * the audit log must show.
+   */
   public int size() {
     return batch.getSubmitsCount();
   }

@@ -11,19 +11,22 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
 import org.highwater.state.message.KeptOutcome;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.SavedKeys;
 import org.highwater.state.message.Snapshot;
+import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.RequestIds;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What became of earlier requests, so that a copy of one has no effect (Ongaro's thesis, 6.3). An
  * outcome with an idempotency key is kept for the whole retention. When there is no room for
  * another, the new request is refused, and no old one is forgotten. Each takes about 250 bytes. Any
- * thread may call the public method.
+ * thread may call the public methods.
  */
 public final class Outcomes {
 
@@ -59,6 +62,7 @@ public final class Outcomes {
   private final Map<String, KeptOutcome> kept = new ConcurrentHashMap<>();
   private final Queue<KeptOutcome> oldestFirst = new ArrayDeque<>();
   private final Map<String, Integer> keptByOwner = new HashMap<>();
+  private int keptWithQuota;
   private long clockMs;
   private long lastTickMs;
 
@@ -98,17 +102,70 @@ public final class Outcomes {
       throw full(token.getOwner());
     }
     long most = Math.max(MAX_KEYS, caller.getRoomBytes() / KEY_BYTES);
-    if (kept.size() >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)) {
+    int counted = countsApart(token, caller) ? keptWithQuota : kept.size();
+    if (counted >= (token.getUnlimited() ? most : MAX_KEYS_WITH_QUOTA)) {
       throw full("the cluster");
     }
   }
 
+  private static boolean countsApart(Token token, Caller caller) {
+    return !token.getUnlimited() && caller.getRules() >= 6;
+  }
+
+  /** Throws what became of an earlier submission with this one's key, if that was refused. */
+  void requireNotRefused(Submit submit, Token token) {
+    Outcome earlier = of(refusalId(submit, token));
+    if (earlier == null) {
+      return;
+    }
+    if (earlier.getBodyDigest() != 0
+        && earlier.getBodyDigest() != submit.getReceipt().getBodyDigest()
+        && earlier.getQueryDigest() != queryDigest(submit)) {
+      throw new CommandRejectedException(
+          Code.CONFLICT, "this Idempotency-Key was used for a different query");
+    }
+    throw new CommandRejectedException(repeatedRefusal(earlier));
+  }
+
+  /** Keeps a submission's refusal for a budget or a quota. */
+  void keepIfFinal(Outcome refusal, Command command, Token token) {
+    boolean holdsRequest = command.getCaller().getRules() >= 6;
+    Submit submit = command.getSubmit();
+    Outcome.Builder toKeep = refusal.toBuilder().setRequest(refusalId(submit, token));
+    if (refusal.getCode() == Code.REFUSED) {
+      toKeep.clearDetail();
+    } else if (refusal.getCode() != Code.OVER_QUOTA || !holdsRequest) {
+      return;
+    }
+    if (holdsRequest) {
+      toKeep.setBodyDigest(submit.getReceipt().getBodyDigest()).setQueryDigest(queryDigest(submit));
+    }
+    requireRoomFor(token, command.getCaller());
+    keep(toKeep.build(), token, command.getCaller());
+  }
+
+  private static String refusalId(Submit submit, Token token) {
+    return RequestIds.ofRefusal(token.getOwner(), submit.getReceipt().getIdempotencyKey());
+  }
+
+  private static long queryDigest(Submit submit) {
+    return RequestIds.digestOf(submit.getQueryJson().toByteArray());
+  }
+
+  /** What a retry is told of a submission's kept refusal. */
+  public static Outcome repeatedRefusal(Outcome kept) {
+    return kept.getCode() == Code.OVER_QUOTA
+        ? kept
+        : QueryState.repeatedRefusal(kept.getExceededBudget());
+  }
+
   /** Holds on to it for the retention. Call {@link #requireRoomFor} first. */
-  void keep(Outcome outcome, Token token) {
+  void keep(Outcome outcome, Token token, Caller caller) {
     add(
         KeptOutcome.newBuilder()
             .setRequest(outcome.getRequest())
             .setOwner(token.getOwner())
+            .setWithQuota(countsApart(token, caller))
             .setKeptAtMs(clockMs)
             .setOutcome(shortened(outcome).toBuilder().clearRequest().build().toByteString())
             .build());
@@ -122,6 +179,7 @@ public final class Outcomes {
     while (!oldestFirst.isEmpty() && oldestFirst.element().getKeptAtMs() < beforeMs) {
       KeptOutcome expired = oldestFirst.remove();
       kept.remove(expired.getRequest());
+      keptWithQuota -= expired.getWithQuota() ? 1 : 0;
       keptByOwner.computeIfPresent(expired.getOwner(), (owner, n) -> n == 1 ? null : n - 1);
     }
   }
@@ -139,6 +197,7 @@ public final class Outcomes {
   private void add(KeptOutcome outcome) {
     kept.put(outcome.getRequest(), outcome);
     oldestFirst.add(outcome);
+    keptWithQuota += outcome.getWithQuota() ? 1 : 0;
     keptByOwner.merge(outcome.getOwner(), 1, Integer::sum);
   }
 

@@ -51,7 +51,8 @@ public final class PrefixListState {
       long noticeEndMs,
       int switches,
       int coordinators,
-      boolean awaitsSwitches) {}
+      boolean awaitsSwitches,
+      int mostBytesHeld) {}
 
   /** By rising id. Replaced at each change. */
   private volatile List<StoredList> versions;
@@ -152,7 +153,10 @@ public final class PrefixListState {
       throw new CommandRejectedException(
           Code.OVER_QUOTA, owner + " has " + MAX_LISTS_PER_OWNER + " prefix lists already");
     }
-    requireWithinLimits(next.stream().map(StoredList::version).toList(), Epochs.at(when.nowMs()));
+    requireWithinLimits(
+        next.stream().map(StoredList::version).toList(),
+        Epochs.at(when.nowMs()),
+        when.mostBytesHeld());
     versions = List.copyOf(next);
     return true;
   }
@@ -272,7 +276,7 @@ public final class PrefixListState {
         .orElse(0);
   }
 
-  private static void requireWithinLimits(List<ListVersion> all, long epoch) {
+  private static void requireWithinLimits(List<ListVersion> all, long epoch, int mostBytesHeld) {
     List<ListVersion> standing = all.stream().filter(ListVersion::isStanding).toList();
     requireAtMost(
         standing.size(),
@@ -283,8 +287,12 @@ public final class PrefixListState {
         ListLimits.MAX_PREFIXES_IN_ALL,
         "The lists would have %,d prefixes in all, and a switch can hold %,d.");
     requireAtMost(
-        all.stream().filter(list -> list.lastEpoch() >= epoch).mapToLong(ListVersion::bytes).sum(),
+        standing.stream().mapToLong(ListVersion::bytes).sum(),
         ListLimits.MAX_BYTES_IN_ALL,
+        "The lists would take %,d bytes, and a switch can hold %,d. Shorten the labels.");
+    requireAtMost(
+        all.stream().filter(list -> list.lastEpoch() >= epoch).mapToLong(ListVersion::bytes).sum(),
+        mostBytesHeld,
         "The lists in force and those waiting to be would take %,d bytes, and a switch can hold %,d. Wait for earlier changes to take effect, or shorten the labels.");
   }
 
@@ -351,7 +359,7 @@ public final class PrefixListState {
                 .map(list -> list.toBuilder().setFirstEpoch(firstEpoch).build())
                 .toList(),
             List.of());
-    requireWithinLimits(restored.planned(), firstEpoch);
+    requireWithinLimits(restored.planned(), firstEpoch, ListLimits.MAX_BYTES_HELD);
     restored.planned().forEach(list -> requireNonNull(list.content()).entries());
     restored.planned().forEach(list -> requireNonNull(list.content()).columnNames());
     return restored;

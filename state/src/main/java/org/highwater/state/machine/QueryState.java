@@ -516,7 +516,7 @@ public final class QueryState {
   }
 
   /** Of a refusal, only the budget is remembered. */
-  public static Outcome repeatedRefusal(String budget) {
+  static Outcome repeatedRefusal(String budget) {
     return Outcome.newBuilder()
         .setCode(Code.REFUSED)
         .setDetail(

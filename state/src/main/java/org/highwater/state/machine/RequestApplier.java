@@ -17,6 +17,7 @@ import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
@@ -26,7 +27,6 @@ import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.IncidentArchive;
-import org.highwater.state.model.RequestIds;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.wire.codec.BadFrameException;
 import org.jspecify.annotations.Nullable;
@@ -181,7 +181,7 @@ final class RequestApplier {
       return outcome;
     }
     if (keep) {
-      parts.outcomes.keep(outcome, requireNonNull(token));
+      parts.outcomes.keep(outcome, requireNonNull(token), caller);
     } else {
       parts.outcomes.remember(outcome);
     }
@@ -193,17 +193,21 @@ final class RequestApplier {
 
   private void audit(Command command, @Nullable Token token, Outcome outcome) {
     if (outcome.getCode() != Code.CAPACITY_CHANGED && outcome.getCode() != Code.REFUSED) {
-      parts.audit.add(
-          AuditEntry.newBuilder()
-              .setTimeMs(parts.timeMs)
-              .setOwner(token == null ? "" : token.getOwner())
-              .setPerson(token == null ? "" : token.getPerson())
-              .setToken(command.getCaller().getToken())
-              .setAddress(command.getCaller().getAddress())
-              .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
-              .setSubject(subject(command, outcome))
-              .setCode(outcome.getCode()));
+      audit(command, token, outcome.getCode(), subject(command, outcome));
     }
+  }
+
+  private void audit(Command command, @Nullable Token token, Code code, String subject) {
+    parts.audit.add(
+        AuditEntry.newBuilder()
+            .setTimeMs(parts.timeMs)
+            .setOwner(token == null ? "" : token.getOwner())
+            .setPerson(token == null ? "" : token.getPerson())
+            .setToken(command.getCaller().getToken())
+            .setAddress(command.getCaller().getAddress())
+            .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))
+            .setSubject(subject)
+            .setCode(code));
   }
 
   private void authorise(@Nullable Token token, Command command) {
@@ -265,6 +269,7 @@ final class RequestApplier {
     SizeLimits limits = new SizeLimits(parts.queries, () -> otherBytes, batch.getCaller());
     long savedAfter = parts.queries.lastNumber();
     int decided = 0;
+    int overQuota = 0;
     for (Submit submit : batch.getSubmitBatch().getSubmitsList()) {
       Command command = batch.toBuilder().setSubmit(submit).build();
       Outcome outcome;
@@ -278,16 +283,31 @@ final class RequestApplier {
       } catch (CommandRejectedException refusal) {
         outcome = refusal.outcome();
       }
-      if (outcome.getCode() != (submit.getRefused() ? Code.REFUSED : Code.DONE)) {
+      if (outcome.getCode() != draftedCode(submit)) {
         if (decided == 0) {
           return outcome;
         }
         break;
       }
-      audit(command, token, outcome);
+      if (outcome.getCode() == Code.OVER_QUOTA) {
+        overQuota++;
+      } else {
+        audit(command, token, outcome);
+      }
       decided++;
     }
+    if (overQuota > 0) {
+      // One entry, or a few hundred batches would push everything else out of the audit log.
+      audit(batch, token, Code.OVER_QUOTA, overQuota + " of its queries");
+    }
     return Outcome.newBuilder().setBatchDecided(decided).setBatchSavedAfter(savedAfter).build();
+  }
+
+  private static Code draftedCode(Submit submit) {
+    if (!submit.getOverQuota().isEmpty()) {
+      return Code.OVER_QUOTA;
+    }
+    return submit.getRefused() ? Code.REFUSED : Code.DONE;
   }
 
   /**
@@ -297,27 +317,23 @@ final class RequestApplier {
   private Outcome submitUnlessRefusedBefore(
       Command command, Token token, SizeLimits limits, long foreseen) {
     Supplier<Outcome> submit =
-        () ->
-            about(
-                parts.queries.submit(
-                    command, token, firstEpoch(command), parts.timeMs, limits, foreseen));
+        () -> {
+          if (draftedCode(command.getSubmit()) == Code.OVER_QUOTA) {
+            throw new CommandRejectedException(Code.OVER_QUOTA, command.getSubmit().getOverQuota());
+          }
+          return about(
+              parts.queries.submit(
+                  command, token, firstEpoch(command), parts.timeMs, limits, foreseen));
+        };
     String key = command.getSubmit().getReceipt().getIdempotencyKey();
     if (key.isEmpty() || parts.queries.knows(token.getOwner(), key)) {
       return submit.get();
     }
-    String request = RequestIds.ofRefusal(token.getOwner(), key);
-    Outcome earlier = parts.outcomes.of(request);
-    if (earlier != null) {
-      throw QueryState.refusedBefore(earlier.getExceededBudget());
-    }
+    parts.outcomes.requireNotRefused(command.getSubmit(), token);
     try {
       return submit.get();
     } catch (CommandRejectedException refusal) {
-      if (refusal.outcome().getCode() == Code.REFUSED) {
-        parts.outcomes.requireRoomFor(token, command.getCaller());
-        parts.outcomes.keep(
-            refusal.outcome().toBuilder().setRequest(request).clearDetail().build(), token);
-      }
+      parts.outcomes.keepIfFinal(refusal.outcome(), command, token);
       throw refusal;
     }
   }
@@ -416,6 +432,15 @@ final class RequestApplier {
   }
 
   private Outcome putList(Command command, Token token) {
+    ListClaim claim = command.getListClaim();
+    if (claim.getBrokenQuery() != 0) {
+      throw new CommandRejectedException(
+          Outcome.newBuilder()
+              .setCode(Code.REFUSED)
+              .setNumber(claim.getBrokenQuery())
+              .setDetail(claim.getObjection())
+              .build());
+    }
     String name = command.getPutList().getName();
     boolean created = parts.queries.lists().find(name).isEmpty();
     // A change that comes too late costs standing queries their contributors. So, unlike for a new
@@ -430,7 +455,10 @@ final class RequestApplier {
             presentMs + NOTICE_MS,
             parts.cluster.enrolled().size(),
             parts.cluster.aggregators(),
-            command.getAwaitsSwitches()));
+            command.getAwaitsSwitches(),
+            command.getCaller().getRules() >= 6
+                ? ListLimits.MAX_BYTES_HELD
+                : ListLimits.MAX_BYTES_IN_ALL));
     return Outcome.newBuilder()
         .setList(parts.queries.lists().find(name).orElseThrow().head())
         .setListCreated(created)

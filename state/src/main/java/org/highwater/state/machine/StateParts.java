@@ -125,6 +125,9 @@ final class StateParts {
     incidents.expire(nowMs);
     outcomes.tick(nowMs, keyRetentionMs);
     tokens.forgetSignOns(nowMs);
+    if (tick.getDeadTokensKept() != 0) {
+      tokens.forgetDeadBeyond(tick.getDeadTokensKept(), nowMs);
+    }
     if (!queries.isUnused()) {
       restoreParts.clear();
       cluster.forgetChangesBeforeUse();

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
@@ -72,6 +73,38 @@ public final class TokenState {
         token -> !token.getPerson().isEmpty() && token.getExpiresAtMs() <= nowMs;
     byId.values().removeIf(isOver);
     byHash.values().removeIf(isOver);
+  }
+
+  /**
+   * Forgets the tokens that have been expired or revoked for longest. Administrators' tokens
+   * without an expiry go last, since {@link #restoreRevocations} needs to know of a cluster's first
+   * token.
+   */
+  void forgetDeadBeyond(int kept, long nowMs) {
+    List<Token> forgotten =
+        byId.values().stream()
+            .filter(token -> token.getPerson().isEmpty() && endMs(token) <= nowMs)
+            .sorted(
+                Comparator.comparing(
+                        (Token token) ->
+                            token.getRole() == Role.ADMINISTRATOR && token.getExpiresAtMs() == 0)
+                    .thenComparingLong(TokenState::endMs)
+                    .thenComparing(Token::getId)
+                    .reversed())
+            .skip(kept)
+            .toList();
+    for (Token token : forgotten) {
+      byId.remove(token.getId());
+      byHash.remove(token.getSha256());
+      savedBytes -= bytesInBackup(token);
+    }
+  }
+
+  private static long endMs(Token token) {
+    return LongStream.of(token.getRevokedAtMs(), token.getExpiresAtMs())
+        .filter(ms -> ms != 0)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** The backup with its tokens suspended, since any of them may have been revoked after it. */

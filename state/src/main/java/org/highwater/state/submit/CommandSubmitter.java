@@ -75,7 +75,6 @@ public final class CommandSubmitter {
   private final Counter retries;
   private final Lock turns = new ReentrantLock(true);
 
-  private final Lock drafting = new ReentrantLock(true);
   private boolean catchingUp;
   private @Nullable CompletableFuture<Void> nextCatchUp;
 
@@ -121,13 +120,6 @@ public final class CommandSubmitter {
     } finally {
       turns.unlock();
     }
-  }
-
-  /**
-   * Held from a batch's draft until it is applied, since two drafts at once would spoil each other.
-   */
-  public Lock drafting() {
-    return drafting;
   }
 
   /**

@@ -13,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * ends it sooner.
  */
 public final class Retention {
+  /** Chosen by hand: 200 kB of a backup, and years of a team's tokens. */
+  private static final int DEAD_TOKENS_KEPT = 1_000;
+
   private static final Logger LOG = LoggerFactory.getLogger(Retention.class);
 
   /** An epoch can be revised for this long. */
@@ -75,6 +78,7 @@ public final class Retention {
     long oldestEpoch = answers.oldestAnsweredEpoch();
     return Tick.newBuilder()
         .setRetentionMs(ms(oldestEpoch, nowMs))
+        .setDeadTokensKept(DEAD_TOKENS_KEPT)
         .setMostEpochsDropped(epochsDropped())
         .setKeysOnDisk(keysWhileFilling());
   }

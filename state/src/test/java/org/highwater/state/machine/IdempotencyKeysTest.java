@@ -97,6 +97,14 @@ class IdempotencyKeysTest {
     assertThat(refuse(replica.operator("eve"), "more")).isEqualTo(Code.REFUSED);
   }
 
+  @Test
+  void anUnlimitedTokensKeysTakeNoRoomFromOperators() {
+    for (int i = 0; i < Outcomes.MAX_KEYS / 2; i++) {
+      refuse(replica.administrator(), "k" + i);
+    }
+    assertThat(refuse(replica.operator("ana"), "first")).isEqualTo(Code.REFUSED);
+  }
+
   private Code refuse(Caller.Builder caller, String key) {
     Command.Builder command = replica.submission(key, 0).setCaller(caller);
     command.setSubmit(command.getSubmit().toBuilder().setRefused(true));

@@ -19,10 +19,12 @@ public final class ArrayReply implements Reply {
   private static final int PIECE_BYTES = 1 << 20;
 
   private final Iterator<? extends JsonNode> elements;
+  private final long heldBytes;
   private final Buffer piece;
   private final boolean last;
 
-  private ArrayReply(String opening, Iterator<? extends JsonNode> elements) {
+  private ArrayReply(String opening, Iterator<? extends JsonNode> elements, long heldBytes) {
+    this.heldBytes = heldBytes;
     this.elements = elements;
     piece = Buffer.buffer(opening.getBytes(UTF_8));
     for (String comma = ""; piece.length() < PIECE_BYTES && elements.hasNext(); comma = ",") {
@@ -34,7 +36,14 @@ public final class ArrayReply implements Reply {
 
   /** The elements are made as they are needed, by one worker thread at a time. */
   public static Reply of(String field, Iterator<? extends JsonNode> elements) {
-    return new ArrayReply("{\"" + field + "\":[", elements);
+    return of(field, elements, 0);
+  }
+
+  /**
+   * @param heldBytes the memory that only the iterator keeps
+   */
+  public static Reply of(String field, Iterator<? extends JsonNode> elements, long heldBytes) {
+    return new ArrayReply("{\"" + field + "\":[", elements, heldBytes);
   }
 
   @Override
@@ -48,6 +57,12 @@ public final class ArrayReply implements Reply {
   @Override
   public @Nullable Supplier<Reply> rest() {
     Iterator<? extends JsonNode> others = elements;
-    return last ? null : () -> new ArrayReply("", others);
+    long held = heldBytes;
+    return last ? null : () -> new ArrayReply("", others, held);
+  }
+
+  @Override
+  public long restBytes() {
+    return last ? 0 : heldBytes;
   }
 }

@@ -299,7 +299,10 @@ public record Backend(
 
   /** By the state as it is now, since the token is as it was when its request came. */
   public boolean isStillValid(Token token) {
-    return TokenState.isValid(
-        state.tokens().withHash(token.getSha256()).orElse(token), fleet.clusterTimeMs());
+    return state
+        .tokens()
+        .withHash(token.getSha256())
+        .filter(saved -> TokenState.isValid(saved, fleet.clusterTimeMs()))
+        .isPresent();
   }
 }

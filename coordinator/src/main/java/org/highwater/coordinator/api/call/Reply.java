@@ -17,6 +17,11 @@ public interface Reply {
     return null;
   }
 
+  /** What {@link #rest} keeps in memory for this client alone. */
+  default long restBytes() {
+    return 0;
+  }
+
   static Reply json(JsonNode body) {
     return json(Json.bytes(body));
   }

@@ -7,8 +7,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Continued;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.endpoint.CurrentAnswers.Current;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
@@ -83,6 +85,10 @@ final class AnswerMetrics {
     if (room > MAX_KEYS) {
       throw Problem.malformed("max_keys", "may be " + MAX_KEYS + " at most");
     }
+    return new Continued(Work.SCRAPING, () -> write(call, top, room));
+  }
+
+  private Reply write(Call call, long top, long room) {
     if (!backend.isReady()) {
       throw backend.notReady();
     }

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
-  /** Whether it prices or changes queries. */
+  /** Whether it prices or changes one query. */
   public boolean plans() {
-    return path.startsWith("/v1/queries") && !method.equals(HttpMethod.GET);
+    return path.startsWith("/v1/queries")
+        && !method.equals(HttpMethod.GET)
+        && !path.equals(Endpoints.BATCH);
   }
 }

@@ -10,9 +10,11 @@ import java.util.Locale;
 import java.util.Optional;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Continued;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.list.ListLimits;
@@ -26,6 +28,7 @@ import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.PrefixListState;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.ListClaim;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.model.AdmissionCodec;
@@ -63,11 +66,12 @@ public final class PrefixLists {
         savedLists()
             .find(name)
             .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "no prefix list " + name));
-    return Reply.json(withEntries(savedLists().settled(list), list));
+    StoredList settled = savedLists().settled(list);
+    return new Continued(Work.LISTING, () -> Reply.json(withEntries(settled, list)));
   }
 
-  /** One at a time and without a tree, since it may take 16 MB and any viewer can ask for it. */
-  private synchronized byte[] withEntries(StoredList list, StoredList newest) {
+  /** Without a tree, since it may take 16 MB and any viewer can ask for it. */
+  private byte[] withEntries(StoredList list, StoredList newest) {
     return Json.written(
         json -> {
           // Escapes would triple some labels, and the reply could be too long for the API to hold.
@@ -139,12 +143,18 @@ public final class PrefixLists {
       boolean isForbidden =
           savedLists().find(name).filter(list -> !list.mayBeChangedBy(call.token())).isPresent();
       // A retry of what was saved must not be refused because the traffic has grown since.
-      ListVerdict verdict =
+      ListClaim claim =
           isForbidden || usersOf(name, catalog).isEmpty() || backend.isDecided(call, command)
-              ? ListVerdict.CHEAP
+              ? AdmissionCodec.claim(ListVerdict.CHEAP, catalog.plan().version())
               : assess(name, content, catalog);
-      command.setListClaim(AdmissionCodec.claim(verdict, catalog.plan().version()));
-      Outcome outcome = backend.attempt(call, command);
+      if (claim.getBrokenQuery() != 0 && call.idempotencyKey().isEmpty()) {
+        throw breaks(claim.getBrokenQuery(), claim.getObjection());
+      }
+      // A refusal goes to the log too, which makes it final for its key.
+      Outcome outcome = backend.attempt(call, command.setListClaim(claim));
+      if (outcome.getCode() == Outcome.Code.REFUSED && outcome.getNumber() != 0) {
+        throw breaks(outcome.getNumber(), outcome.getDetail());
+      }
       if (outcome.getCode() != Outcome.Code.CAPACITY_CHANGED) {
         return Problem.unlessDone(outcome);
       }
@@ -153,32 +163,29 @@ public final class PrefixLists {
         Problem.Kind.UNAVAILABLE, "nothing was saved: other changes kept taking the room");
   }
 
-  /** Throws the 422 if the content would break a query. */
-  private ListVerdict assess(String name, PrefixList content, Catalog catalog) {
+  private ListClaim assess(String name, PrefixList content, Catalog catalog) {
     for (PlannedQuery user : catalog.plan().standing()) {
       ListColumn column = user.query().threshold().byLabel();
-      if (column != null && column.list().equals(name)) {
-        KeyThresholds.mismatch(user.query(), content)
-            .ifPresent(
-                why -> {
-                  throw breaks(
-                      user.number(),
-                      "This version would break "
-                          + QueryIds.of(user.number())
-                          + ": "
-                          + why
-                          + ". Edit or cancel that query first.");
-                });
+      Optional<String> mismatch =
+          column != null && column.list().equals(name)
+              ? KeyThresholds.mismatch(user.query(), content)
+              : Optional.empty();
+      if (mismatch.isPresent()) {
+        return objection(
+            user.number(),
+            "This version would break %s: %s. Edit or cancel that query first."
+                .formatted(QueryIds.of(user.number()), mismatch.get()));
       }
     }
     ListVerdict verdict = backend.admissionWithFreshStats().assessList(name, content, catalog);
-    verdict
+    return verdict
         .objection()
-        .ifPresent(
-            objection -> {
-              throw breaks(objection.query(), objection.detail());
-            });
-    return verdict;
+        .map(objection -> objection(objection.query(), objection.detail()))
+        .orElseGet(() -> AdmissionCodec.claim(verdict, catalog.plan().version()));
+  }
+
+  private static ListClaim objection(long query, String detail) {
+    return ListClaim.newBuilder().setBrokenQuery(query).setObjection(detail).build();
   }
 
   private static Problem breaks(long query, String detail) {

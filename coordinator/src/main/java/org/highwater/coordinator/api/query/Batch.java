@@ -9,27 +9,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.concurrent.locks.Lock;
 import java.util.stream.IntStream;
 import org.highwater.admission.decision.Admission;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
+import org.highwater.coordinator.api.call.Continued;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
+import org.highwater.coordinator.api.query.BatchResult.Refused;
+import org.highwater.coordinator.api.query.BatchResult.Saved;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.query.Query;
 import org.highwater.state.machine.BatchDraft;
-import org.highwater.state.machine.QueryState;
+import org.highwater.state.machine.Outcomes;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Receipt;
 import org.highwater.state.message.Submit;
 import org.highwater.state.model.RequestIds;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.submit.CommandSubmitter;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One request for many queries. They are assessed in order on a {@link BatchDraft}, saved by one
@@ -46,16 +48,8 @@ public final class Batch {
   /** The log commits this much well within one attempt. */
   private static final int DRAFT_BYTES = 1 << 20;
 
-  /**
-   * What became of one query.
-   *
-   * @param problem null if it was saved
-   * @param number 0 unless it was saved, and the log has said as what
-   */
-  private record Result(long number, @Nullable Problem problem) {}
-
   /** A result that holds if the log decides so many of the draft's submissions as drafted. */
-  private record Drafted(Result result, int submissions) {}
+  private record Drafted(BatchResult result, int submissions) {}
 
   private final Backend backend;
   private final Call call;
@@ -64,7 +58,7 @@ public final class Batch {
   private final DeviceNames names;
   private final String keyPrefix;
   private final long digest;
-  private final List<Result> results = new ArrayList<>();
+  private final List<BatchResult> results = new ArrayList<>();
   private long draftNanos = DRAFT_NANOS;
   private int racesLost;
   private long firstPlanVersion;
@@ -85,24 +79,35 @@ public final class Batch {
   public Reply submit() {
     backend.catchUp();
     firstPlanVersion = backend.state().catalog().plan().version();
-    while (results.size() < bodies.size()) {
-      int before = results.size();
-      Lock drafting = backend.submitter().drafting();
-      drafting.lock();
+    return proceed();
+  }
+
+  /** Waits for statistics before its turn to draft, so that the waits of batches do not add up. */
+  private Reply proceed() {
+    if (results.size() == bodies.size()) {
+      return onceConfirmed(backend, results);
+    }
+    if (!isDecided(bodies.size() - 1)) {
       try {
-        if (decideSome()) {
-          backend.catchUp();
-        }
-      } finally {
-        drafting.unlock();
-      }
-      racesLost = results.size() == before ? racesLost + 1 : 0;
-      if (racesLost == Assessment.ROUNDS) {
-        throw new Problem(
-            Problem.Kind.UNAVAILABLE, "not all was decided: other queries kept taking the room");
+        backend.admissionWithFreshStats();
+      } catch (Problem problem) {
+        throw unavailable(problem);
       }
     }
-    return onceConfirmed(backend, results);
+    return new Continued(Work.DRAFTING, this::draft);
+  }
+
+  private Reply draft() {
+    int before = results.size();
+    if (decideSome()) {
+      backend.catchUp();
+    }
+    racesLost = results.size() == before ? racesLost + 1 : 0;
+    if (racesLost == Assessment.ROUNDS) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE, "not all was decided: other queries kept taking the room");
+    }
+    return new Continued(Work.GENERAL, this::proceed);
   }
 
   /** Returns whether the log was asked. */
@@ -117,9 +122,9 @@ public final class Batch {
     List<Drafted> drafted = new ArrayList<>();
     long startNanos = System.nanoTime();
     for (int index = results.size(); index < bodies.size(); index++) {
-      Result result;
+      BatchResult result;
       try {
-        Optional<Result> earlier = earlierResult(index);
+        Optional<BatchResult> earlier = earlierResult(index);
         if (earlier.isPresent()) {
           result = earlier.get();
         } else {
@@ -134,7 +139,7 @@ public final class Batch {
         if (problem.kind == Problem.Kind.UNAVAILABLE) {
           throw unavailable(problem);
         }
-        result = new Result(0, problem);
+        result = Refused.of(problem);
       }
       drafted.add(new Drafted(result, draft.size()));
       if (System.nanoTime() - startNanos > draftNanos || draft.bytes() > DRAFT_BYTES) {
@@ -169,8 +174,8 @@ public final class Batch {
     long number = outcome.getBatchSavedAfter();
     for (Drafted each : drafted) {
       if (each.submissions <= outcome.getBatchDecided()) {
-        boolean isNew = each.result.problem == null && each.result.number == 0;
-        results.add(isNew ? new Result(++number, null) : each.result);
+        boolean isNew = each.result.equals(new Saved(0));
+        results.add(isNew ? new Saved(++number) : each.result);
       }
     }
   }
@@ -194,7 +199,7 @@ public final class Batch {
     return QueryBody.parseJson(call.withBody(bodies.get(index)), names);
   }
 
-  private Result assess(Query query, String key, BatchDraft draft, Admission admission) {
+  private BatchResult assess(Query query, String key, BatchDraft draft, Admission admission) {
     Assessment.requireDiskRoom(backend);
     Assessment assessment =
         new Assessment(
@@ -207,28 +212,40 @@ public final class Batch {
     Submit submit = assessment.command(key, racesLost, firstPlanVersion).getSubmit();
     Receipt.Builder receipt = submit.getReceipt().toBuilder().setBodyDigest(digest);
     assessment.unlessRefused(draft.add(submit.toBuilder().setReceipt(receipt).build()));
-    return new Result(0, null);
+    return new Saved(0);
   }
 
   /** What another attempt with the same key got. A refusal is thrown. */
-  private Optional<Result> earlierResult(int index) {
-    Optional<Result> saved = savedAs(index).map(query -> new Result(query.number(), null));
+  private Optional<BatchResult> earlierResult(int index) {
+    Optional<BatchResult> saved = savedAs(index).map(query -> new Saved(query.number()));
     if (saved.isEmpty()) {
-      backend
-          .state()
-          .outcomes()
-          .kept(RequestIds.ofRefusal(call.token().getOwner(), keyOf(index)))
-          .map(kept -> QueryState.repeatedRefusal(kept.getExceededBudget()))
-          .ifPresent(Assessment::unlessDone);
+      refusedAs(index).map(Outcomes::repeatedRefusal).ifPresent(Assessment::unlessDone);
     }
     return saved;
   }
 
+  private boolean isDecided(int index) {
+    return savedAs(index).isPresent() || refusedAs(index).isPresent();
+  }
+
+  private Optional<Outcome> refusedAs(int index) {
+    return backend
+        .state()
+        .outcomes()
+        .kept(RequestIds.ofRefusal(call.token().getOwner(), keyOf(index)));
+  }
+
+  private boolean isOfAnotherBatch(int index) {
+    return savedAs(index).filter(query -> !query.first().wasSentAs(digest)).isPresent()
+        || refusedAs(index)
+            .map(Outcome::getBodyDigest)
+            .filter(kept -> kept != 0 && kept != digest)
+            .isPresent();
+  }
+
   private void requireNoOtherBatchWithTheKey() {
-    if (IntStream.range(0, BatchBody.MAX_QUERIES)
-        .mapToObj(this::savedAs)
-        .flatMap(Optional::stream)
-        .anyMatch(query -> !query.first().wasSentAs(digest))) {
+    if (!keyPrefix.isEmpty()
+        && IntStream.range(0, BatchBody.MAX_QUERIES).anyMatch(this::isOfAnotherBatch)) {
       throw new Problem(
           Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different batch");
     }
@@ -243,9 +260,16 @@ public final class Batch {
   }
 
   /** Static, so that a request that waits for the switches does not hold on to its body. */
-  private static Reply onceConfirmed(Backend backend, List<Result> results) {
+  private static Reply onceConfirmed(Backend backend, List<BatchResult> results) {
     List<Long> saved =
-        results.stream().filter(each -> each.problem == null).map(Result::number).toList();
+        results.stream()
+            .filter(Saved.class::isInstance)
+            .map(each -> ((Saved) each).number())
+            .toList();
+    long heldBytes =
+        results.stream()
+            .mapToLong(each -> each instanceof Refused refused ? refused.compressed().length : 0)
+            .sum();
     return backend.onceSwitchesHave(
         saved.stream().anyMatch(number -> Queries.needsLists(backend, number)),
         () -> {
@@ -261,15 +285,19 @@ public final class Batch {
               ? Optional.empty()
               : Optional.of(
                   ArrayReply.of(
-                      "results", results.stream().map(each -> view(each, confirmed)).iterator()));
+                      "results",
+                      results.stream().map(each -> view(each, confirmed)).iterator(),
+                      heldBytes));
         });
   }
 
-  private static ObjectNode view(Result result, Map<Long, StoredQuery> confirmed) {
-    ObjectNode body =
-        result.problem == null
-            ? QueryViews.admitted(requireNonNull(confirmed.get(result.number)))
-            : result.problem.document();
-    return Json.object().put("status", body.path("status").asInt(201)).set("body", body);
+  private static ObjectNode view(BatchResult result, Map<Long, StoredQuery> confirmed) {
+    return switch (result) {
+      case Saved saved ->
+          Json.object()
+              .put("status", 201)
+              .set("body", QueryViews.admitted(requireNonNull(confirmed.get(saved.number()))));
+      case Refused refused -> refused.view();
+    };
   }
 }

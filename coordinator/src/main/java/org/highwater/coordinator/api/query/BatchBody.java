@@ -34,12 +34,14 @@ public final class BatchBody {
       throw notAList();
     }
     List<byte[]> elements = new ArrayList<>();
+    json.disable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
     while (json.nextToken() != JsonToken.END_ARRAY) {
       if (elements.size() == MAX_QUERIES) {
         throw notAList();
       }
       elements.add(Json.copyOfValue(json));
     }
+    json.enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
     return elements;
   }
 

@@ -1,0 +1,21 @@
+package org.highwater.coordinator.api.call;
+
+/**
+ * The kinds of a request's work. Each has its own threads and queue, so a request that waits for
+ * its turn holds no thread, and delays no other kind.
+ */
+public enum Work {
+  GENERAL,
+
+  /** Pricing or changing one query. */
+  PLANNING,
+
+  /** Assessing and saving a part of a batch. */
+  DRAFTING,
+
+  /** Writing out the entries of a prefix list. */
+  LISTING,
+
+  /** Writing out the answers for Prometheus. */
+  SCRAPING
+}
