@@ -45,9 +45,9 @@ public final class IncidentCommand {
     @Option(
         names = "--to",
         paramLabel = "TIME",
-        converter = EpochTimes.class,
+        converter = EpochTimes.Ends.class,
         description = "As --from.")
-    Long toEpoch;
+    EpochTimes.End end;
 
     @Option(names = "--limit", paramLabel = "N", description = "List no more than these.")
     int limit = 100;
@@ -60,7 +60,7 @@ public final class IncidentCommand {
       }
       selection.computeIfAbsent("target", name -> target);
       selection.computeIfAbsent("from_epoch", name -> fromEpoch);
-      selection.computeIfAbsent("to_epoch", name -> toEpoch);
+      selection.computeIfAbsent("to_epoch", name -> end == null ? null : end.after(fromEpoch));
       List<JsonNode> incidents = client.incidents(selection);
       ObjectNode whole = object();
       whole.putArray("incidents").addAll(incidents);

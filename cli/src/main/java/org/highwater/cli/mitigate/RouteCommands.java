@@ -6,17 +6,18 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -90,16 +91,18 @@ final class RouteCommands {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
-      Set<String> ids =
+      // Announced routes go last, since the room that they leave would go to the others.
+      List<String> ids =
           read(client, chosen(client)).stream()
+              .sorted(Comparator.comparing(one -> one.path("state").asText().equals("announced")))
               .map(one -> one.path("id").asText())
-              .collect(Collectors.toSet());
+              .toList();
       if (ids.isEmpty()) {
         throw new CommandException(
             ExitCodes.NOT_FOUND,
             "no firing alert asks for routes for " + what + "; see 'highwater mitigate list'");
       }
-      ids.forEach(id -> client.call(Request.post(PATH + "/" + id + "/" + verb(), object())));
+      ids.forEach(id -> decide(client, id, ids.size() == 1));
       Instant deadline = Instant.now().plus(CONFIRM_WITHIN);
       while (true) {
         List<JsonNode> now = read(client, one -> ids.contains(one.path("id").asText()));
@@ -114,6 +117,17 @@ final class RouteCommands {
               ExitCodes.ATTENTION, "the decision is saved, but has not taken effect yet");
         }
         LockSupport.parkNanos(POLL.toNanos());
+      }
+    }
+
+    /** An alert that is resolved meanwhile does not keep the others from their decision. */
+    private void decide(HighwaterClient client, String id, boolean isOnlyOne) {
+      try {
+        client.call(Request.post(PATH + "/" + id + "/" + verb(), object()));
+      } catch (ProblemException e) {
+        if (isOnlyOne || ExitCodes.of(e) != ExitCodes.NOT_FOUND) {
+          throw e;
+        }
       }
     }
 

@@ -1,5 +1,7 @@
 package org.highwater.cli.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -124,16 +126,26 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
 
   /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
   private void moveRules(HighwaterClient client, String owner, String id, long fromEpoch) {
-    long lastEpoch = fromEpoch - 1;
+    long fullEpoch = fromEpoch + requireNonNull(wanted).windowEpochs() - 1;
+    long watchedEpoch = fromEpoch - 1;
+    long raisedEpoch = watchedEpoch;
     for (JsonNode rule : rulesToMove(client, owner)) {
       ObjectNode copy = rule.deepCopy();
       copy.retain("destination", "on_keys", "on_degraded", "for_epochs", "hold_down_epochs");
-      JsonNode moved = client.call(Request.post("/v1/alerts/rules", copy.put("query", id)));
-      // The old rule's alerts are resolved only after the new rule can have raised them.
-      long firstEpoch = Math.max(fromEpoch, moved.path("next_epoch").asLong());
-      lastEpoch = Math.max(lastEpoch, firstEpoch + rule.path("for_epochs").asLong());
+      copy.put("query", id).set("succeeds", rule.path("id"));
+      long nextEpoch =
+          client.call(Request.post("/v1/alerts/rules", copy)).path("next_epoch").asLong();
+      long forEpochs = rule.path("for_epochs").asLong();
+      watchedEpoch = Math.max(watchedEpoch, Math.max(fromEpoch, nextEpoch) + forEpochs);
+      raisedEpoch = Math.max(raisedEpoch, Math.max(fullEpoch, nextEpoch) + forEpochs);
     }
-    awaitEpoch(client, lastEpoch);
+    // The old rules' alerts are resolved only after the new rules can have raised them. A key may
+    // not reach its threshold until the new window is full.
+    long epoch = watchedEpoch;
+    do {
+      awaitEpoch(client, epoch);
+    } while (++epoch <= raisedEpoch
+        && staleRules(client).stream().anyMatch(rule -> rule.path("firing").asInt() > 0));
     // Another owner may have added a rule meanwhile.
     rulesToMove(client, owner);
   }

@@ -49,9 +49,9 @@ final class HistoryCommand extends RemoteCommand {
   @Option(
       names = {"--to", "--to-epoch"},
       paramLabel = "TIME",
-      converter = EpochTimes.class,
+      converter = EpochTimes.Ends.class,
       description = "End here, not at the newest answer.")
-  Long toEpoch;
+  EpochTimes.End end;
 
   @Option(
       names = "--key",
@@ -72,8 +72,8 @@ final class HistoryCommand extends RemoteCommand {
   protected int run(HighwaterClient client, Output output) {
     SavedQuery query = client.query(QueryNames.idOf(client, name));
     long to =
-        toEpoch != null
-            ? toEpoch
+        end != null
+            ? end.after(fromEpoch)
             : client.call(Request.get("/v1/status")).path("newest_published_epoch").asLong();
     to = Math.min(to, query.json().path("last_epoch").asLong(to));
     long from =

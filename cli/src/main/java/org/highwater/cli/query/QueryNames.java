@@ -51,7 +51,10 @@ public final class QueryNames {
       return id;
     }
     JsonNode owner = client.query(id).json().path("owner");
-    if (!owner.equals(client.call(Request.get("/v1/me")).path("owner"))) {
+    JsonNode caller = client.call(Request.get("/v1/me"));
+    // The coordinator refuses anybody else, and audits the attempt.
+    if (caller.path("role").asText().equals("administrator")
+        && !owner.equals(caller.path("owner"))) {
       throw new CommandException(
           ExitCodes.DENIED,
           "you have no query named %s; to change %s's, give its id, %s"

@@ -1,6 +1,7 @@
 package org.highwater.cli.remote;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -8,6 +9,7 @@ import java.time.ZoneOffset;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.highwater.core.time.Epochs;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -19,6 +21,33 @@ public final class EpochTimes implements ITypeConverter<Long> {
   private static final Pattern TIME =
       Pattern.compile(
           "(?:(?<date>\\d{4}-\\d\\d-\\d\\d)[T ])?(?<time>\\d\\d?:[\\d:.]+) ?(?<zone>Z|[+-][\\d:]+)?");
+
+  /**
+   * The end of a range.
+   *
+   * @param recursDaily whether it was written as a time without a date
+   */
+  public record End(long epoch, boolean recursDaily) {
+    /** A range that has begun may end at a time that the clock has yet to show. */
+    public long after(@Nullable Long fromEpoch) {
+      return recursDaily && fromEpoch != null && epoch < fromEpoch
+          ? epoch + Duration.ofDays(1).toMillis() / Epochs.LENGTH_MS
+          : epoch;
+    }
+  }
+
+  /** Reads the end of a range. */
+  public static final class Ends implements ITypeConverter<End> {
+    @Override
+    public End convert(String text) {
+      return endOf(text, Instant.now());
+    }
+  }
+
+  static End endOf(String text, Instant now) {
+    Matcher parts = TIME.matcher(text);
+    return new End(epochOf(text, now), parts.matches() && parts.group("date") == null);
+  }
 
   @Override
   public Long convert(String text) {

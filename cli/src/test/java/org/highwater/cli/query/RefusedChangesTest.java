@@ -12,18 +12,22 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
+import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A scripted coordinator, at which desk has q-1 with a blackhole rule. It refuses all the rest. */
@@ -49,6 +53,8 @@ class RefusedChangesTest {
               "DELETE /v1/queries/q-1", "{'last_epoch': 12}",
               "DELETE /v1/queries/q-2", "{'last_epoch': 12}"));
   private final List<String> changes = new CopyOnWriteArrayList<>();
+  private final Map<String, String> bodies = new ConcurrentHashMap<>();
+  private final AtomicInteger awaitedEpochs = new AtomicInteger();
   private final StringWriter printed = new StringWriter();
   private final Output output =
       new Output(Output.Format.JSON, new PrintWriter(printed), new PrintWriter(printed));
@@ -64,6 +70,10 @@ class RefusedChangesTest {
           String request = exchange.getRequestMethod() + " " + exchange.getRequestURI().getPath();
           if (!request.startsWith("GET") && replies.containsKey(request)) {
             changes.add(request);
+          }
+          bodies.put(request, new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+          if (request.equals("GET /v1/status")) {
+            awaitedEpochs.incrementAndGet();
           }
           byte[] body =
               replies.getOrDefault(request, "{'detail': 'no'}").replace('\'', '"').getBytes(UTF_8);
@@ -108,9 +118,37 @@ class RefusedChangesTest {
     assertThat(changes.contains("DELETE /v1/queries/q-1")).isNotEqualTo(isRefused);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "1, 60"})
+  void aFiringRuleStaysUntilItsSuccessorsWindowIsFull(int firing, int epochs) throws IOException {
+    describeRule("'for_epochs': 1, 'firing': " + firing);
+    replies.put("GET /v1/status", "{'time_ms': 9000000}");
+    assertThat(apply("SELECT dst_ip HAVING bytes > 100 OVER 5m WITHIN 10% NAMED 'floods'", false))
+        .isZero();
+    assertThat(awaitedEpochs).hasValue(epochs);
+    assertThat(bodies.get("POST /v1/alerts/rules")).contains("\"succeeds\":\"a-1\"");
+    assertThat(changes).endsWith("DELETE /v1/queries/q-1");
+  }
+
+  @Test
+  void aRuleStaysForAllOfALongDuration() throws IOException {
+    describeRule("'for_epochs': 100");
+    replies.put("GET /v1/status", "{'time_ms': %d}".formatted(Epochs.startMs(110) - 1_000));
+    long startNanos = System.nanoTime();
+    assertThat(apply("dst_ip/24", "floods", false)).isZero();
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  private void describeRule(String fields) {
+    replies.compute(
+        "GET /v1/alerts/rules", (request, rules) -> rules.replace("'state'", fields + ", 'state'"));
+    replies.put("POST /v1/alerts/rules", "{'next_epoch': 10}");
+  }
+
   @Test
   void onlyAnIdCancelsAnotherOwnersQuery() {
-    replies.put("GET /v1/me", "{'owner': 'admin'}");
+    replies.put("GET /v1/me", "{'owner': 'admin', 'role': 'administrator'}");
     CancelCommand cancel = new CancelCommand();
     cancel.queries = List.of("floods");
     assertThatThrownBy(() -> cancel.run(client, output)).hasMessageContaining("give its id, q-1");

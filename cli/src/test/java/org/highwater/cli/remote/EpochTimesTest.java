@@ -27,6 +27,18 @@ class EpochTimesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "8:57, 9:02, 2027-01-05 09:02",
+    "23:00, 1:00, 2027-01-05 01:00",
+    "10:00, 11:00, 2027-01-04 11:00",
+    "8:57, 2027-01-04 09:02, 2027-01-04 09:02"
+  })
+  void aRangeEndsAfterItBegins(String from, String to, String end) {
+    assertThat(EpochTimes.endOf(to, NOW).after(EpochTimes.epochOf(from, NOW)))
+        .isEqualTo(EpochTimes.epochOf(end, NOW));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"0300", "25:00", "1799114075", "yesterday"})
   void refusesWhatCouldBeMisread(String text) {
     assertThatThrownBy(() -> EpochTimes.epochOf(text, NOW)).hasMessageContaining("not a time");

@@ -37,7 +37,11 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
 
   /** Alertmanager takes alerts to be one if they have this in common. */
   String subject() {
-    return kind() + " " + track.getKey();
+    return String.join("\n", kind(), nameWhenFired(), track.getKey());
+  }
+
+  String nameWhenFired() {
+    return track.hasQueryName() ? track.getQueryName() : query.name();
   }
 
   Alert resolvedAt(long resolvedEpoch) {

@@ -168,6 +168,7 @@ final class AlertTracker {
             .setListedEpoch(notice.epoch())
             .setFiring(true)
             .setEarly(true)
+            .setQueryName(query.name())
             .setEstimate(notice.lower())
             .setLower(notice.lower())
             .setUpper(notice.lower())
@@ -464,6 +465,9 @@ final class AlertTracker {
       return;
     }
     resolveIfInDoubt(before, epoch, news);
+    if (before != null && wasFiring && before.hasQueryName()) {
+      seen.setQueryName(before.getQueryName());
+    }
     AlertTrack track =
         seen.setSinceEpoch(sinceEpoch).setFiring(wasFiring || hasLasted(sinceEpoch, epoch)).build();
     tracks.put(condition, track);
@@ -494,9 +498,7 @@ final class AlertTracker {
     Map<Condition, AlertTrack.Builder> holding = new LinkedHashMap<>();
     if (rule.getOnDegraded() && answer.status() != Answer.Status.OK) {
       String reason = answer.reason() == null ? "no switch contributed" : answer.reason();
-      holding.put(
-          new Condition(Kind.DEGRADED, ""),
-          AlertTrack.newBuilder().setKind(Kind.DEGRADED).setReason(reason));
+      holding.put(new Condition(Kind.DEGRADED, ""), newTrack(Kind.DEGRADED).setReason(reason));
     }
     holding.putAll(keysAndRestIn(answer, key -> true));
     return holding;
@@ -520,7 +522,7 @@ final class AlertTracker {
       if (track != null || room-- > 0) {
         holding.put(
             condition,
-            AlertTrack.newBuilder()
+            newTrack(Kind.KEY)
                 .setKey(condition.key())
                 .addAllKeyParts(listed.key().stream().map(String::valueOf).toList())
                 .setListedEpoch(answer.epoch())
@@ -536,11 +538,14 @@ final class AlertTracker {
     if (leftOut > 0) {
       holding.put(
           TOO_MANY,
-          AlertTrack.newBuilder()
-              .setKind(Kind.TOO_MANY_KEYS)
+          newTrack(Kind.TOO_MANY_KEYS)
               .setReason(answer.keys().size() + " keys, " + leftOut + " without their own alert"));
     }
     return holding;
+  }
+
+  private AlertTrack.Builder newTrack(Kind kind) {
+    return AlertTrack.newBuilder().setKind(kind).setQueryName(query.name());
   }
 
   String keyOf(ListedKey listed) {

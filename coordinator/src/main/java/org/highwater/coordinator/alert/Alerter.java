@@ -27,6 +27,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.FormerWebhook;
 import org.highwater.wire.process.PeriodicTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class Alerter implements AutoCloseable {
   private final AtomicBoolean woken = new AtomicBoolean();
   private final WebhookClient webhooks = new WebhookClient();
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
+  private final Map<FormerWebhook, FormerWebhookQueue> formerWebhooks = new HashMap<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
           1, task -> new Thread(task, "alerts"), new ThreadPoolExecutor.DiscardPolicy());
@@ -186,6 +188,13 @@ public final class Alerter implements AutoCloseable {
               byDestination.getOrDefault(destination.getName(), List.of()),
               reader,
               nowMs);
+    }
+    List<FormerWebhook> replaced = state.alerts().formerWebhooks();
+    formerWebhooks.keySet().retainAll(replaced);
+    for (FormerWebhook former : replaced) {
+      formerWebhooks
+          .computeIfAbsent(former, fresh -> new FormerWebhookQueue(state, webhooks, this::append))
+          .step(former, nowMs);
     }
     newest =
         rules.stream()

@@ -214,7 +214,17 @@ final class DeliveryQueue {
     return saver
         .save(unsaved.build())
         // Asynchronously, since the log's applying thread completes the saving.
-        .thenComposeAsync(saved -> webhooks.send(destination, alerts, deviceNames, nowMs))
+        .thenComposeAsync(
+            saved -> {
+              // A URL that was replaced before they were saved would never hear their end.
+              AlertDestination current =
+                  state
+                      .alerts()
+                      .destination(destination.getName())
+                      .filter(to -> to.getKind() == destination.getKind())
+                      .orElseThrow();
+              return webhooks.send(current, alerts, deviceNames, nowMs);
+            })
         .exceptionally(failure -> WebhookClient.Result.failed("the log could not save them first"));
   }
 
@@ -236,7 +246,11 @@ final class DeliveryQueue {
       LOG.warn("Cannot deliver alerts to {}: {}; retrying", destination.getName(), why);
     }
     meters.retries.increment();
-    retryAtMs = nowMs + Math.min(LONGEST_RETRY_MS, FIRST_RETRY_MS << Math.min(failures++, 10));
+    retryAtMs = nowMs + retryDelayMs(failures++);
     trouble = why;
+  }
+
+  static long retryDelayMs(int earlierFailures) {
+    return Math.min(LONGEST_RETRY_MS, FIRST_RETRY_MS << Math.min(earlierFailures, 10));
   }
 }

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.alert;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -11,12 +13,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -39,6 +43,15 @@ public final class Payloads {
   public static Query queryOf(StoredQuery stored) {
     Query query = stored.newest().query();
     return stored.newest().receipt().getNameTaken() ? query.withName("") : query;
+  }
+
+  /** The rule's outline stands in for a query that is forgotten. */
+  static Query queryOf(AlertRule rule, ClusterState state) {
+    return state
+        .queries()
+        .find(rule.getQuery())
+        .map(Payloads::queryOf)
+        .orElseGet(() -> QueryJson.parse(rule.getQueryOutline().getBytes(UTF_8)));
   }
 
   /** Chat services show {@code text}, so their incoming webhooks work as they are. */
@@ -145,8 +158,8 @@ public final class Payloads {
               .put("rule", AlertState.idOf(alert.rule().getNumber()))
               .put("owner", alert.rule().getOwner())
               .put("query", alert.queryId());
-      if (!alert.query().name().isEmpty()) {
-        labels.put("query_name", alert.query().name());
+      if (!alert.nameWhenFired().isEmpty()) {
+        labels.put("query_name", alert.nameWhenFired());
       }
       if (alert.isAboutKey()) {
         addKey(labels.put("key", alert.track().getKey()), alert);

@@ -1,19 +1,17 @@
 package org.highwater.coordinator.alert;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
@@ -290,8 +288,8 @@ final class RuleOutbox {
             .filter(AlertTrack::getFiring)
             .map(AlertTrack::getKey)
             .collect(Collectors.toSet());
-    Map<String, Alert> last = new LinkedHashMap<>();
-    alerts.forEach(alert -> last.put(alert.subject(), alert));
+    SequencedMap<String, Alert> last = new LinkedHashMap<>();
+    alerts.forEach(alert -> last.putLast(alert.subject(), alert));
     alerts.clear();
     int ended = 0;
     for (Alert alert : last.values()) {
@@ -321,10 +319,7 @@ final class RuleOutbox {
       // Its first epoch may yet be brought forward, and progress never goes back.
       return null;
     }
-    Query query =
-        saved
-            .map(Payloads::queryOf)
-            .orElseGet(() -> QueryJson.parse(rule.getQueryOutline().getBytes(UTF_8)));
+    Query query = Payloads.queryOf(rule, state);
     long lastEpoch =
         Math.min(rule.getLastEpoch(), planned.map(PlannedQuery::lastEpoch).orElse(-1L));
     RevisionFollower follower =

@@ -39,6 +39,7 @@ final class KnownAlerts {
   private final Map<Long, IncidentRule> rules = new HashMap<>();
   private final Map<Long, Set<IncidentAlert>> byQuery = new TreeMap<>();
   private final Set<Long> watched = new TreeSet<>();
+  private final Set<Long> rulesWithRoutes = new TreeSet<>();
   private final Map<Name, Long> resolvedEpochs = new HashMap<>();
   private final Map<Name, List<IncidentRoute>> routes = new HashMap<>();
 
@@ -53,6 +54,13 @@ final class KnownAlerts {
                 .map(query -> Payloads.queryOf(query).name())
                 .orElse("");
         known.add(rule, name, progressOf.apply(rule), state.alerts().decisionsOf(rule));
+        if (state
+            .alerts()
+            .destination(rule.getDestination())
+            .filter(AlertState::announcesRoutes)
+            .isPresent()) {
+          known.rulesWithRoutes.add(rule.getNumber());
+        }
       }
     }
     return known;
@@ -71,6 +79,9 @@ final class KnownAlerts {
     byQuery.computeIfAbsent(rule.getQuery(), query -> new LinkedHashSet<>());
     if (AlertState.isStanding(rule)) {
       watched.add(rule.getQuery());
+    }
+    if (progress.getRoutesCount() > 0) {
+      rulesWithRoutes.add(rule.getNumber());
     }
     for (EndedIncident ended : progress.getEndedList()) {
       addAlert(rule, ended.getKey(), ended.getSinceEpoch(), ended.getResolvedEpoch());
@@ -142,6 +153,11 @@ final class KnownAlerts {
   /** 0 while it is firing; empty if it is no longer known, as after its rule was removed. */
   Optional<Long> resolvedEpoch(Name alert) {
     return Optional.ofNullable(resolvedEpochs.get(alert));
+  }
+
+  /** Whether it has routes, or may get some while it goes on firing. */
+  boolean asksForRoutes(Name alert) {
+    return rulesWithRoutes.contains(alert.rule()) && resolvedEpochs.getOrDefault(alert, -1L) == 0;
   }
 
   /** Without their times. */

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Amount;
@@ -15,7 +16,10 @@ import org.highwater.state.message.IncidentSeries;
 
 /** An incident that may still change. Nothing is counted, so any step may be repeated. */
 final class LiveIncident {
-  /** A carpet-bombed /20 raises 16 for each rule. Alerts that have routes are kept beyond this. */
+  /**
+   * A carpet-bombed /20 raises 16 for each rule. Every alert that asks for routes is kept beyond
+   * this, since operators approve and withdraw by incident. A rule has at most 100 of those.
+   */
   static final int MAX_ALERTS = 40;
 
   /** Three states for each route that {@code mitigate} announces by default. */
@@ -126,14 +130,25 @@ final class LiveIncident {
     }
     boolean isOfNewRule =
         record.getRulesList().stream().noneMatch(held -> held.getNumber() == rule.getNumber());
-    boolean matters = isOfNewRule || !known.routesOf(name).isEmpty();
-    if (record.getAlertsCount() >= (matters ? 2 : 1) * MAX_ALERTS) {
+    if (known.asksForRoutes(name)) {
+      makeRoom();
+    } else if (record.getAlertsCount() >= (isOfNewRule ? 2 : 1) * MAX_ALERTS) {
       record.setMoreAlerts(true);
       return;
     }
     record.addAlerts(alert);
     if (isOfNewRule) {
       record.addRules(rule);
+    }
+  }
+
+  /** An attack that keeps moving to other keys must not grow its record without end. */
+  private void makeRoom() {
+    if (record.getAlertsCount() >= 2 * MAX_ALERTS) {
+      IntStream.range(0, record.getAlertsCount())
+          .filter(i -> record.getAlerts(i).getResolvedEpoch() != 0)
+          .findFirst()
+          .ifPresent(i -> record.removeAlerts(i).setMoreAlerts(true));
     }
   }
 

@@ -386,6 +386,7 @@ paths:
                 on_degraded: {type: boolean, default: true}
                 for_epochs: {type: integer, minimum: 1, default: 1}
                 hold_down_epochs: {type: integer, minimum: 1, default: 12}
+                succeeds: {type: string, description: "A rule that this one is about to replace. Approvals and withdrawals of its routes hold for this one's too."}
       responses:
         "201":
           description: Saved.

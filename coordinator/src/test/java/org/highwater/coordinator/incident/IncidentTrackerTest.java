@@ -23,6 +23,7 @@ import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.Breakdown;
 import org.highwater.state.message.Incident;
+import org.highwater.state.message.RouteReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +43,15 @@ class IncidentTrackerTest {
       List.of("dst_ip", "dst_ip/24", "dst_ip/20", "dst_ip/16", "dst_ip@customers", "src_port");
   private IncidentTracker tracker = new IncidentTracker(List.of(), 0);
   private long epoch = 1_000;
+  private Map<String, RouteReport> routes = Map.of();
+
+  @Test
+  void everyAlertThatAsksForRoutesIsKeptThoughFewHaveAny() {
+    keys = List.of("dst_ip");
+    routes = Map.of("198.18.16.0/32", RouteReport.getDefaultInstance());
+    run(2, new Flood("198.18.16.0/26", 64_000), new Flood("198.18.16.64/27", 32_000));
+    assertThat(only().getAlertsList()).hasSize(96);
+  }
 
   @Test
   void aFloodOnOneHostIsOneIncidentHoweverManyRulesItTrips() {
@@ -272,6 +282,7 @@ class IncidentTrackerTest {
     }
     firing.values().removeIf(track -> track.getListedEpoch() + HOLD_DOWN <= epoch);
     return AlertProgress.newBuilder()
+        .putAllRoutes(routes)
         .addAllTracks(
             firing.entrySet().stream()
                 .filter(one -> one.getKey().rule() == answer.query())

@@ -1,10 +1,14 @@
 package org.highwater.core.route;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import org.highwater.core.json.FilterJson;
 import org.highwater.core.json.Prefixes;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
@@ -82,6 +86,38 @@ public final class KeyTraffic {
       }
     }
     return traffic;
+  }
+
+  /**
+   * Whether two descriptions may have traffic in common: no field's values tell them apart. An
+   * empty text describes no traffic.
+   */
+  public static boolean mayOverlap(String one, String other) {
+    if (one.isEmpty() || other.isEmpty()) {
+      return false;
+    }
+    JsonNode others = QueryJson.readTree(other.getBytes(UTF_8));
+    return QueryJson.readTree(one.getBytes(UTF_8))
+        .propertyStream()
+        .noneMatch(field -> areDisjoint(field.getValue(), others.path(field.getKey())));
+  }
+
+  private static boolean areDisjoint(JsonNode values, JsonNode others) {
+    return values.has(0)
+        && others.has(0)
+        && values
+            .valueStream()
+            .allMatch(one -> others.valueStream().allMatch(it -> differ(one, it)));
+  }
+
+  /** Keys have only numbers and prefixes, so a filter's ranges are not compared. */
+  private static boolean differ(JsonNode value, JsonNode other) {
+    if (value.isNumber() && other.isNumber()) {
+      return value.asLong() != other.asLong();
+    }
+    Prefix prefix = Prefixes.parse(value.asText()).orElse(null);
+    Prefix second = Prefixes.parse(other.asText()).orElse(null);
+    return prefix != null && second != null && !prefix.covers(second) && !second.covers(prefix);
   }
 
   /** The parts of a key's prefix that pass the filter. */

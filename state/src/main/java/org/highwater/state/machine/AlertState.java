@@ -1,6 +1,7 @@
 package org.highwater.state.machine;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,11 +16,13 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.route.KeyTraffic;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.Outcome.Code;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RouteDecision;
@@ -42,9 +45,11 @@ public final class AlertState {
   private final Map<Long, AlertProgress> progress = new ConcurrentSkipListMap<>();
   private final Map<Long, List<SentAlert>> sent = new ConcurrentSkipListMap<>();
   private final Map<Long, List<RouteDecision>> decisions = new ConcurrentSkipListMap<>();
+  private final FormerWebhooks formerWebhooks;
   private long lastNumber;
 
   AlertState(SavedAlerts saved) {
+    formerWebhooks = new FormerWebhooks(saved.getFormerWebhooksList());
     lastNumber = saved.getLastNumber();
     saved.getDestinationsList().forEach(this::put);
     saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
@@ -69,6 +74,11 @@ public final class AlertState {
   /** Whether it takes Alertmanager's format, in which an alert lapses unless it is renewed. */
   public static boolean holdsLeases(AlertDestination destination) {
     return destination.getKind() != AlertDestination.Kind.WEBHOOK;
+  }
+
+  /** Whether it is declared to be {@code highwater mitigate}. */
+  public static boolean announcesRoutes(AlertDestination destination) {
+    return holdsLeases(destination) && destination.getKind() != AlertDestination.Kind.ALERTMANAGER;
   }
 
   /** The alerts that are firing, whether or not their destination has accepted them. */
@@ -142,8 +152,31 @@ public final class AlertState {
     return decisions.getOrDefault(rule.getNumber(), List.of());
   }
 
+  /** The alert's own, or else the one that it inherits. */
   public Optional<RouteDecision> decisionOn(AlertRule rule, AlertTrack track) {
-    return decisionsOf(rule).stream().filter(decision -> isAbout(decision, track)).findAny();
+    return decisionsOf(rule).stream()
+        .filter(decision -> isAbout(decision, track))
+        .findAny()
+        .or(() -> inheritedDecision(rule, track));
+  }
+
+  /** A withdrawal holds for any of the same traffic, and an approval only for just the same. */
+  private Optional<RouteDecision> inheritedDecision(AlertRule rule, AlertTrack track) {
+    return decisions.getOrDefault(rule.getSucceeds(), List.of()).stream()
+        .filter(
+            earlier ->
+                earlier.getApproved()
+                    ? earlier.getTraffic().equals(track.getTraffic())
+                    : earlier.getKey().equals(track.getKey())
+                        || KeyTraffic.mayOverlap(earlier.getTraffic(), track.getTraffic()))
+        .min(Comparator.comparing(RouteDecision::getApproved))
+        .map(
+            earlier ->
+                earlier.toBuilder()
+                    .setRule(rule.getNumber())
+                    .setKey(track.getKey())
+                    .setSinceEpoch(track.getSinceEpoch())
+                    .build());
   }
 
   private static boolean isAbout(RouteDecision decision, AlertTrack track) {
@@ -171,6 +204,9 @@ public final class AlertState {
                     .filter(other -> !other.getKey().equals(decision.getKey())),
                 Stream.of(decision.toBuilder().setDecidedBy(token.getOwner()).build()))
             .toList());
+    rules.values().stream()
+        .filter(other -> other.getSucceeds() == rule.getNumber())
+        .forEach(this::adoptDecisions);
   }
 
   private static void requireOwner(AlertRule rule, Token token) {
@@ -182,6 +218,27 @@ public final class AlertState {
 
   void put(AlertDestination destination) {
     destinations.put(destination.getName(), destination);
+  }
+
+  /** Notes what a webhook may hold as firing, if this is about to take its place. */
+  void retireWebhookFor(AlertDestination next) {
+    AlertDestination old = destinations.get(next.getName());
+    if (old == null
+        || holdsLeases(old)
+        || (!holdsLeases(next) && old.getUrl().equals(next.getUrl()))) {
+      return;
+    }
+    FormerWebhook.Builder former = FormerWebhook.newBuilder().setDestination(old);
+    for (AlertRule rule : rules.values()) {
+      if (rule.getDestination().equals(old.getName()) && !unresolvedOf(rule).isEmpty()) {
+        former.addRules(rule).addAllFiring(unresolvedOf(rule));
+      }
+    }
+    formerWebhooks.add(former.build());
+  }
+
+  public List<FormerWebhook> formerWebhooks() {
+    return formerWebhooks.all();
   }
 
   /** Takes with it the ended rules whose last alerts it does not accept. */
@@ -215,6 +272,7 @@ public final class AlertState {
     }
     users.forEach(rule -> forget(rule.getNumber()));
     destinations.remove(name);
+    formerWebhooks.removeAllOf(name);
   }
 
   private boolean sendsLeasesTo(String name) {
@@ -241,8 +299,7 @@ public final class AlertState {
     List<AlertRule> owned =
         rules.values().stream().filter(rule -> rule.getOwner().equals(token.getOwner())).toList();
     for (AlertRule rule : owned) {
-      AlertRule.Builder asAsked = rule.toBuilder().clearNumber().clearFirstEpoch();
-      if (asAsked.clearQueryOutline().build().equals(wanted)) {
+      if (isRepeatOf(rule, wanted)) {
         return rule;
       }
     }
@@ -251,6 +308,7 @@ public final class AlertState {
           Code.OVER_QUOTA,
           token.getOwner() + " may have at most " + MAX_RULES_PER_OPERATOR + " alert rules");
     }
+    find(asked.getSucceeds()).ifPresent(predecessor -> requireOwner(predecessor, token));
     long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
     lastNumber++;
     rules.put(
@@ -261,6 +319,26 @@ public final class AlertState {
             .setQueryOutline(outline(query.planned().query()))
             .build());
     return rules.get(lastNumber);
+  }
+
+  /**
+   * What a rule notes of the fleet is no part of the request, except in logs from before {@code
+   * absent}.
+   */
+  private static boolean isRepeatOf(AlertRule rule, AlertRule wanted) {
+    return asAsked(rule).equals(asAsked(wanted))
+        && (wanted.hasAbsent() || rule.getAwaitsExports() == wanted.getAwaitsExports());
+  }
+
+  private static AlertRule asAsked(AlertRule rule) {
+    return rule.toBuilder()
+        .clearNumber()
+        .clearFirstEpoch()
+        .clearQueryOutline()
+        .clearAwaitsExports()
+        .clearAbsent()
+        .clearSucceeds()
+        .build();
   }
 
   private static String outline(Query query) {
@@ -285,6 +363,7 @@ public final class AlertState {
   void delivered(AlertsDelivered news) {
     news.getProgressList().forEach(this::delivered);
     noteSent(news.getSendingList());
+    news.getSettledList().forEach(formerWebhooks::settle);
   }
 
   /** A former leader's news may arrive after its successor's, and must not undo it. */
@@ -298,6 +377,19 @@ public final class AlertState {
       decisions.computeIfPresent(
           rule.getNumber(),
           (number, all) -> all.stream().filter(one -> isFiring(rule, one)).toList());
+      adoptDecisions(rule);
+    }
+  }
+
+  /** Makes what the rule inherits its own, so that it outlasts the predecessor's alerts. */
+  private void adoptDecisions(AlertRule rule) {
+    if (decisions.containsKey(rule.getSucceeds())) {
+      Stream<RouteDecision> inForce =
+          firingIn(progressOf(rule)).stream()
+              .filter(track -> track.getKind() == AlertTrack.Kind.KEY)
+              .flatMap(track -> decisionOn(rule, track).stream());
+      decisions.put(
+          rule.getNumber(), Stream.concat(decisionsOf(rule).stream(), inForce).distinct().toList());
     }
   }
 
@@ -317,24 +409,32 @@ public final class AlertState {
     sent.put(rule.getNumber(), List.copyOf(all));
   }
 
+  /** The rule's alerts that may have been sent as firing, and are not known to be resolved. */
+  public List<SentAlert> unresolvedOf(AlertRule rule) {
+    // These are read first, since an alert leaves them only after the progress has it.
+    List<SentAlert> unsaved = sentOf(rule);
+    AlertProgress saved = progressOf(rule);
+    SentAlert.Builder accepted =
+        SentAlert.newBuilder()
+            .setRule(rule.getNumber())
+            .setEpoch(saved.getNextEpoch() - 1)
+            .setAccepted(true);
+    return Stream.concat(
+            saved.getTracksList().stream()
+                .filter(AlertTrack::getFiring)
+                .map(track -> accepted.setTrack(track).build()),
+            unsaved.stream())
+        .toList();
+  }
+
   /** The alerts that a destination may hold as firing, as far as they fit, for a backup. */
   List<SentAlert> unresolved(long roomBytes) {
     List<SentAlert> all = new ArrayList<>();
     for (AlertRule rule : rules.values()) {
-      if (sendsLeasesTo(rule.getDestination())) {
-        // These lapse by themselves, and ending one would withdraw its route in mid-attack.
-        continue;
+      // Leases lapse by themselves, and ending one would withdraw its route in mid-attack.
+      if (!sendsLeasesTo(rule.getDestination())) {
+        all.addAll(unresolvedOf(rule));
       }
-      AlertProgress saved = progressOf(rule);
-      SentAlert.Builder accepted =
-          SentAlert.newBuilder()
-              .setRule(rule.getNumber())
-              .setEpoch(saved.getNextEpoch() - 1)
-              .setAccepted(true);
-      saved.getTracksList().stream()
-          .filter(AlertTrack::getFiring)
-          .forEach(track -> all.add(accepted.setTrack(track).build()));
-      all.addAll(sentOf(rule));
     }
     int fitting = 0;
     for (long left = roomBytes; fitting < all.size(); fitting++) {
@@ -384,6 +484,7 @@ public final class AlertState {
         .setLastNumber(lastNumber)
         .addAllDestinations(destinations.values())
         .addAllRules(rules.values())
+        .addAllFormerWebhooks(formerWebhooks.all())
         .addAllProgress(progress.values())
         .addAllDecisions(decisions.values().stream().flatMap(List::stream).toList())
         .addAllSent(sent.values().stream().flatMap(List::stream).toList())

@@ -374,7 +374,12 @@ final class RequestApplier {
       case REMOVE_LIST ->
           parts.queries.removeList(command.getRemoveList(), token, lastEpoch(command), nowMs);
       case NAME_DEVICES -> parts.cluster.name(command.getNameDevices().getNamesList());
-      case PUT_DESTINATION -> parts.alerts.put(command.getPutDestination());
+      case PUT_DESTINATION -> {
+        if (command.getCaller().getRules() >= 6) {
+          parts.alerts.retireWebhookFor(command.getPutDestination());
+        }
+        parts.alerts.put(command.getPutDestination());
+      }
       case REMOVE_DESTINATION ->
           parts.alerts.removeDestination(command.getRemoveDestination(), parts.queries);
       case ISSUE_TOKEN -> parts.tokens.issue(command.getIssueToken());

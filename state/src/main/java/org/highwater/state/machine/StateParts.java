@@ -277,7 +277,12 @@ final class StateParts {
     return Backup.newBuilder()
         .setFormat(ClusterState.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
-        .setAlerts(alerts.save().toBuilder().clearProgress().clearSent().clearDecisions())
+        .setAlerts(
+            alerts.save().toBuilder()
+                .clearProgress()
+                .clearSent()
+                .clearDecisions()
+                .clearFormerWebhooks())
         .setCluster(cluster.save().toBuilder().clearEnrolledBeforeUse().clearRetiredBeforeUse())
         .setQueries(
             saved.toBuilder()

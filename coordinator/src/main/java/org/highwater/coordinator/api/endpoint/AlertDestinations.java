@@ -12,6 +12,7 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Role;
@@ -67,7 +68,7 @@ final class AlertDestinations {
               "certificates in PEM form, without a key",
               AlertDestinations::certificates));
     }
-    if (RouteRules.announcesRoutes(destination.getKind())
+    if (AlertState.announcesRoutes(destination.build())
         && !DestinationUrls.isPrivate(destination.getUrl())) {
       throw Problem.malformed(
           "url",

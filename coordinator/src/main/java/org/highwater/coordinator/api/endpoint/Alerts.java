@@ -83,7 +83,8 @@ final class Alerts {
             "on_keys",
             "on_degraded",
             "for_epochs",
-            "hold_down_epochs");
+            "hold_down_epochs",
+            "succeeds");
     StoredQuery query = Queries.find(backend, body.text("query"));
     AlertRule.Builder rule =
         AlertRule.newBuilder()
@@ -102,32 +103,17 @@ final class Alerts {
         .alerts()
         .destination(rule.getDestination())
         .ifPresent(destination -> RouteRules.check(destination, rule, query.planned().query()));
-    describeFleet(rule, query, call.token().getOwner());
+    if (body.json().has("succeeds")) {
+      rule.setSucceeds(numberOf(body.text("succeeds")));
+    }
+    describeFleet(rule, query);
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     return Reply.json(view(saved)).withStatus(201);
   }
 
-  /**
-   * Adds what the rule needs to know of the fleet until answers show it. A repeat of a standing
-   * rule gets that rule's description, so that the log finds the two equal.
-   */
-  private void describeFleet(AlertRule.Builder rule, StoredQuery query, String owner) {
-    for (AlertRule other : backend.state().alerts().rules()) {
-      AlertRule.Builder described =
-          other.toBuilder()
-              .clearNumber()
-              .clearOwner()
-              .clearFirstEpoch()
-              .clearLastEpoch()
-              .clearQueryOutline();
-      if (AlertState.isStanding(other)
-          && other.getOwner().equals(owner)
-          && described.clone().clearAwaitsExports().clearAbsent().build().equals(rule.build())) {
-        rule.mergeFrom(described.build());
-        return;
-      }
-    }
+  /** Adds what the rule needs to know of the fleet until answers show it. */
+  private void describeFleet(AlertRule.Builder rule, StoredQuery query) {
     List<Fleet.Device> devices = backend.fleet().devices();
     long epoch = Epochs.at(backend.fleet().clusterTimeMs());
     boolean inBytes = query.planned().query().measure().kind() == Measure.Kind.BYTES;
@@ -151,11 +137,15 @@ final class Alerts {
 
   Reply removeRule(Call call) {
     String id = call.pathParameter("id");
+    backend.change(call, Command.newBuilder().setRemoveAlertRule(numberOf(id)));
+    return Reply.json(Json.object().put("id", id));
+  }
+
+  private static long numberOf(String id) {
     if (!id.matches("a-[1-9][0-9]{0,17}")) {
       throw new Problem(Problem.Kind.NOT_FOUND, "no alert rule " + id);
     }
-    backend.change(call, Command.newBuilder().setRemoveAlertRule(Long.parseLong(id.substring(2))));
-    return Reply.json(Json.object().put("id", id));
+    return Long.parseLong(id.substring(2));
   }
 
   private ObjectNode view(AlertRule rule) {

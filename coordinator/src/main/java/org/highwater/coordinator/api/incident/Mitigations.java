@@ -13,7 +13,6 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
-import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
@@ -89,10 +88,7 @@ public final class Mitigations {
     AlertState alerts = backend.state().alerts();
     AlertProgress progress = alerts.progressOf(rule);
     boolean announces =
-        alerts
-            .destination(rule.getDestination())
-            .filter(to -> RouteRules.announcesRoutes(to.getKind()))
-            .isPresent();
+        alerts.destination(rule.getDestination()).filter(AlertState::announcesRoutes).isPresent();
     Map<String, AlertTrack> byKey = new LinkedHashMap<>();
     Stream.concat(progress.getTracksList().stream(), progress.getPresent().getTracksList().stream())
         .filter(track -> track.getFiring() && track.getKind() == AlertTrack.Kind.KEY)

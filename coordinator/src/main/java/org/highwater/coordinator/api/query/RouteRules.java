@@ -28,10 +28,6 @@ public final class RouteRules {
 
   private RouteRules() {}
 
-  public static boolean announcesRoutes(AlertDestination.Kind kind) {
-    return ACTIONS.containsKey(kind);
-  }
-
   /** For a destination that is being set. */
   public static void checkDestination(ClusterState state, AlertDestination destination) {
     for (AlertRule rule : state.alerts().rules()) {
