@@ -1,6 +1,6 @@
 # D-3. A replaced machine takes the seat from a successor that paused
 
-**Fixed.** A successor that is away for over 15 s still loses its seat to an old machine that was left running.
+**Fixed.** [PF-302](PF-302-successor-away-for-longer.md) has the successor that is away for longer.
 
 ## How it showed
 

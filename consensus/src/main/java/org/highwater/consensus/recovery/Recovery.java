@@ -251,7 +251,7 @@ public final class Recovery {
             ? ClusterChoice.decide(self.name(), configuredVoters, ordered, answers)
             : RollCall.decide(seats.cluster(), answers);
     if (witnessOfHolder(seats.cluster(), replies).isPresent()) {
-      seats.onHolderHeard();
+      seats.onHolderExpected();
     }
     if (!(decision instanceof StartDecision.Admit admit)) {
       return decision;
@@ -264,7 +264,8 @@ public final class Recovery {
     }
     seats.onHolderSilent();
     if (onDisk != null && seats.awaitsSuccessor()) {
-      return new StartDecision.Wait("its seat: a later disk holds it, and may only be pausing");
+      return new StartDecision.Wait(
+          "its seat: a later disk holds it, and may only be pausing. To go back to this machine, announce its addresses with \"highwater members add\"");
     }
     claim(admit, replies);
     return new StartDecision.Wait("the other voters to learn of this start");

@@ -105,8 +105,8 @@ public final class Seats {
         .collect(Collectors.toSet());
   }
 
-  /** Another node still hears the holder of this node's seat. */
-  public synchronized void onHolderHeard() {
+  /** The others still hear the holder of this node's seat, or look for it only elsewhere. */
+  public synchronized void onHolderExpected() {
     silenceMs = 0;
   }
 

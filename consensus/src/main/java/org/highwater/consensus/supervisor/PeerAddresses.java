@@ -18,7 +18,8 @@ import org.highwater.consensus.seats.SeatTable;
 
 /**
  * Tells the links where to look for the other coordinators. An address proves nothing, so a voter
- * is looked for at every one that is known for it. For one thread.
+ * is looked for at every one that is known for it, unless its seat's holder and the list of members
+ * agree on one. A machine that has been replaced is then called no more. For one thread.
  */
 final class PeerAddresses {
   private final NodeContext context;
@@ -36,12 +37,15 @@ final class PeerAddresses {
     Map<String, Set<String>> addresses = new HashMap<>();
     BiConsumer<String, String> add =
         (peer, at) -> addresses.computeIfAbsent(peer, key -> new LinkedHashSet<>()).add(at);
-    locations().forEach((seat, location) -> add.accept(seat, location.address()));
+    Map<String, SeatTable.Location> holders = locations();
+    holders.forEach((seat, location) -> add.accept(seat, location.address()));
     List.of(configured, wanted, inLog).forEach(members -> members.everyone().forEach(add));
     List<String> seats = context.seats().cluster().seats();
     for (Map.Entry<String, String> member : wanted.everyone().entrySet()) {
+      SeatTable.Location holder = holders.get(member.getKey());
       // Nothing else tells a non-voter from the machine that it has replaced.
-      if (!seats.contains(member.getKey())) {
+      if (!seats.contains(member.getKey())
+          || (holder != null && holder.address().equals(member.getValue()))) {
         addresses.put(member.getKey(), Set.of(member.getValue()));
       }
     }

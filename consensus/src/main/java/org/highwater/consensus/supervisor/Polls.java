@@ -50,6 +50,9 @@ final class Polls {
    */
   private static final int ROLL_CALL_TIMEOUT_MS = 3_000;
 
+  /** A node that serves polls at least three times in this. Chosen by hand. */
+  private static final int CALLED_FOR_MS = 5_000;
+
   /** What this node said, and the replies that it may believe. */
   record Poll(NodeStatus self, List<NodeStatus> replies) {
     /** The names of the other members of this node's cluster that pass the test. */
@@ -80,6 +83,8 @@ final class Polls {
 
   /** By name, what each node said of itself when it last polled this one. */
   private final Map<String, NodeStatus> callers = new ConcurrentHashMap<>();
+
+  private volatile long calledUntilMs = Long.MIN_VALUE;
 
   /**
    * @param held gives what this node's log holds now, if that is known
@@ -134,7 +139,15 @@ final class Polls {
   byte[] answer(String peer, byte[] request) throws IOException {
     Said said = hear(peer, request).orElseThrow(() -> new IOException("not a poll by " + peer));
     callers.put(peer, said.status());
+    if (said.status().stage() == NodeStatus.Stage.CAUGHT_UP) {
+      calledUntilMs = context.clock().monotonicMs() + CALLED_FOR_MS;
+    }
     return JSON.writeValueAsBytes(say());
+  }
+
+  /** Whether a node that is caught up has lately looked for this one here. */
+  boolean isCalled() {
+    return context.clock().monotonicMs() < calledUntilMs;
   }
 
   /** The nodes that have polled this one, which need not know their addresses. */

@@ -214,6 +214,9 @@ final class RaftSupervisor {
       obeyOrder();
       return;
     }
+    if (!polls.isCalled()) {
+      context.seats().onHolderExpected();
+    }
     ClusterIdentity before = context.seats().cluster();
     Optional<StartDecision> decision = recovery.onPoll(answers.self(), answers.replies(), ordered);
     if (!context.seats().cluster().equals(before)) {

@@ -1,5 +1,6 @@
 package org.highwater.consensus.supervisor;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.supervisor.Cluster.awaitInTouch;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
@@ -118,6 +119,25 @@ class MovedVoterIT {
 
       moved.kill();
       cluster.nodes.set(2, old);
+      cluster.want(cluster.nodes);
+      cluster.assertNothingLost();
+    }
+  }
+
+  /** PF-302. */
+  @Test
+  void itKeepsItsSeatThroughALongRebootBesideItsOldMachine() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node old = cluster.nodes.get(2);
+      old.kill();
+      Node moved = move(cluster, old);
+      old.start();
+      awaitWaitingFor(old, "still hears another process named n2");
+
+      moved.powerOff();
+      Thread.sleep(22_000);
+      assertThat(old.waitingFor()).isNotEmpty();
+      moved.start();
       cluster.assertNothingLost();
     }
   }
