@@ -24,7 +24,8 @@ For the second cause:
 - A switch leaves a home that keeps a frame waiting for 750 ms, if a standby answers promptly and has room.
 - Of the two ends of a late link, one whose own link is crowded is left out first. Before, it could get its healthy peer left out.
 
-Having peers judge a coordinator by the age of their messages to it was tried, and changed nothing: it is the coordinator's own messages that are slow.
+At first only a coordinator's own messages counted. Seed 3 then failed again, when other changes moved its timing: both peers' messages *to* the narrow coordinator trailed by up to a second, and its own by under 300 ms.
+Peers now state that (`LinkState.trailing`), and either direction counts. Of the first hundred seeds, 3 and 73 failed before. Seed 73 still does.
 
 For the first cause, an outage of the majority no longer leaves a backlog where a switch reaches a coordinator ([PF-5](PF-5-nothing-sent-without-a-majority.md)), and a switch does not send an old epoch again that the view holds.
 Resting the backlog until the closed epoch is answered was not built: a kill 8 s after an outage cost no switch in any of 24 simulated cases.

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.LinkState;
@@ -159,6 +160,9 @@ final class FailureDetector {
     if (now - peer.lastLateMs < TimeBudget.HOLD_DOWN_MS) {
       own.addRecentlyLate(other);
     }
+    if (isTrailing(peer, now)) {
+      own.addTrailing(other);
+    }
   }
 
   /**
@@ -221,16 +225,26 @@ final class FailureDetector {
     absentUntilMs = now + TimeBudget.HOLD_DOWN_MS;
   }
 
+  /** Whether merges' messages to it trail heartbeats by more than TCP's slow start explains. */
+  private boolean isTrailing(Peer peer, long now) {
+    return peer.mergeLagMs(link.narrowBytesPerSecond(), now)
+        > budget.suspicionMs() + 4L * budget.roundTripMs();
+  }
+
   /**
-   * Whether its merges' messages to every peer trail its heartbeats by more than TCP's slow start
-   * explains, while no peer is short of anything.
+   * Whether merges' messages trail heartbeats between it and every peer, in either direction, while
+   * no peer is short of anything.
    */
   private boolean holdsUpMerges(long now) {
-    long limitMs = budget.suspicionMs() + 4L * budget.roundTripMs();
     int trailing = 0;
     for (Peer peer : peers.values()) {
       if (peer.reachable) {
-        if (peer.mergeLagMs(link.narrowBytesPerSecond(), now) <= limitMs) {
+        Predicate<LinkState> complaint =
+            state ->
+                state.getName().equals(peer.member.name())
+                    && state.getTrailingList().contains(name);
+        if (!isTrailing(peer, now)
+            && statements.countPeers(complaint, TimeBudget.SILENCE_MS, now) == 0) {
           return false;
         }
         trailing++;
