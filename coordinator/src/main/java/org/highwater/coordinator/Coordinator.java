@@ -184,7 +184,9 @@ public final class Coordinator implements AutoCloseable {
     BooleanSupplier knowsTime = fleet::knowsClusterTime;
     BooleanSupplier mayAlert = () -> knowsTime.getAsBoolean() && proposals.takesAnswers();
     Alerter alerter =
-        owned(Alerter.start(config.name(), state, log, this::clusterTimeMs, mayAlert, metrics));
+        owned(
+            Alerter.start(
+                config.name(), state, log, this::clusterTimeMs, mayAlert, fleet::devices, metrics));
     fleet.onEarlyNotice(notice -> alert(notice, state, alerter));
     owned(IncidentRecorder.start(config.name(), state, log, fleet, admission, alerter));
 

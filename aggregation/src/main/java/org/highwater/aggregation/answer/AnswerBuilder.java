@@ -110,13 +110,31 @@ public final class AnswerBuilder {
     }
   }
 
-  /** One set of contributors. */
+  /**
+   * One set of contributors.
+   *
+   * @param leftOut other switches that reported, and that {@link Exclusions} took out of it
+   */
   public record Basis(
       DeviceSet devices,
       long bytes,
       long packets,
       SampledContributors sampled,
-      List<Contributor> withLosses) {
+      List<Contributor> withLosses,
+      DeviceSet leftOut) {
+    public Basis(
+        DeviceSet devices,
+        long bytes,
+        long packets,
+        SampledContributors sampled,
+        List<Contributor> withLosses) {
+      this(devices, bytes, packets, sampled, withLosses, DeviceSet.EMPTY);
+    }
+
+    Basis leavingOut(DeviceSet others) {
+      return new Basis(devices, bytes, packets, sampled, withLosses, others);
+    }
+
     public static Basis of(List<Contributor> contributions) {
       BitSet devices = new BitSet();
       long bytes = 0;
@@ -315,6 +333,7 @@ public final class AnswerBuilder {
         epoch,
         Map.of(),
         query.hasLimit() ? finding.unlistedUpper() : null,
+        basis.leftOut(),
         null);
   }
 
@@ -343,6 +362,7 @@ public final class AnswerBuilder {
         answer.windowStartEpoch(),
         answer.gaps(),
         answer.unlistedUpper(),
+        answer.leftOut(),
         answer.pane());
   }
 

@@ -53,7 +53,8 @@ public final class Exclusions {
       return all;
     }
     Question fewer =
-        AnswerBuilder.ask(all.wanted(), without.apply(excluded), all.declared(), deltaPart);
+        AnswerBuilder.ask(
+            all.wanted(), without.apply(excluded).leavingOut(excluded), all.declared(), deltaPart);
     if (fewer.epsilon() <= query.epsilon()) {
       exclusions.increment();
       return fewer;

@@ -10,6 +10,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.UnknownFields;
+import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.Measurement;
@@ -77,9 +78,11 @@ class ExclusionsTest {
             .withSecret(catalog.plan().secrets().newest().version()));
   }
 
-  private static void assertOkWithoutTheOddSwitch(Answer answer) {
+  private void assertOkWithoutTheOddSwitch(Answer answer) {
     assertThat(answer.status()).isEqualTo(Answer.Status.OK);
     assertThat(answer.missing()).hasToString("" + ODD);
+    assertThat(AnswerJson.parse(AnswerJson.write(answer)).leftOut())
+        .isEqualTo(oddUnknownFields == 0 ? answer.missing() : DeviceSet.EMPTY);
     assertThat(answer.total()).isEqualTo(3_000);
     assertThat(answer.keys())
         .containsExactly(new Answer.ListedKey(List.of("0.0.0.1"), 3e3, 3e3, 3e3));

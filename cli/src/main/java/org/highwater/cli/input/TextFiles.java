@@ -1,5 +1,6 @@
 package org.highwater.cli.input;
 
+import static java.nio.charset.StandardCharsets.UTF_16;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -10,7 +11,7 @@ import java.nio.file.Path;
 import org.highwater.cli.exit.CommandException;
 import picocli.CommandLine.ExitCode;
 
-/** Reads the UTF-8 files that people write. */
+/** Reads the files that people write: in UTF-8, or in UTF-16 if a byte order mark says so. */
 public final class TextFiles {
   private TextFiles() {}
 
@@ -22,8 +23,9 @@ public final class TextFiles {
   public static String read(Path file) throws IOException {
     byte[] bytes =
         file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file);
+    int mark = bytes.length < 2 ? 0 : ByteBuffer.wrap(bytes).getChar();
     try {
-      return UTF_8
+      return (mark == 0xFEFF || mark == 0xFFFE ? UTF_16 : UTF_8)
           .newDecoder()
           .decode(ByteBuffer.wrap(bytes))
           .toString()

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -124,7 +125,7 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
   /** Two cells that look alike must be equal, or a customer would be split in two. */
   private static String visibleText(String cell) {
     String text = SPACES.matcher(INVISIBLE.matcher(cell).replaceAll("")).replaceAll(" ").strip();
-    return FORMULA_GUARD.matcher(text).replaceFirst("");
+    return FORMULA_GUARD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC)).replaceFirst("");
   }
 
   private static CommandException malformed(Path file, String problem) {

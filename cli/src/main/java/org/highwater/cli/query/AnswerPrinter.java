@@ -220,7 +220,7 @@ final class AnswerPrinter {
     long seconds = (answer.epoch() - answer.windowStartEpoch() + 1) * Epochs.LENGTH_MS / 1000;
     if (seconds < query.windowSeconds()) {
       warnings.add(
-          "FILLING: it covers %d s so far, and figures are for the whole %d s"
+          "FILLING: it covers %d s so far, of %d s. An absolute threshold is for all of that"
               .formatted(seconds, query.windowSeconds()));
     }
     return warnings;

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
@@ -18,7 +19,9 @@ import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.KeyText;
 import picocli.CommandLine.Command;
@@ -81,11 +84,13 @@ final class HistoryCommand extends RemoteCommand {
             query.firstEpoch(),
             fromEpoch != null ? fromEpoch : to - (last.toMillis() - 1) / Epochs.LENGTH_MS);
     Query asked = AnswerPrinter.queryOf(query);
-    List<Object> wanted =
-        key == null
-            ? List.of()
-            : KeyText.parse(asked, key)
-                .orElseThrow(() -> QuerySources.malformed("--key " + KeyText.expectedBy(asked)));
+    List<Object> wanted = key == null ? List.of() : KeyText.parse(asked, key).orElse(List.of());
+    // Only the listed keys can show where one label of a table's row ends and the next begins.
+    if (key != null
+        && wanted.isEmpty()
+        && asked.key().stream().filter(KeyPart::isLabel).count() < 2) {
+      throw malformedKey(asked);
+    }
     AnswerPrinter printer = new AnswerPrinter(client, output, top);
     ObjectNode keyHistory = object();
     ArrayNode rows = keyHistory.putArray("epochs");
@@ -103,7 +108,10 @@ final class HistoryCommand extends RemoteCommand {
         if (key == null) {
           printer.print(query, answer);
         } else {
-          rows.add(rowOfKey(wanted, asked, answer));
+          Predicate<Answer.ListedKey> isWanted =
+              listed -> wanted.equals(listed.key()) || key.equals(printer.keyText(asked, listed));
+          ObjectNode row = rowOfKey(isWanted, asked, answer);
+          rows.add(output.isForPeople() ? withRates(row, asked, AnswerJson.parse(answer)) : row);
         }
       }
       from = page.path("next_epoch").asLong(Long.MAX_VALUE);
@@ -118,34 +126,54 @@ final class HistoryCommand extends RemoteCommand {
               .formatted(query.id(), Figures.epoch(query.firstEpoch())));
     }
     if (key != null) {
-      output.table(keyHistory, rows, keyColumns(asked));
+      if (wanted.isEmpty() && rows.findValue("estimate") == null) {
+        throw malformedKey(asked);
+      }
+      output.table(keyHistory, rows, keyColumns());
     }
     return 0;
+  }
+
+  private static CommandException malformedKey(Query query) {
+    return QuerySources.malformed("--key " + KeyText.expectedBy(query));
+  }
+
+  /** While a window fills, each answer's figures are for another time. */
+  private static ObjectNode withRates(ObjectNode row, Query query, Answer answer) {
+    Query covered = query.withWindowEpochs(answer.coveredEpochs());
+    for (String figure : List.of("threshold", "estimate", "lower", "upper")) {
+      boolean isAbsolute = figure.equals("threshold") && answer.total() == null;
+      if (row.hasNonNull(figure)) {
+        row.put(figure, Rates.format(isAbsolute ? query : covered, row.get(figure).asDouble()));
+      }
+    }
+    return row;
   }
 
   static String pastRetention(long oldestEpoch) {
     return "Answers before " + Figures.epoch(oldestEpoch) + " are past retention.";
   }
 
-  private static List<Column> keyColumns(Query query) {
+  private static List<Column> keyColumns() {
     return List.of(
         Column.time("CLOSED", "closed_at_ms"),
         Column.number("EPOCH", "epoch"),
         Column.number("REVISION", "revision"),
         Column.text("STATUS", "status"),
-        Column.rate("THRESHOLD", "threshold", query),
-        Column.rate("ESTIMATE", "estimate", query),
-        Column.rate("LOWER", "lower", query),
-        Column.rate("UPPER", "upper", query),
+        Column.number("THRESHOLD", "threshold"),
+        Column.number("ESTIMATE", "estimate"),
+        Column.number("LOWER", "lower"),
+        Column.number("UPPER", "upper"),
         Column.text("MISSING", "missing"));
   }
 
   /** Without figures where the key was not listed: it was small, not zero. */
-  private static JsonNode rowOfKey(List<Object> wanted, Query query, JsonNode answer) {
+  private static ObjectNode rowOfKey(
+      Predicate<Answer.ListedKey> isWanted, Query query, JsonNode answer) {
     List<ObjectNode> rows = AnswerPrinter.rows(answer);
     List<Answer.ListedKey> keys = AnswerJson.parse(answer).keys();
     for (int i = 0; i < keys.size(); i++) {
-      if (wanted.equals(keys.get(i).key())) {
+      if (isWanted.test(keys.get(i))) {
         return rows.get(i);
       }
     }

@@ -6,18 +6,22 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.client.AnswerEvent;
 import org.highwater.client.AnswerListener;
 import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.client.StreamStart;
@@ -31,10 +35,18 @@ final class Watch implements AnswerListener {
    */
   private static final long RECHECK_SECONDS = 6;
 
+  private static final int GONE = -2;
+
+  /** Bounds the memory. An hour is longer than any report is kept for a revision. */
+  private static final int MAX_PARTIAL_EPOCHS = 720;
+
   /** The epochs whose first answer has yet to come. After an outage the newest comes first. */
   private static final class Owed {
     private final NavigableSet<Long> cameEarly = new TreeSet<>();
     private long first;
+
+    /** By epoch, the last revision that came of each recent answer that lacks switches. */
+    final NavigableMap<Long, Integer> partial = new ConcurrentSkipListMap<>();
 
     Owed(long first) {
       this.first = first;
@@ -42,10 +54,6 @@ final class Watch implements AnswerListener {
 
     synchronized long first() {
       return first;
-    }
-
-    synchronized boolean hasGap() {
-      return !cameEarly.isEmpty();
     }
 
     synchronized void came(long epoch) {
@@ -70,6 +78,9 @@ final class Watch implements AnswerListener {
   private final CompletableFuture<Void> done = new CompletableFuture<>();
   private long lastEpoch;
   private boolean interrupted;
+
+  /** The newest epoch at the last recheck. Older ones are overdue on the stream by now. */
+  private long publishedBefore;
 
   Watch(HighwaterClient client, Output output, List<SavedQuery> queries, int top) {
     this.client = client;
@@ -96,8 +107,15 @@ final class Watch implements AnswerListener {
     long epoch = answer.path("epoch").asLong();
     if (epoch <= lastEpoch && !done.isDone()) {
       printer.print(queries.get(id), answer);
+      Owed rest = requireNonNull(owed.get(id));
+      if (answer.path("missing").asText().isEmpty() && !answer.path("gaps").has("" + epoch)) {
+        rest.partial.remove(epoch);
+      } else {
+        rest.partial.put(epoch, answer.path("revision").asInt());
+        rest.partial.headMap(epoch - MAX_PARTIAL_EPOCHS).clear();
+      }
       if (answer.path("revision").asInt() == 0) {
-        requireNonNull(owed.get(id)).came(epoch);
+        rest.came(epoch);
       }
     }
     if (isComplete() || output.isClosed()) {
@@ -122,11 +140,20 @@ final class Watch implements AnswerListener {
   }
 
   private boolean isComplete() {
-    return queries.values().stream()
-        .allMatch(
-            query ->
-                requireNonNull(owed.get(query.id())).first()
-                    > Math.min(lastEpoch, query.json().path("last_epoch").asLong(lastEpoch)));
+    return queries.values().stream().allMatch(this::isComplete);
+  }
+
+  private boolean isComplete(SavedQuery query) {
+    Owed rest = requireNonNull(owed.get(query.id()));
+    return rest.first() > lastEpochOf(query) && (!endsByCancel(query) || rest.partial.isEmpty());
+  }
+
+  private long lastEpochOf(SavedQuery query) {
+    return Math.min(lastEpoch, query.json().path("last_epoch").asLong(lastEpoch));
+  }
+
+  private boolean endsByCancel(SavedQuery query) {
+    return lastEpochOf(query) < lastEpoch;
   }
 
   private String ids() {
@@ -137,22 +164,61 @@ final class Watch implements AnswerListener {
     try {
       List<SavedQuery> fresh = queries.size() == 1 ? List.of(client.query(ids())) : client.list();
       fresh.forEach(query -> queries.replace(query.id(), query));
-      if (owed.values().stream().anyMatch(Owed::hasGap)) {
-        giveUpWhatIsPastRetention();
+      JsonNode status = client.call(Request.get("/v1/status"));
+      for (SavedQuery query : queries.values()) {
+        giveUpWhatIsGone(query, publishedBefore);
+        if (endsByCancel(query)) {
+          dropFinalAnswers(query, status.path("first_revisable_epoch").asLong());
+        }
       }
+      publishedBefore = status.path("newest_published_epoch").asLong();
     } catch (UnavailableException e) {
       output.note("Still waiting: " + e.getMessage());
     }
   }
 
-  /** The oldest epoch can expire between the command's start and its stream's. */
-  private void giveUpWhatIsPastRetention() {
-    long oldest = client.call(Request.get("/v1/status")).path("oldest_epoch").asLong();
-    List<Owed> expired =
-        owed.values().stream().filter(one -> one.hasGap() && one.first() < oldest).toList();
-    if (!expired.isEmpty()) {
-      output.note(HistoryCommand.pastRetention(oldest));
-      expired.forEach(one -> one.skipTo(oldest));
+  /** Epochs can expire before the stream starts, and a forced start or a restore loses some. */
+  private void giveUpWhatIsGone(SavedQuery query, long belowEpoch) {
+    Owed rest = requireNonNull(owed.get(query.id()));
+    long first = rest.first();
+    if (first >= belowEpoch || first > lastEpochOf(query) || latestRevision(query, first) != GONE) {
+      return;
+    }
+    long next = first + 1;
+    for (long end = belowEpoch; next < end; ) {
+      long middle = (next + end) / 2;
+      if (latestRevision(query, middle) == GONE) {
+        next = middle + 1;
+      } else {
+        end = middle;
+      }
+    }
+    output.note(
+        "The answers of %s from %s to %s are past retention, or were lost in a forced start or a restore."
+            .formatted(query.id(), Figures.epoch(first), Figures.epoch(next - 1)));
+    rest.skipTo(next);
+  }
+
+  /** An answer's last revision may still be on its way in the stream. */
+  private void dropFinalAnswers(SavedQuery query, long firstRevisableEpoch) {
+    requireNonNull(owed.get(query.id()))
+        .partial
+        .headMap(firstRevisableEpoch)
+        .entrySet()
+        .removeIf(shown -> latestRevision(query, shown.getKey()) <= shown.getValue());
+  }
+
+  /** Negative if there is none, and {@link #GONE} if there never will be. */
+  private int latestRevision(SavedQuery query, long epoch) {
+    try {
+      String path = "/v1/queries/%s/answers/%d?revision=latest".formatted(query.id(), epoch);
+      return client.call(Request.get(path)).path("revision").asInt();
+    } catch (ProblemException e) {
+      return switch (e.status()) {
+        case 404 -> -1;
+        case 410 -> GONE;
+        default -> throw e;
+      };
     }
   }
 

@@ -26,6 +26,11 @@ class NamesCsvTest {
   }
 
   @Test
+  void norDoesTheWayThatItsAccentsAreEncoded() throws IOException {
+    assertThat(read("::1,Te\u0301le\u0301\n::2,Télé\n").values()).containsExactly("Télé", "Télé");
+  }
+
+  @Test
   void theApostropheThatAnExportAddsIsTakenOff() throws IOException {
     assertThat(read("::1,'@Home\n::2,'t Hoekje\n").values()).containsExactly("@Home", "'t Hoekje");
   }

@@ -16,8 +16,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -63,6 +65,7 @@ public final class Alerter implements AutoCloseable {
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
+  private final Supplier<List<Fleet.Device>> devices;
   private final AlertMeters meters;
   private final Notices notices = new Notices();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -82,12 +85,14 @@ public final class Alerter implements AutoCloseable {
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
+      Supplier<List<Fleet.Device>> devices,
       MeterRegistry metrics) {
     this.name = name;
     this.state = state;
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
     this.knowsTime = knowsTime;
+    this.devices = devices;
     this.meters = new AlertMeters(metrics);
   }
 
@@ -100,8 +105,9 @@ public final class Alerter implements AutoCloseable {
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
+      Supplier<List<Fleet.Device>> devices,
       MeterRegistry metrics) {
-    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, metrics);
+    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, devices, metrics);
     PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
     return alerter;
   }
@@ -176,7 +182,7 @@ public final class Alerter implements AutoCloseable {
     notices.expire(Epochs.at(nowMs));
     Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
     if (reader == null || !reader.isCurrent(state.answers(), queries)) {
-      reader = new AnswerReader(state.answers(), notices, queries);
+      reader = new AnswerReader(state.answers(), notices, devices, queries);
     }
     for (AlertDestination destination : destinations) {
       deliveries

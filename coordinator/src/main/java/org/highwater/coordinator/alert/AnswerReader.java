@@ -4,8 +4,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.model.StreamEntry;
@@ -42,12 +45,16 @@ final class AnswerReader {
   private final long lastPosition;
   private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
+  private final Supplier<List<Fleet.Device>> fleet;
+  private @Nullable Map<Integer, Fleet.Device> devices;
   private long parsedBytes;
 
   /**
    * @param queries those that have rules
    */
-  AnswerReader(AnswerState answers, Notices notices, Set<Long> queries) {
+  AnswerReader(
+      AnswerState answers, Notices notices, Supplier<List<Fleet.Device>> fleet, Set<Long> queries) {
+    this.fleet = fleet;
     this.notices = notices;
     this.answers = answers;
     this.queries = queries;
@@ -70,6 +77,14 @@ final class AnswerReader {
 
   List<Notices.Notice> noticesOf(long query) {
     return notices.of(query);
+  }
+
+  @Nullable TrafficStats statsOf(int id) {
+    if (devices == null) {
+      devices = fleet.get().stream().collect(Collectors.toMap(Fleet.Device::id, device -> device));
+    }
+    Fleet.Device device = devices.get(id);
+    return device == null ? null : device.stats();
   }
 
   boolean mayBeRevised(long epoch) {

@@ -4,11 +4,13 @@ import java.util.List;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * Which reports an answer counts, and their total. It is small enough to keep for minutes.
  *
  * @param query the version that it answers
+ * @param ofLastEpoch the contributors that count in its own epoch
  * @param gaps the contributors that each epoch lacks, for the epochs that lack any
  * @param epochs how many it covers
  * @param totalPerEpoch 0 unless the threshold is a share
@@ -18,6 +20,7 @@ record Coverage(
     long epoch,
     boolean late,
     DeviceSet contributors,
+    DeviceSet ofLastEpoch,
     List<DeviceSet> gaps,
     int epochs,
     double totalPerEpoch) {
@@ -29,6 +32,7 @@ record Coverage(
         answer.epoch(),
         answer.late(),
         answer.contributors(),
+        answer.contributorsOfLastEpoch(),
         List.copyOf(answer.gaps().values()),
         epochs,
         answer.total() == null ? 0 : (double) answer.total() / epochs);
@@ -47,6 +51,10 @@ record Coverage(
   /** An edit can change what the total is a total of. */
   boolean sumsSameTrafficAs(Coverage other) {
     return query.threshold().basis() == other.query.threshold().basis()
-        && query.filter().equals(other.query.filter());
+        && (sumsAllTraffic() || query.filter().equals(other.query.filter()));
+  }
+
+  boolean sumsAllTraffic() {
+    return query.threshold().basis() == Threshold.Basis.TOTAL;
   }
 }

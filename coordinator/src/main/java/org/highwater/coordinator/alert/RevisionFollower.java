@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>For a window all of this goes by its last epoch, since only reports of that epoch revise it.
  *
  * <p>The order of publication is the same on every coordinator, and no clock is read, so any
- * coordinator can carry on from {@link #progress} with the same result.
+ * coordinator can carry on from {@link #progress} with the same result. Only the proof of a share
+ * may come later for one that has not heard an absent switch's statistics.
  */
 final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare.History {
 
@@ -49,6 +51,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     @Nullable Answer read(long epoch, int revision);
 
     @Nullable Coverage coverage(long epoch, int revision);
+
+    /** Of the switch's last sealed epoch. */
+    @Nullable TrafficStats statsOf(int device);
   }
 
   private record Revision(long epoch, int number) {}
@@ -126,7 +131,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     proofs.clear();
     alarmingKeys.clear();
     if (answer.revision() > 0 && awaited != null) {
-      awaited = awaited.plus(answer.contributorsOfLastEpoch());
+      awaited = awaited.plus(reporters(answer));
     }
     if (answer.revision() > 0 && newestEpoch() >= answer.epoch() + Epochs.revisableEpochs(0)) {
       lateRevisionEpoch = Math.max(lateRevisionEpoch, answer.epoch());
@@ -234,8 +239,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
         listing != null && epoch <= newestEpoch();
         epoch++) {
       Answer later = latest(epoch);
-      if (later != null
-          && later.missingInLastEpoch().intersect(listing.contributorsOfLastEpoch()).isEmpty()) {
+      if (later != null && unheard(later).intersect(listing.contributorsOfLastEpoch()).isEmpty()) {
         return true;
       }
     }
@@ -259,6 +263,11 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   @Override
+  public @Nullable TrafficStats statsOf(int device) {
+    return stored.statsOf(device);
+  }
+
+  @Override
   public boolean isListedLater(String key) {
     return openRevisions.tailMap(nextEpoch(), false).keySet().stream()
         .anyMatch(epoch -> alarmingKeysAt(epoch).contains(key));
@@ -276,10 +285,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     List<Alert> news = new ArrayList<>();
     for (Answer next;
         nextEpoch() <= lastEpoch && (next = open(nextEpoch())) != null && isFinal.test(next); ) {
-      DeviceSet lost =
-          awaited == null ? DeviceSet.EMPTY : awaited.intersect(next.missingInLastEpoch());
+      DeviceSet lost = awaited == null ? DeviceSet.EMPTY : awaited.intersect(unheard(next));
       news.addAll(tracker.accept(next, lost));
-      awaited = next.contributorsOfLastEpoch();
+      awaited = reporters(next);
       noteFinal(next.epoch(), next.revision());
       openRevisions.remove(next.epoch());
       parsed.remove(next.epoch());
@@ -288,11 +296,20 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   private boolean isFinal(Answer answer) {
-    return answer.missingInLastEpoch().isEmpty()
-        || (awaited != null
-            && !awaited.isEmpty()
-            && answer.missingInLastEpoch().intersect(awaited).isEmpty())
+    return unheard(answer).isEmpty()
+        || (awaited != null && !awaited.isEmpty() && unheard(answer).intersect(awaited).isEmpty())
         || openRevisions.lastKey() >= answer.epoch() + openEpochs();
+  }
+
+  /**
+   * A switch that was left out for want of samples has reported, and shows that it has no flood.
+   */
+  private static DeviceSet reporters(Answer answer) {
+    return answer.contributorsOfLastEpoch().plus(answer.leftOut());
+  }
+
+  private static DeviceSet unheard(Answer answer) {
+    return answer.missingInLastEpoch().minus(answer.leftOut());
   }
 
   /** How long a revision is waited for: longer while slow exports have lately needed that. */

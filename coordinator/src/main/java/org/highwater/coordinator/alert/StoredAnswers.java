@@ -3,6 +3,7 @@ package org.highwater.coordinator.alert;
 import java.util.LinkedHashMap;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ final class StoredAnswers {
       public @Nullable Answer read(long epoch, int revision) {
         AnswerReader.Parsed parsed = reader.read(query, epoch, revision);
         return parsed == null ? null : parsed.answer();
+      }
+
+      @Override
+      public @Nullable TrafficStats statsOf(int device) {
+        return reader.statsOf(device);
       }
 
       @Override

@@ -10,6 +10,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AbsentSwitches;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Decides which keys of an answer have their share of the whole network, and not just of its
  * contributors.
  *
- * <p>A switch that the answer lacks is taken to carry what it did in the fullest recent answer, and
- * none of it for the key. One that has been silent for five minutes is out of service and carries
- * nothing, as admission takes it. If a switch may be in service and nothing shows its traffic, no
- * key has a proved share. journal/shares-of-the-whole-network.md has the alternatives.
+ * <p>A switch that the answer lacks is taken to carry what it last did, and none of it for the key.
+ * Its statistics say how much that is. Failing those, the totals of recent answers bound it. One
+ * that has been silent for five minutes is out of service and carries nothing, as admission takes
+ * it. If a switch may be in service and nothing shows its traffic, no key has a proved share.
+ * journal/shares-of-the-whole-network.md has the alternatives.
  */
 final class WholeNetworkShare {
   /** The query's answers, as far as the rule has read them. */
@@ -35,10 +37,16 @@ final class WholeNetworkShare {
 
     /** An earlier epoch that has no answer will never get one. */
     long nextEpoch();
+
+    /** Of the switch's last sealed epoch; null if this coordinator has heard none. */
+    @Nullable TrafficStats statsOf(int device);
   }
 
   /** Bounds the reading after a long outage. By judgement: the longest window, and 12 minutes. */
   static final int MAX_LOOK_BACK_EPOCHS = 204;
+
+  /** Traffic that nothing bounds. No key has a share of it. */
+  private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
   private final Answer answer;
   private final History history;
@@ -84,31 +92,78 @@ final class WholeNetworkShare {
   }
 
   private Predicate<ListedKey> despite(DeviceSet lacking, AbsentSwitches absent) {
+    DeviceSet strangers =
+        recent.stream().map(Coverage::contributors).reduce(lacking, DeviceSet::minus);
+    DeviceSet known = lacking.minus(strangers);
+    double restPerEpoch = own.totalPerEpoch() + trafficOfStrangers(strangers, absent);
+    double stated =
+        statedTrafficOf(known.minus(own.contributors()))
+            + own.gaps().stream().mapToDouble(this::statedTrafficOf).sum() / own.epochs();
+    Predicate<ListedKey> byStats = key -> hasShareOf(restPerEpoch + stated, key);
+    // Statistics count all of a switch's traffic, so they only bound what a filter matches.
+    return stated < UNKNOWN && own.sumsAllTraffic()
+        ? byStats
+        : byStats.or(byTotals(known, restPerEpoch));
+  }
+
+  /** Of switches that are in no recent answer. */
+  private double trafficOfStrangers(DeviceSet strangers, AbsentSwitches absent) {
+    DeviceSet noted =
+        answer.epoch() > absent.getEpoch() + TrafficStats.SILENT_EPOCHS
+            ? DeviceSet.EMPTY
+            : DeviceSet.parse(absent.getSwitches());
+    if (watchedEpochs <= Epochs.MAX_REVISABLE_EPOCHS && !noted.containsAll(strangers)) {
+      // Their first reports may still be on their way.
+      return UNKNOWN;
+    }
+    return noted.intersect(strangers).isEmpty() ? 0 : absent.getTrafficPerEpoch();
+  }
+
+  private double statedTrafficOf(DeviceSet switches) {
+    return switches.stream().mapToDouble(this::statedTrafficOf).sum();
+  }
+
+  /** A switch whose input has failed states too little, but does not contribute to that epoch. */
+  private double statedTrafficOf(int device) {
+    TrafficStats stats = history.statsOf(device);
+    if (stats == null
+        || recent.stream()
+            .noneMatch(one -> one.epoch() == stats.epoch() && one.ofLastEpoch().contains(device))) {
+      return UNKNOWN;
+    }
+    return own.query().measure().kind() == Measure.Kind.BYTES ? stats.bytes() : stats.packets();
+  }
+
+  private Predicate<ListedKey> byTotals(DeviceSet known, double restPerEpoch) {
     Predicate<ListedKey> proved = key -> true;
     double unseenPerEpoch = 0;
-    DeviceSet unknown = lacking;
-    for (Coverage fullest; (fullest = fullestWith(unknown)) != null; ) {
-      unknown = unknown.minus(fullest.contributors());
+    DeviceSet left = known;
+    for (Coverage fullest; (fullest = fullestWith(left)) != null; ) {
+      unseenPerEpoch += trafficInGapsOf(fullest, left);
+      left = left.minus(fullest.contributors());
       if (!fullest.equals(own)) {
         unseenPerEpoch += fallSince(fullest);
         proved = proved.and(hasShareOnTopOf(fullest));
       }
     }
-    if (!unknown.isEmpty() && watchedEpochs <= Epochs.MAX_REVISABLE_EPOCHS) {
-      // Their first reports may still be on their way.
-      if (answer.epoch() > absent.getEpoch() + TrafficStats.SILENT_EPOCHS
-          || !DeviceSet.parse(absent.getSwitches()).containsAll(unknown)) {
-        return key -> false;
-      }
-      unseenPerEpoch += absent.getTrafficPerEpoch();
+    // Any that are left were last seen before an edit, in a total of other traffic.
+    double wholePerEpoch = left.isEmpty() ? restPerEpoch + unseenPerEpoch : UNKNOWN;
+    return proved.and(key -> hasShareOf(wholePerEpoch, key));
+  }
+
+  /** What even the fullest window lacks of these switches. All of its total may be theirs. */
+  private double trafficInGapsOf(Coverage fullest, DeviceSet switches) {
+    Map<Integer, Long> gapsBySwitch =
+        fullest.gaps().stream()
+            .flatMap(gap -> gap.intersect(switches).stream().boxed())
+            .collect(Collectors.groupingBy(device -> device, Collectors.counting()));
+    double stated = 0;
+    long most = 0;
+    for (Map.Entry<Integer, Long> gaps : gapsBySwitch.entrySet()) {
+      stated += statedTrafficOf(gaps.getKey()) * gaps.getValue() / fullest.epochs();
+      most = Math.max(most, gaps.getValue());
     }
-    for (Coverage beforeEdit : recent) {
-      if (beforeEdit.countOf(unknown) > 0) {
-        return key -> false;
-      }
-    }
-    double wholePerEpoch = own.totalPerEpoch() + unseenPerEpoch;
-    return unseenPerEpoch == 0 ? proved : proved.and(key -> hasShareOf(wholePerEpoch, key));
+    return Math.min(stated, fullest.totalPerEpoch() * most / (fullest.epochs() - most));
   }
 
   /** The newest of the answers that count most of these switches; null if none counts any. */
@@ -131,7 +186,9 @@ final class WholeNetworkShare {
             .filter(own::sumsSameTrafficAs)
             .mapToDouble(Coverage::totalPerEpoch)
             .reduce(own.totalPerEpoch(), Math::min);
-    return Math.max(0, fullest.totalPerEpoch() - least);
+    // A switch that has joined since hides as much of the fall as it carries.
+    double joined = statedTrafficOf(own.contributors().minus(fullest.contributors()));
+    return Math.max(0, fullest.totalPerEpoch() - Math.max(0, least - joined));
   }
 
   /** A key that grows just as a switch goes hides that fall, by as much as it has grown. */
@@ -150,6 +207,7 @@ final class WholeNetworkShare {
   }
 
   private boolean hasShareOf(double totalPerEpoch, ListedKey key) {
-    return key.estimate() >= answer.threshold() * totalPerEpoch / own.totalPerEpoch();
+    return totalPerEpoch == own.totalPerEpoch()
+        || key.estimate() >= answer.threshold() * totalPerEpoch / own.totalPerEpoch();
   }
 }

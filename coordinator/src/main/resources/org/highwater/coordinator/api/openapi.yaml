@@ -1356,6 +1356,7 @@ components:
         window_start_epoch: {type: integer, description: "The first epoch that it covers. Answers that were stored before there were windows lack it and gaps."}
         gaps: {type: object, additionalProperties: {type: string}, description: "By epoch of the window, the contributors that do not count in it."}
         unlisted_upper: {type: number, description: "Only with a limit: no unlisted key's true value is above this."}
+        left_out: {type: string, description: "Missing switches that did report, but had sampled none of the query's traffic. Absent if there are none."}
         sampled:
           type: string
           description: Contributors whose packet samples it rests on, or for a share whose lost packets its total may lack. The total and a share's threshold are then estimates.
@@ -1479,6 +1480,7 @@ components:
         epoch: {type: integer}
         disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}
         oldest_epoch: {type: integer}
+        first_revisable_epoch: {type: integer, description: Earlier epochs get no more revisions.}
         newest_published_epoch: {type: [integer, "null"]}
         unpublished_epochs: {type: integer, description: Closed epochs since the oldest that lacks an answer.}
         plan_version: {type: integer}

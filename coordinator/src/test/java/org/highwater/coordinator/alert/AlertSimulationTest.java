@@ -47,6 +47,16 @@ class AlertSimulationTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void alertsAndRoutesFollowTheTrueTraffic(int seed) {
+    simulate(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soTheyDoByTheSwitchesStatistics(int seed) {
+    simulate(seed, true);
+  }
+
+  private void simulate(int seed, boolean hasStats) {
     SplittableRandom random = new SplittableRandom(seed);
     int live = random.nextInt(SWITCHES - 1, SWITCHES + 1);
     for (int device = 0; device < SWITCHES; device++) {
@@ -69,6 +79,7 @@ class AlertSimulationTest {
     }
     List<String> thresholds = List.of("30%", "40%", "" + total / 2);
     network = new ModelNetwork(thresholds.get(random.nextInt(2)), this::trafficAt);
+    network.hasStats = hasStats;
     network.edit(random.nextInt(200), thresholds.get(random.nextInt(3)));
     network.rule.setForEpochs(random.nextInt(1, 4)).setHoldDownEpochs(random.nextInt(1, 13));
 

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
@@ -33,6 +34,10 @@ final class ModelNetwork {
           .setForEpochs(1)
           .setHoldDownEpochs(12)
           .setLastEpoch(Long.MAX_VALUE);
+
+  /** Whether the leader has heard the switches' statistics. One that has just started has not. */
+  boolean hasStats;
+
   final List<Alert> alerts = new ArrayList<>();
 
   private final NavigableMap<Long, Query> versions = new TreeMap<>();
@@ -48,8 +53,13 @@ final class ModelNetwork {
   }
 
   void edit(long fromEpoch, String having) {
+    edit(fromEpoch, "", having);
+  }
+
+  void edit(long fromEpoch, String where, String having) {
     versions.put(
-        fromEpoch, QueryText.parse("SELECT dst_port HAVING bytes > " + having + " WITHIN 10%"));
+        fromEpoch,
+        QueryText.parse("SELECT dst_port " + where + " HAVING bytes > " + having + " WITHIN 10%"));
   }
 
   Query queryAt(long epoch) {
@@ -78,6 +88,9 @@ final class ModelNetwork {
     reported.merge(epoch, switches, DeviceSet::plus);
     Answer answer = answer(epoch, revisions.merge(epoch, 1, Integer::sum) - 1, late);
     published.add(answer);
+    if (hasStats) {
+      switches.stream().forEach(device -> noteStats(device, epoch));
+    }
     RevisionFollower follower = follower();
     if (epoch < rule.getFirstEpoch()) {
       follower.acceptEarlier(epoch, answer.revision());
@@ -85,6 +98,35 @@ final class ModelNetwork {
       alerts.addAll(follower.accept(answer));
     }
     progress = follower.progress().build();
+  }
+
+  private void noteStats(int device, long epoch) {
+    noteStats(device, epoch, traffic.at(device, epoch).values().stream().reduce(0L, Long::sum));
+  }
+
+  void noteStats(int device, long epoch, long bytes) {
+    TrafficStats stats =
+        new TrafficStats(
+            device,
+            epoch,
+            1,
+            0,
+            0,
+            bytes,
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            0,
+            TrafficStats.Input.DIRECT,
+            0,
+            false);
+    published.stats.merge(device, stats, (old, fresh) -> old.epoch() > epoch ? old : fresh);
   }
 
   /** Each alert's epoch, key and state. */

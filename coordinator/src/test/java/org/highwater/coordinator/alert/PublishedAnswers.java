@@ -5,15 +5,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 
 /** A query's answers, in memory. */
 final class PublishedAnswers implements RevisionFollower.Answers {
+  final Map<Integer, TrafficStats> stats = new HashMap<>();
   private final Map<List<Long>, Answer> answers = new HashMap<>();
   private final LongFunction<Query> versionAt;
 
   PublishedAnswers(LongFunction<Query> versionAt) {
     this.versionAt = versionAt;
+  }
+
+  @Override
+  public TrafficStats statsOf(int device) {
+    return stats.get(device);
   }
 
   void add(Answer answer) {

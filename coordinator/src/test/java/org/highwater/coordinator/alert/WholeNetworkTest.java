@@ -57,6 +57,62 @@ class WholeNetworkTest {
     assertThat(network.news()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"30%", "30% OF matched"})
+  void aFloodThatEndsElsewhereIsNotChargedToASmallSwitchThatDiedInIt(String having) {
+    ModelNetwork network = network(having, epoch -> epoch < 12 ? 9_000 : epoch < 40 ? 0 : 900);
+    network.hasStats = true;
+    network.rule.setHoldDownEpochs(1);
+    network.report(0, 9, "0-3");
+    network.report(10, 40, "0-2");
+    assertThat(network.news()).endsWith("40 53 firing");
+  }
+
+  @Test
+  void aSwitchWhoseInputHasFailedIsNotBelievedToCarryNothing() {
+    ModelNetwork network = network("30%", epoch -> 20);
+    network.report(0, 9, "0-3");
+    network.noteStats(1, 10, 0);
+    network.report(10, 30, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30%, 59, false", "30% OVER 5m, 8, false", "30% OVER 5m, 8, true"})
+  void aQueryThatBeganWithoutTheBusiestSwitchRaisesNoBystander(
+      String having, int back, boolean hasStats) {
+    ModelNetwork network = network(having, epoch -> 50);
+    network.hasStats = hasStats;
+    network.rule.setAbsent(AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(400));
+    network.report(0, back - 1, WITHOUT_BUSIEST);
+    network.report(back, 80, "0-3");
+    assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSwitchThatJoinsDoesNotHideOneThatGoes(boolean hasStats) {
+    ModelNetwork network =
+        new ModelNetwork(
+            "30%", (device, epoch) -> device == 0 ? Map.of(53, 400L) : Map.of(BACKGROUND, 400L));
+    network.hasStats = hasStats;
+    network.rule.setAbsent(AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(400));
+    network.report(0, 9, "0,2-3");
+    network.report(10, 30, "0-1,3");
+    assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30%, false", "30% OF matched, true"})
+  void anEditOfTheFilterAfterASmallSwitchHasDiedSilencesNothing(String having, boolean hasStats) {
+    ModelNetwork network = network(having, epoch -> epoch < 15 ? 20 : 900);
+    network.hasStats = hasStats;
+    network.report(0, 9, "0-3");
+    network.edit(12, "WHERE proto = udp", having);
+    network.report(10, 15, "0-2");
+    assertThat(network.news()).containsExactly("15 53 firing");
+  }
+
   @Test
   void aLongOutageDoesNotPutASwitchOutOfService() {
     ModelNetwork network = network("30%", epoch -> 20);

@@ -86,6 +86,44 @@ class CurrentAnswersTest extends TwoNodes {
     assertThat(a.get("/v1/queries/q-1/answers/latest").text("missing")).isEmpty();
   }
 
+  private long latestEpoch() {
+    return a.get("/v1/queries/q-1/answers/latest").number("epoch") - first;
+  }
+
+  @Test
+  void aRouterWhoseRevisionsComeOnceAMinuteIsInEveryLatestAnswer() throws IOException {
+    for (int epoch = 0; epoch < 38; epoch++) {
+      publish(answer(epoch, 0, "1-15"), 100);
+      if (epoch > 13) {
+        assertThat(latestEpoch()).isEqualTo((epoch - 2) / 12 * 12L - 1);
+      }
+      for (int age = 13; epoch > 1 && epoch % 12 == 1 && age > 1; age--) {
+        publish(answer(epoch - age, 1, "0-15"), age * Epochs.LENGTH_MS + 200);
+      }
+    }
+  }
+
+  @Test
+  void aPauseBesideASwitchThatIsOutOfServiceSendsNothingBackInTime() throws IOException {
+    for (int epoch = 0; epoch < 12; epoch++) {
+      publish(answer(epoch, 0, epoch >= 1 && epoch <= 5 ? "2-15" : "1-15"), 100);
+      assertThat(latestEpoch()).isEqualTo(epoch);
+      for (int age = 4; epoch == 5 && age >= 0; age--) {
+        publish(answer(epoch - age, 1, "1-15"), age * Epochs.LENGTH_MS + 200);
+        assertThat(latestEpoch()).isEqualTo(epoch);
+      }
+    }
+  }
+
+  @Test
+  void aLateSwitchThatDiesIsWaitedForNoLongerThanItWasLate() throws IOException {
+    publish(answer(0, 0, "1-15"), 100);
+    publish(answer(0, 1, "0-15"), 1_000);
+    publish(answer(1, 0, "1-15"), 100);
+    publish(answer(2, 0, "1-15"), 100);
+    assertThat(latestEpoch()).isEqualTo(2);
+  }
+
   @Test
   void afterAnOutageAQueryKeepsItsLatestAnswerUntilItGetsANewerOne() {
     a.send(Node.ADMIN, "POST", "/v1/queries", Node.QUERY.replace("big", "other"));

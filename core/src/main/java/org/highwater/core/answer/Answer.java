@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps by epoch of the window, the contributors that do not count in it; no set is empty
  * @param unlistedUpper no unlisted key's true value is above this; null unless the query has a
  *     limit
+ * @param leftOut the missing switches that did report, but had sampled none of its traffic
  * @param pane of a window, on its way to the log; no reader of the answer gets it
  */
 public record Answer(
@@ -45,6 +46,7 @@ public record Answer(
     long windowStartEpoch,
     Map<Long, DeviceSet> gaps,
     @Nullable Double unlistedUpper,
+    DeviceSet leftOut,
     @Nullable SavedPane pane) {
 
   /** An answer as its readers have it. */
@@ -92,6 +94,7 @@ public record Answer(
         windowStartEpoch,
         gaps,
         unlistedUpper,
+        DeviceSet.EMPTY,
         null);
   }
 
@@ -206,6 +209,7 @@ public record Answer(
         startEpoch,
         lacking,
         unlistedUpper,
+        leftOut,
         pane);
   }
 
@@ -232,6 +236,7 @@ public record Answer(
         windowStartEpoch,
         gaps,
         upperOfOthers,
+        leftOut,
         pane);
   }
 
@@ -260,6 +265,7 @@ public record Answer(
         windowStartEpoch,
         gaps,
         unlistedUpper,
+        leftOut,
         saved);
   }
 

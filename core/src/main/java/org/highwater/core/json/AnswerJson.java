@@ -42,14 +42,16 @@ public final class AnswerJson {
       DeviceSet missing,
       long windowStartEpoch,
       Map<Long, DeviceSet> gaps,
-      DeviceSet sampled) {
+      DeviceSet sampled,
+      DeviceSet leftOut) {
     static SwitchLists of(Answer answer) {
       return new SwitchLists(
           answer.contributors(),
           answer.missing(),
           answer.windowStartEpoch(),
           answer.gaps(),
-          answer.sampled());
+          answer.sampled(),
+          answer.leftOut());
     }
   }
 
@@ -122,6 +124,9 @@ public final class AnswerJson {
       json.writeEndObject();
       if (!lists.sampled().isEmpty()) {
         json.writeStringField("sampled", lists.sampled().toString());
+      }
+      if (!lists.leftOut().isEmpty()) {
+        json.writeStringField("left_out", lists.leftOut().toString());
       }
       json.writeEndObject();
     } catch (IOException e) {
@@ -313,7 +318,9 @@ public final class AnswerJson {
         json.path("version").asInt(1),
         json.path("window_start_epoch").asLong(json.required("epoch").longValue()),
         gaps,
-        optionalNumber(json, "unlisted_upper"));
+        optionalNumber(json, "unlisted_upper"),
+        DeviceSet.parse(json.path("left_out").asText()),
+        null);
   }
 
   private static Answer.Traffic traffic(JsonNode json) {

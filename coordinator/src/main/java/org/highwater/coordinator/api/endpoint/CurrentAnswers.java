@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
@@ -18,14 +19,16 @@ import org.highwater.state.machine.AnswerState;
  * Picks the answer that best describes each standing query now, for the status, for Prometheus and
  * for {@code answers/latest}.
  *
- * <p>That is the newest one, unless switches have lately been arriving in revisions. A switch whose
- * exporter is 15 s behind is in no answer younger than that, so the newest answer would always lack
- * it. Then it is the latest revision of the newest epoch that is as old as those revisions were.
+ * <p>That is the newest one, unless it lacks a switch that is steadily late. A switch whose
+ * exporter is 15 s behind is in no answer younger than that. Then it is the newest answer that has
+ * such switches, or that the log has finalized without them. The choice reads no clock, so it is
+ * the same on every coordinator.
  */
 final class CurrentAnswers {
-
-  /** One epoch's revision comes a little sooner or later than the last one's did. */
-  private static final int JITTER_MS = 1_000;
+  /**
+   * A steadily late switch is in an epoch this recent. Its revisions may come in bursts as long.
+   */
+  private static final int RECENT_EPOCHS = Epochs.MAX_REVISABLE_EPOCHS + 2;
 
   /**
    * One query's current answer.
@@ -86,44 +89,63 @@ final class CurrentAnswers {
 
   private Optional<Current> of(PlannedQuery query, AnswerJson.HeadReader heads) {
     AnswerState stored = backend.state().answers();
-    long nowMs = backend.fleet().clusterTimeMs();
     // After an outage, other queries may have far newer answers than this one has yet.
     long newestEpoch =
         stored
             .newestEpochOf(query.number(), query.firstEpoch(), query.lastEpoch())
             .orElse(Math.min(stored.highestEpoch(), query.lastEpoch()));
     List<Answer> newestFirst = new ArrayList<>();
-    long delayMs = 0;
-    for (int age = 0; age < recentEpochs(); age++) {
+    DeviceSet steadilyLate = DeviceSet.EMPTY;
+    DeviceSet unexplained = DeviceSet.EMPTY;
+    for (int age = 0; age < 2 * RECENT_EPOCHS; age++) {
       SplitAnswer json = stored.readLatestSplit(query.number(), newestEpoch - age);
-      if (json != null) {
-        Answer answer = heads.read(json);
-        newestFirst.add(answer);
-        if (answer.revision() > 0) {
-          delayMs = Math.max(delayMs, ageMs(answer, answer.publishedAtMs()) + JITTER_MS);
+      if (json == null) {
+        continue;
+      }
+      Answer answer = heads.read(json);
+      newestFirst.add(answer);
+      if (newestFirst.size() == 1) {
+        unexplained = answer.missingInLastEpoch().minus(answer.leftOut());
+      } else {
+        DeviceSet present = unexplained.intersect(answer.contributorsOfLastEpoch());
+        DeviceSet late =
+            answer.late() || present.isEmpty() ? present : present.intersect(lateIn(answer, heads));
+        if (showsLatenessUpTo(newestEpoch, answer)) {
+          steadilyLate = steadilyLate.plus(late);
         }
-        if (answer.missingInLastEpoch().isEmpty()
-            || (newestFirst.size() == 1 && !isAnyRevised(query, newestEpoch))) {
-          break;
-        }
+        unexplained = unexplained.minus(present.minus(late)).minus(steadilyLate);
+      }
+      if (unexplained.isEmpty() || (newestFirst.size() == 1 && !isAnyRevised(query, newestEpoch))) {
+        break;
       }
     }
-    long leastAgeMs = delayMs;
+    DeviceSet awaited = steadilyLate;
+    long finalizedBelow = stored.finalizedBelowEpoch();
     return newestFirst.stream()
-        .filter(one -> leastAgeMs == 0 || ageMs(one, nowMs) >= leastAgeMs)
-        .findFirst()
-        .or(() -> newestFirst.stream().reduce((newer, older) -> older))
+        .min(
+            Comparator.<Answer>comparingInt(
+                    one ->
+                        one.epoch() < finalizedBelow
+                            ? 0
+                            : one.missingInLastEpoch().intersect(awaited).size())
+                .thenComparingLong(one -> -one.epoch()))
         .map(answer -> new Current(query, answer, lateIn(answer, heads)));
   }
 
-  private int recentEpochs() {
-    return backend.fleet().revisableEpochs() + 2;
+  /**
+   * Whether the switches that this revision added were running when the epoch closed, and their
+   * next reports are not overdue. One that was only paused is on time for the next close.
+   */
+  private static boolean showsLatenessUpTo(long epoch, Answer revision) {
+    long delayMs = revision.publishedAtMs() - Epochs.closeMs(revision.epoch());
+    long sinceMs = Epochs.closeMs(epoch) - revision.publishedAtMs();
+    return revision.revision() > 0 && sinceMs > 0 && sinceMs <= delayMs + Epochs.LENGTH_MS;
   }
 
   /** Spares reading many answers of every query for as long as a switch is simply down. */
   private boolean isAnyRevised(PlannedQuery query, long newestEpoch) {
     AnswerState stored = backend.state().answers();
-    return LongStream.range(0, recentEpochs())
+    return LongStream.range(0, RECENT_EPOCHS)
         .anyMatch(age -> stored.readSplit(query.number(), newestEpoch - age, 1) != null);
   }
 
@@ -134,14 +156,6 @@ final class CurrentAnswers {
             : backend.state().answers().readSplit(answer.query(), answer.epoch(), 0);
     return first == null
         ? DeviceSet.EMPTY
-        : inLastEpoch(answer).minus(inLastEpoch(heads.read(first)));
-  }
-
-  private static DeviceSet inLastEpoch(Answer answer) {
-    return answer.contributors().minus(answer.missingInLastEpoch());
-  }
-
-  private static long ageMs(Answer answer, long atMs) {
-    return atMs - Epochs.closeMs(answer.epoch());
+        : answer.contributorsOfLastEpoch().minus(heads.read(first).contributorsOfLastEpoch());
   }
 }

@@ -103,6 +103,7 @@ public final class Health {
             .put("epoch", Epochs.at(nowMs))
             .put("disk_room", Tokens.label(backend.fleet().diskRoom()))
             .put("oldest_epoch", answers.oldestEpoch())
+            .put("first_revisable_epoch", answers.finalizedBelowEpoch())
             .put(
                 "newest_published_epoch",
                 answers.highestEpoch() == 0 ? null : Long.valueOf(answers.highestEpoch()))
