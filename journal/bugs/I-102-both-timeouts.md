@@ -16,8 +16,8 @@ pmacct checks its active timeout only when a packet comes, and the switch waited
 
 ## Test
 
-`HeldFlowsTest`. With the real probe the symptom was gone, but on overloaded cores one or two epochs were 1 to 3% off, in the control too. That was not traced.
+`HeldFlowsTest`. The real probe is now right in all six epochs, as is the control. In an earlier run on overloaded cores one or two epochs of both were 1 to 3% off, which was not traced.
 
 ## Cost
 
-With 10 s, the wait is 27 s and not 17, unless `export_delay_ms` fixes it.
+With 10 s, the wait is 22 s and not 17, or 27 s if the inactive timeout is not stated, unless `export_delay_ms` fixes it.

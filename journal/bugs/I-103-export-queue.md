@@ -16,7 +16,7 @@ The time by which a record outstays its timeouts is added to the wait.
 
 ## Test
 
-`HeldFlowsTest`. The case was not confirmed on real processes after the change.
+`HeldFlowsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Each flow was rounded alone, to the nearest packet.
 
 ## Test
 
-`MisleadingRecordsTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ That inference is deleted. Records can only lengthen the wait.
 
 ## Test
 
-`HeldFlowsTest`. The case was not confirmed on real processes after the change.
+`HeldFlowsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

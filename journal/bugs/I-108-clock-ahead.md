@@ -16,7 +16,7 @@ Only those that flows are timed from still are.
 
 ## Test
 
-`MisleadingRecordsTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ It is now kept unless the uptime goes back. The first estimate is still a guess.
 
 ## Test
 
-`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

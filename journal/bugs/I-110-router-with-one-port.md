@@ -16,7 +16,7 @@ softflowd is known by its options or templates, whose layouts were read from the
 
 ## Test
 
-`MisleadingRecordsTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

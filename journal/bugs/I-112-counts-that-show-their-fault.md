@@ -16,7 +16,7 @@ Thirty different counts that are all multiples of the rate, or a visible wrap, m
 
 ## Test
 
-`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Every stream was awaited for ever.
 
 ## Test
 
-`StatedStreamsTest`. The case was not confirmed on real processes after the change.
+`StatedStreamsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ The boot is forgotten when numbers begin again. Flows are remembered for 85 s be
 
 ## Test
 
-`MisleadingRecordsTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A port keeps the input that it last sampled on ingress.
 
 ## Test
 
-`EdgeListTest`. The case was not confirmed on real processes after the change.
+`EdgeListTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

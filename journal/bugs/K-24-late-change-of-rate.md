@@ -16,7 +16,7 @@ That exception is deleted, and `source check` prints `sampling_rate` where it is
 
 ## Test
 
-`HeldFlowsTest`, `ExportSurveyTest`. The case was not confirmed on real processes after the change.
+`HeldFlowsTest`, `ExportSurveyTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

@@ -16,7 +16,7 @@ They now wait up to 89 s.
 
 ## Test
 
-`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

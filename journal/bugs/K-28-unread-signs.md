@@ -16,7 +16,7 @@ The first go into the bound, the second are balanced, and the third is placed as
 
 ## Test
 
-`MisleadingRecordsTest`, `SflowPortCountersTest`. The case was not confirmed on real processes after the change.
+`MisleadingRecordsTest`, `SflowPortCountersTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

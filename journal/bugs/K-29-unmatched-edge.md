@@ -16,8 +16,8 @@ Whatever was unlisted passed for transit.
 
 ## Test
 
-`EdgeListTest`. The case was not confirmed on real processes after the change.
+`EdgeListTest`. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 
-A wholly idle listed port needs `core_interfaces`.
+A wholly idle listed port can need `core_interfaces` ([S-201](S-201-idle-backup-port.md)).

@@ -43,6 +43,11 @@ final class PipeSource implements RecordSource {
   /** Opening a named pipe waits for its writer, so the reading thread does it. */
   interface Opener {
     InputStream open() throws IOException;
+
+    /** Whether it has a name, by which another writer can open it. */
+    default boolean isNamed() {
+      return false;
+    }
   }
 
   private final String name;
@@ -94,7 +99,7 @@ final class PipeSource implements RecordSource {
       readWriter(opener, () -> first, localCards);
       while (!closed && options.shiftMs() == 0) {
         LOG.warn("The writer of {} has ended; this switch is missing until another begins", name);
-        if (!readWriter(opener, this::newTrace, localCards)) {
+        if (!readWriter(opener, this::newTrace, localCards) && !opener.isNamed()) {
           throw new EOFException("its writer has ended, and no other follows");
         }
       }

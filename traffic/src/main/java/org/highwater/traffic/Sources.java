@@ -1,4 +1,5 @@
 package org.highwater.traffic;
+import java.io.InputStream;
 
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
@@ -29,6 +30,26 @@ public final class Sources {
   private final Clock clock;
   private final LocalProbes probes = new LocalProbes();
   private final Map<InetSocketAddress, UdpListener> ports = new HashMap<>();
+
+  private record PipeAtPath(Path path) implements PipeSource.Opener {
+    private static final int FILE_TYPE = 0xF000;
+    private static final int FIFO = 0x1000;
+
+    @Override
+    public InputStream open() throws IOException {
+      return new FileInputStream(path.toFile());
+    }
+
+    @Override
+    public boolean isNamed() {
+      try {
+        return ((int) Files.getAttribute(path.toRealPath(), "unix:mode") & FILE_TYPE) == FIFO;
+      } catch (IOException anonymous) {
+        // A link such as /dev/stdin leads to no file.
+        return false;
+      }
+    }
+  }
 
   public Sources(Clock clock) {
     this.clock = clock;
@@ -95,7 +116,7 @@ public final class Sources {
     if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
       return new PipeSource(
           spec,
-          () -> new FileInputStream(spec),
+          new PipeAtPath(path),
           () -> LocalWriters.cardsCapturedInto(path),
           options,
           maxSamplingRate,

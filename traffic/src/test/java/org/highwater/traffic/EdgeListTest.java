@@ -1,4 +1,6 @@
 package org.highwater.traffic;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.LongStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -43,9 +45,55 @@ class EdgeListTest {
     }
 
     @Test
+    void aBackupPortMayNeverBeSeen() {
+      edges = new EdgeInterfaces(List.of("7", "513"));
+      run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 0), between(7, 9)));
+
+      assertThat(counted(4, VICTIM)).isEqualTo(50);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "S-201: an idle listed port looks like a typo if traffic passes between core ports",
+        withExceptions = AssertionError.class)
+    void soItMayWhereTrafficPassesBetweenCorePorts() {
+      edges = new EdgeInterfaces(List.of("7", "513"));
+      run(40, ms -> export(1, FLOWS, between(9, 10), between(7, 9)));
+
+      assertThat(counted(4, VICTIM)).isEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_050, 18_050})
+    void aPortThatJoinsABundleIsMissedThoughThatOnceCarriedAPacket(int exportedMs) {
+      edges = new EdgeInterfaces(List.of("7", "513"));
+      delayMs = 17_000;
+      run(
+          60,
+          ms -> {
+            export(1, FLOWS, between(ms < 17_000 ? 513 : 100, 9), between(7, 9));
+            if (ms == exportedMs) {
+              export(1, FLOWS, packets(OTHER, 1).from(2_000, 2_000).with(10, 100).with(14, 9));
+            }
+          });
+
+      assertThat(counted(2, VICTIM)).isEqualTo(100);
+      assertMissing(3, "edge_interfaces_unmatched");
+      assertMissing(5, "edge_interfaces_unmatched");
+    }
+
+    @Test
+    void aCorePortMayComeAndGo() {
+      edges = new EdgeInterfaces(List.of("7"));
+      run(40, ms -> export(1, FLOWS, between(7, 9), between(ms % 7_000 == 50 ? 100 : 10, 9)));
+
+      assertThat(LongStream.rangeClosed(1, 6)).allMatch(epoch -> counted(epoch, VICTIM) == 50);
+    }
+
+    @Test
     void oneThatIsNeverSeenCostsNothingIfTheCoreIsListed() {
       edges = new EdgeInterfaces(List.of("7", "513"), List.of(9L));
-      run(40, ms -> export(1, FLOWS, between(9, 7), between(7, 9)));
+ run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 10), between(7, 9)));
       assertThat(counted(4, VICTIM)).isEqualTo(50);
     }
   }

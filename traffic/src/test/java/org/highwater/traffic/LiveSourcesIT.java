@@ -86,6 +86,22 @@ class LiveSourcesIT {
   }
 
   @Test
+  void aNamedPipeOutlivesWritersThatEndBeforeTheirFirstByte() throws Exception {
+    try (RecordSource source = openPipe()) {
+      for (int writer = 0; writer < 3; writer++) {
+        new FileOutputStream(dir.resolve("pipe").toFile()).close();
+        // Writers that follow at once can pass for one.
+        Thread.sleep(100);
+        assertThat(Row.drain(source)).isEmpty();
+      }
+      try (OutputStream pipe = pipeWriter()) {
+        pipe.write(pcapPacket(true, 1, 0, TCP_V4));
+        readUntil(source, () -> given.size() == 1);
+      }
+    }
+  }
+
+  @Test
   void aNamedPipeTakesAnotherWriterAfterOneThatWasKilled() throws Exception {
     try (RecordSource source = openPipe()) {
       try (OutputStream pipe = pipeWriter()) {

@@ -73,7 +73,7 @@ class LongTimeoutsTest extends ScriptedRouter {
     route(450, ms -> 100);
     for (long epoch = 2; epoch < 70; epoch++) {
       if (epoch >= firstEpoch || collector.isComplete(epoch)) {
-        assertHasTheSteadyFlow(epoch);
+        assertHasTheSteadyFlow(epoch, 100);
         assertThat(counted(epoch, OTHER)).isEqualTo(5_000);
       }
     }
@@ -86,7 +86,7 @@ class LongTimeoutsTest extends ScriptedRouter {
     assertMissing(30, "exporter_rate_unconfirmed");
     samplingRate = 100;
     route(300, ms -> 100);
-    assertHasTheSteadyFlow(30);
+    assertHasTheSteadyFlow(30, 100);
   }
 
   @Test
@@ -120,7 +120,7 @@ class LongTimeoutsTest extends ScriptedRouter {
     for (long epoch = 25; epoch <= 37; epoch++) {
       assertMissing(epoch, "exporter_rate_changes");
     }
-    assertHasTheSteadyFlow(60);
+    assertHasTheSteadyFlow(60, 1_000);
   }
 
   @Test
@@ -131,15 +131,49 @@ class LongTimeoutsTest extends ScriptedRouter {
     assertThat(counters.snapshot()).containsKey("records_queue_full");
     for (long epoch = 2; epoch < 40; epoch++) {
       if (collector.isComplete(epoch)) {
-        assertHasTheSteadyFlow(epoch);
+        assertHasTheSteadyFlow(epoch, 100);
       } else {
         assertMissing(epoch, "records_queue_full");
       }
     }
   }
 
-  /** Two samples of each record count at its ends. */
-  private void assertHasTheSteadyFlow(long epoch) {
-    assertThat(counted(epoch, VICTIM)).as("epoch %d", epoch).isBetween(499_800L, 500_200L);
+  /** Its exports are those of a router whose rate changes late in each flow. */
+  @Test
+  void withOptionsOnceAMinuteAnEpochIsRightOrAsksForThePromise() {
+    optionsMs = 60_000;
+    route(450, ms -> 100);
+
+    for (long epoch = 2; epoch < 70; epoch++) {
+      long flowEndMs = 7_050 + 60_000 * Math.ceilDiv(Epochs.closeMs(epoch) - 7_050, 60_000);
+      long restatedMs = flowEndMs + 53_000;
+      if (restatedMs - Epochs.closeMs(epoch) < 89_000) {
+        assertHasTheSteadyFlow(epoch, 100);
+      } else {
+        assertMissing(epoch, "exporter_rate_unconfirmed");
+      }
+    }
+  }
+
+  /**
+   * A record's first and last samples count at their own times, and the rest evenly. A part that is
+   * no whole number may be rounded either way.
+   */
+  private void assertHasTheSteadyFlow(long epoch, int rate) {
+    long least = 0;
+    long most = 0;
+    for (long fromMs = Epochs.startMs(epoch); fromMs < Epochs.closeMs(epoch); ) {
+      long startMs = fromMs - (fromMs - 7_050) % timeoutMs;
+      long toMs = Math.min(Epochs.closeMs(epoch), startMs + timeoutMs);
+      int atStart = keepsStart && startMs > 7_050 ? 0 : rate;
+      double part =
+          (100.0 * timeoutMs - atStart - rate) * (toMs - fromMs) / timeoutMs
+              + (fromMs == startMs ? atStart : 0)
+              + (toMs == startMs + timeoutMs ? rate : 0);
+      least += (long) Math.floor(part);
+      most += (long) Math.ceil(part);
+      fromMs = toMs;
+    }
+    assertThat(counted(epoch, VICTIM)).as("epoch %d", epoch).isBetween(least, most);
   }
 }

@@ -256,4 +256,32 @@ class MisleadingRecordsTest extends ScriptedRouter {
                 ms % 55_000 == 28_050 ? packets(OTHER, 1).from(28_050, ms) : flow(VICTIM, 1)));
     assertThat(LongStream.range(20, 60)).allMatch(collector::isComplete);
   }
+
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 10})
+  void scaledCountsOfFewSamplesAreNotScaledAgain(int mostSamples) {
+    samplingRate = 1_000;
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1_000 * (1 + ms / 100 % mostSamples)).with(7, ms)));
+    assertMissing(1, "records_scaled_already");
+
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1 + ms / 100 % mostSamples).with(7, ms)));
+    assertThat(counted(4, VICTIM)).isEqualTo(25_000L * (1 + mostSamples));
+  }
+
+  @Test
+  void oneMonitorMayHaveATemplateForEachProtocol() {
+    samplingRate = 0;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS, about(48, 1).with(50, 100));
+          export(1, FLOWS, flow(VICTIM, 1).with(7, 53).with(11, 53));
+          Fields icmp = new Fields().with(8, OTHER).with(12, VICTIM).with(4, 1).with(32, 0x800);
+          export(1, FLOWS + 1, icmp.with(2, 1).with(1, 84).from(ms, ms));
+        });
+
+    assertThat(counted(4, VICTIM)).isEqualTo(10_000);
+  }
+
 }

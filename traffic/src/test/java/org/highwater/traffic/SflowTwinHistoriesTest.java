@@ -60,6 +60,7 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   void steadyTrafficInBatchesOrTrafficInBursts(LongPredicate due) {
     int[] waiting = {0};
     long[] flowed = new long[10];
+ long[] firstBurst = new long[10];
     assertTwins(
         "",
         ms -> {
@@ -70,13 +71,18 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           waiting[0] += 5;
           if (due.test(ms)) {
             agent.enter(1, waiting[0]);
-            flowed[(int) ms / 5_000] += waiting[0];
+            int epoch = (int) ms / 5_000;
+ firstBurst[epoch] += flowed[epoch] == 0 ? waiting[0] : 0;
+ flowed[epoch] += waiting[0];
             waiting[0] = 0;
           }
         });
     for (int epoch = 1; epoch <= 8; epoch++) {
-      long doubtful = collector.countedLoss(epoch).dropped().packets();
-      assertThat(flowed[epoch]).isBetween(packetsIn(epoch), packetsIn(epoch) + doubtful);
+      // Every burst is counted, but that the first after a close may be in both bounds instead.
+      long unplaced = flowed[epoch] - packetsIn(epoch);
+      assertThat(unplaced).isIn(0L, firstBurst[epoch]);
+      assertThat(collector.countedLoss(epoch).dropped().packets())
+          .isEqualTo(unplaced + flowed[epoch + 1] - packetsIn(epoch + 1));
     }
   }
 

@@ -35,13 +35,17 @@ public final class IpfixExporter {
     flush();
   }
 
-  /** Sends an options record with element 36, flowActiveTimeout, for the observation domain. */
-  public void sendActiveTimeout(int seconds) throws IOException {
+  /**
+   * Sends an options record with the observation domain's timeouts, elements 36 and 37.
+   *
+   * @param idleSeconds 0 states none
+   */
+  public void sendTimeouts(int activeSeconds, int idleSeconds) throws IOException {
     flush();
     beginSet(3);
-    putShorts(OPTIONS_TEMPLATE, 2, 1, 149, 2, 36, 2);
+    putShorts(OPTIONS_TEMPLATE, 3, 1, 149, 2, 36, 2, 37, 2);
     beginSet(OPTIONS_TEMPLATE);
-    putShorts(1, seconds);
+    putShorts(1, activeSeconds, idleSeconds);
     records++;
     flush();
   }

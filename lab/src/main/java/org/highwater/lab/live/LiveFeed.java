@@ -167,7 +167,7 @@ public final class LiveFeed {
     traffic.skipTo(untilMs);
     exporter.sendTemplates();
     if (isExported(id) && !holdsFlows) {
-      exporter.sendActiveTimeout(ACTIVE_TIMEOUT_SECONDS);
+      exporter.sendTimeouts(ACTIVE_TIMEOUT_SECONDS, 0);
     }
     RecordBatch batch = new RecordBatch();
     long flawEpoch = flawed ? Epochs.at(untilMs) + FLAW_EVERY_EPOCHS : Long.MAX_VALUE;

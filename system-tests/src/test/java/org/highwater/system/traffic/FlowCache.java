@@ -25,12 +25,12 @@ public final class FlowCache {
 
   private FlowCache() {}
 
-  /** Starts switch 0 with a wait of 17 s and a router for it, and waits until it hears that. */
+  /** Starts switch 0 with default settings and a router for it, and waits until it hears that. */
   public static FlowCache feeding(LiveLab lab, Path directory)
       throws IOException, InterruptedException {
     int port = LiveLab.freePort();
     lab.startSwitch(
-        0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1, export_delay_ms: 17000");
+        0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1");
     FlowCache cache = new FlowCache();
     lab.feed(() -> cache.export(new IpfixExporter(Routers.from("127.0.0.1", port))));
     while (!Files.readString(directory.resolve("switch-0.log")).contains("exporter_arrivals")) {
@@ -53,6 +53,7 @@ public final class FlowCache {
     for (long nowMs = System.currentTimeMillis(); ; nowMs += 100) {
       LiveLab.sleepUntil(nowMs);
       exporter.sendTemplates();
+ exporter.sendTimeouts(ACTIVE_TIMEOUT_MS / 1_000, ACTIVE_TIMEOUT_MS / 1_000);
       // There is always a flow of one packet that has just timed out.
       long idleSinceMs = nowMs - ACTIVE_TIMEOUT_MS;
       exporter.add(Routers.flow(99, idleSinceMs, 1_000), 0, idleSinceMs);

@@ -38,7 +38,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * One process with default settings serves four routers. Three share a port for IPFIX with timeouts
+ * One process with default settings serves four routers. Three share a port for IPFIX with an active timeout
  * of 10 s: a steady 8 Gbit/s, an attack of 40, and 200,000 records a second. The fourth sends sFlow
  * at 1 in 1,024, and loses a datagram in a thousand.
  */
@@ -76,7 +76,7 @@ class RouterExportsIT {
         "routers",
         """
         tls: {authority: lab/tls/ca.pem}
-        source: {from: 'ipfix://127.0.0.1:%d', export_delay_ms: 17000}
+        source: {from: 'ipfix://127.0.0.1:%d'}
         routers:
           - {%s, exporters: [127.0.0.10], sampling_rate: 1}
           - {%s, exporters: [127.0.0.11], sampling_rate: 1}

@@ -75,8 +75,13 @@ final class Routers {
   static void longFlow(
       IpfixExporter exporter, int host, int gigabits, long fromMs, LiveLab.Feeder also)
       throws IOException, InterruptedException {
-    longFlow(exporter, host, gigabits, fromMs, ACTIVE_TIMEOUT_MS, also);
-  }
+    longFlow(exporter, host, gigabits, fromMs, ACTIVE_TIMEOUT_MS, () -> {
+ stateTimeouts(exporter);
+ also.run();
+ });
+ }
+
+  /** The same with any timeout, which it does not state. */
 
   static void longFlow(
       IpfixExporter exporter,
@@ -100,6 +105,11 @@ final class Routers {
     }
   }
 
+  /** For an exporter that keeps no idle flow. A second is the least that options can state. */
+  private static void stateTimeouts(IpfixExporter exporter) throws IOException {
+    exporter.sendTimeouts(ACTIVE_TIMEOUT_MS / 1_000, 1);
+  }
+
   /** Flows of 10 s from many sources, each exported as it ends. They start at an even rate. */
   static void manyFlows(IpfixExporter exporter, int flowsAMs)
       throws IOException, InterruptedException {
@@ -108,7 +118,8 @@ final class Routers {
     for (long ms = System.currentTimeMillis(); ; ms++) {
       sleepUntil(ms);
       if (ms % 500 == 0) {
-        exporter.sendTemplates();
+ exporter.sendTemplates();
+ stateTimeouts(exporter);
       }
       flow.timeMs[0] = ms;
       for (int each = 0; each < flowsAMs; each++) {

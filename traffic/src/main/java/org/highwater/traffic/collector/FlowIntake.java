@@ -1,4 +1,5 @@
 package org.highwater.traffic.collector;
+import org.highwater.traffic.live.EdgePorts;
 
 import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
@@ -277,14 +278,13 @@ final class FlowIntake extends StreamIntake {
 
   private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
     long input = Integer.toUnsignedLong(one.inIf[0]);
+    long output = one.shows(Field.OUT_IF, 0) ? Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]) : EdgePorts.UNKNOWN_OUTPUT;
     if (place == Place.TRANSIT) {
-      router.edgePorts.leftOut(input, startMs, endMs);
+      router.edgePorts.leftOut(input, output, startMs, endMs);
     } else {
       router.edgePorts.saw(input, endMs);
     }
-    if (one.shows(Field.OUT_IF, 0)) {
-      router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
-    }
+    router.edgePorts.saw(output, endMs);
   }
 
   /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
@@ -322,7 +322,7 @@ final class FlowIntake extends StreamIntake {
       refuse(fault, rate);
       return;
     }
-    if (scaledCounts.observe(one.packets[0], rate)) {
+    if (scaledCounts.observe(one.packets[0], rate, () -> ActiveTimeoutDetector.fingerprint(one))) {
       spoil(Counter.RECORDS_SCALED_ALREADY);
     }
     if (one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]

@@ -77,7 +77,7 @@ public interface ExportSink {
   default void hasPort(long port) {}
 
   /** A sample is left out because it entered by this port, which is not listed as an edge's. */
-  default void inTransit(long input) {}
+  default void inTransit(long input, long output) {}
 
   /** Comes before the datagram's records, with the time in its header, cut to seconds. */
   default void exported(long exportMs) {}

@@ -92,10 +92,8 @@ final class SamplingRates {
   /** Those that records have taken for want of one of their own scope, other domains' too. */
   private final Set<Statement> fallbacks = new HashSet<>();
 
-  // Of the records that have taken the unanimous rate.
-  private final BitSet usedTemplates = new BitSet();
-  private final int[] lastTemplates = new int[2];
-  private boolean severalMonitors;
+  /** Of the records that take the unanimous rate. Of several monitors, only one may sample. */
+  private final MonitorDetector monitors = new MonitorDetector();
 
   private RouterFacts router = new RouterFacts();
   private long domain;
@@ -214,7 +212,7 @@ final class SamplingRates {
     if (unanimous.equals(found)
         && unanimous.rate > 1
         && unanimous.rate != promisedRate
-        && hasSeveralMonitors(templateId, template)) {
+        && monitors.observe(templateId, template, bytes, at)) {
       return UNUSABLE_RATE;
     }
     return found == null
@@ -222,17 +220,6 @@ final class SamplingRates {
         : fallBackOn(found, nowMs);
   }
 
-  /**
-   * Takes the template of a record that names no sampler. Two of one address family that are in use
-   * by turns may be two monitors, of which only one samples.
-   */
-  private boolean hasSeveralMonitors(int templateId, Template template) {
-    int family = template.hasV6() ? 1 : 0;
-    severalMonitors |= lastTemplates[family] != templateId && usedTemplates.get(templateId);
-    lastTemplates[family] = templateId;
-    usedTemplates.set(templateId);
-    return severalMonitors;
-  }
 
   /** The statement about the record's sampler or interface. */
   private @Nullable Statement named(Template template, byte[] bytes, int at) {

@@ -207,7 +207,7 @@ final class SflowStream implements ExportStream {
       }
       case ELSEWHERE -> {
         counters.add(Counter.RECORDS_NOT_EDGE);
-        sink.inTransit(sample.inputPort());
+        sink.inTransit(sample.inputPort(), sample.outputPort());
         sink.skipped(rate);
       }
       case PERHAPS_ENTERING, ONLY_LEAVING -> {

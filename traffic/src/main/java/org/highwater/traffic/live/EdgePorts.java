@@ -10,33 +10,55 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checks a router's list of edge interfaces against its exports. Traffic from an unlisted port is
  * left out, which is wrong if that port is a listed one by another number: after a typo, a
- * renumbering, or a move into a bundle. The router rules that out by showing the listed port once
- * the other has appeared, and the operator by stating that the other is the core's. Its owner
- * guards it.
+ * renumbering, or a move into a bundle. The router rules that out by showing every listed port once
+ * that traffic has begun or resumed, and the operator by stating that the other is the core's.
+ *
+ * <p>A port whose traffic all leaves by listed ports is what the list makes it: a link to the core.
+ * It is doubted only if it first appears after a listed port that was in use has fallen silent, so
+ * a backup link may be idle beside it. Its owner guards it.
  */
 public final class EdgePorts {
-  /** Chosen, not measured: more ports and subinterfaces than one router has. They take 5 MB. */
+  /** The output of traffic whose record has no place for one. */
+  public static final long UNKNOWN_OUTPUT = -1;
+
+  /** Chosen, not measured: more ports and subinterfaces than one router has. They take 6 MB. */
   private static final int MAX_PORTS = 65_536;
 
   /** In sFlow, the device itself. Like 0, it can be listed but not renumbered. */
   private static final long NO_INTERFACE = 0x3FFF_FFFF;
 
   private static final int NAMED_PORTS = 8;
+  private static final long NEVER = Long.MIN_VALUE;
 
-  /** From an unlisted port's first traffic to its last. */
-  private record Span(long fromMs, long untilMs) {
-    Span plus(Span other) {
-      return new Span(Math.min(fromMs, other.fromMs), Math.max(untilMs, other.untilMs));
+  private static final class Unlisted {
+    long firstMs;
+
+    // Its latest spell of traffic. An idle epoch ends a spell, once that is beyond doubt.
+    long fromMs;
+    long untilMs;
+
+    boolean reachesEdge;
+    boolean bypassesEdge;
+
+    Unlisted(long startMs) {
+      firstMs = startMs;
+      fromMs = startMs;
+      untilMs = startMs;
+    }
+
+    /** Whether it may have taken the place of a listed port that was last seen at this time. */
+    boolean mayReplace(long seenMs) {
+      return reachesEdge && !bypassesEdge ? seenMs != NEVER && seenMs < firstMs : seenMs < fromMs;
     }
   }
 
   private final EdgeInterfaces edges;
   private final Map<Long, Long> lastSeenMs = new HashMap<>();
-  private final Map<Long, Span> unlisted = new HashMap<>();
+  private final Map<Long, Unlisted> unlisted = new HashMap<>();
 
   public EdgePorts(EdgeInterfaces edges) {
     this.edges = edges;
-    edges.numbers().filter(EdgePorts::isPort).forEach(port -> lastSeenMs.put(port, Long.MIN_VALUE));
+    edges.numbers().filter(EdgePorts::isPort).forEach(port -> lastSeenMs.put(port, NEVER));
   }
 
   private static boolean isPort(long number) {
@@ -50,41 +72,63 @@ public final class EdgePorts {
     }
   }
 
-  /** Traffic that entered by this port between these times is not counted. */
-  public void leftOut(long input, long fromMs, long untilMs) {
-    if (isPort(input) && edges.omits(input)) {
-      if (unlisted.size() >= MAX_PORTS) {
-        // Those still in use appear anew, which can only add to the doubt.
-        unlisted.clear();
-      }
-      unlisted.merge(input, new Span(fromMs, untilMs), Span::plus);
+  /**
+   * Traffic that entered by this port between these times is not counted.
+   *
+   * @param output 0 if it left by no single port, or {@link #UNKNOWN_OUTPUT}
+   */
+  public void leftOut(long input, long output, long fromMs, long untilMs) {
+    if (!isPort(input) || !edges.omits(input)) {
+      return;
     }
+    if (unlisted.size() >= MAX_PORTS) {
+      // Those still in use appear anew.
+      unlisted.clear();
+    }
+    Unlisted port = unlisted.computeIfAbsent(input, unused -> new Unlisted(fromMs));
+    port.reachesEdge |= isPort(output) && edges.contains(output);
+    port.bypassesEdge |= isPort(output) && !edges.contains(output);
+    if (fromMs > port.untilMs + Epochs.LENGTH_MS) {
+      port.fromMs = allSeenSince(port.fromMs) ? fromMs : port.fromMs;
+    } else if (untilMs >= port.fromMs - Epochs.LENGTH_MS || !allSeenSince(fromMs)) {
+      // Flows are exported out of order, so any other is of an earlier spell.
+      port.fromMs = Math.min(port.fromMs, fromMs);
+    }
+    port.firstMs = Math.min(port.firstMs, fromMs);
+    port.untilMs = Math.max(port.untilMs, untilMs);
+  }
+
+  private boolean allSeenSince(long timeMs) {
+    return lastSeenMs.values().stream().allMatch(seenMs -> seenMs >= timeMs);
   }
 
   /** Names the ports that may have been mistaken for each other in this epoch; null if none. */
   public @Nullable String unmatched(long epoch) {
-    long allSeenMs = lastSeenMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
-    List<Map.Entry<Long, Span>> doubtful =
+    long quietestMs = lastSeenMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
+    long quietestInUseMs =
+        lastSeenMs.values().stream()
+            .filter(seenMs -> seenMs != NEVER)
+            .min(Long::compare)
+            .orElse(Long.MAX_VALUE);
+    List<Map.Entry<Long, Unlisted>> doubtful =
         unlisted.entrySet().stream()
-            .filter(each -> each.getValue().fromMs() > allSeenMs)
-            .filter(each -> Epochs.at(each.getValue().fromMs()) <= epoch)
-            .filter(each -> Epochs.at(each.getValue().untilMs()) >= epoch)
+            .filter(each -> Epochs.at(each.getValue().fromMs) <= epoch)
+            .filter(each -> Epochs.at(each.getValue().untilMs) >= epoch)
+            .filter(each -> each.getValue().mayReplace(quietestMs) || each.getValue().mayReplace(quietestInUseMs))
+            .sorted(Map.Entry.comparingByKey())
+            .limit(NAMED_PORTS)
             .toList();
     if (doubtful.isEmpty()) {
       return null;
     }
-    long newestMs =
-        doubtful.stream().mapToLong(each -> each.getValue().fromMs()).max().orElseThrow();
+    List<Long> silent =
+        lastSeenMs.entrySet().stream()
+            .filter(listed -> doubtful.stream().anyMatch(each -> each.getValue().mayReplace(listed.getValue())))
+            .map(Map.Entry::getKey)
+            .sorted()
+            .limit(NAMED_PORTS)
+            .toList();
     return "traffic enters by %s, and the listed %s has not been seen since that began"
-        .formatted(
-            firstFew(doubtful),
-            firstFew(
-                lastSeenMs.entrySet().stream()
-                    .filter(each -> each.getValue() < newestMs)
-                    .toList()));
-  }
-
-  private static <T> List<Long> firstFew(List<Map.Entry<Long, T>> ports) {
-    return ports.stream().map(Map.Entry::getKey).sorted().limit(NAMED_PORTS).toList();
+        .formatted(doubtful.stream().map(Map.Entry::getKey).toList(), silent);
   }
 }
