@@ -1,6 +1,6 @@
 # I-35. softflowd's bytes include padding and MPLS labels
 
-**Open.** softflowd counts padding and labels, so small packets' bytes read too high and are stated as exact.
+**Open.** softflowd's bytes include MPLS labels, and over NetFlow v5 from another host also padding, and are stated as exact.
 
 ## How it showed
 
@@ -35,6 +35,9 @@ None.
 
 `FlowExportLimitsTest.countedPaddingLooksLikeALongerPacket` replaces the marked test. A switch that captures for itself with `capture://` has no such error.
 
-## Why it is open again
+## Padding is in the bound
 
-That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.
+For a softflowd that its templates, its options or its process show, `FlowBytes` counts the fewest bytes that a record's packets can have had, and puts the rest in the bound. `MiscountingExportersTest.softflowdsBytesAreThoseOfTheIpPackets` shows it.
+That is up to 6 bytes for each small packet of TCP and 18 of UDP, so a flood of them can degrade sums of bytes.
+
+Labels have no limit, and nothing shows them. `aLabelIsNotAmongAPacketsBytes` is marked.

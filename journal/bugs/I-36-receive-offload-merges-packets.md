@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Packets that an offload merges before a flow probe count as one.
+**Fixed.** Behind tcpdump or a known probe, packets of over 1,500 bytes keep the switch `missing` until `max_packet_bytes` states jumbo frames.
 
 ## How it showed
 
@@ -39,6 +39,8 @@ softflowd needs a higher `max_packet_bytes` where packets really are longer, as 
 Linux tells [the switch's own capture](../own-capture.md) each merged frame's segment size, so offloads may stay on. For other meters, a packet that no link carries is now acted on in every export and in live pipes, and not only in softflowd's TCP. The healthy loopback link that ruled this out before is excepted by its addresses.
 `twoSegmentsThatWereMergedLookLikeAJumboFrame`, in `PipeLimitsTest` and `FlowExportLimitsTest`, plays both histories.
 
-## Why it is open again
+## Small merges
 
-That a count cannot be known does not make it exact. Another program's pipe is now `missing` after a packet of over 1,500 bytes, unless `max_packet_bytes` allows it. A real tcpdump behind GRO went from wrong to `missing` in 6 epochs of 6. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.
+A pipe doubts any packet of over 1,500 bytes, unless `highwater capture` wrote it or `max_packet_bytes` allows it. A listener does the same for a record's mean, from softflowd or from a pmacct on its own host.
+`PipeLimitsTest.twoSegmentsThatWereMergedAreNotCountedAsOne` and `MiscountingExportersTest.twoMergedPacketsAreNotCountedAsOne` show it. With real TCP, GRO and tcpdump the switch is `missing` from all six epochs, and without GRO it is right.
+A link with jumbo frames needs that setting. A remote pmacct looks like a router with jumbo frames, which the limits state.

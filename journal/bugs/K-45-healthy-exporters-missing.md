@@ -1,6 +1,6 @@
 # K-45. Some healthy exporters are always missing
 
-**Open.** Exporters that give times in whole seconds, number their templates, or share a source id with nearby sequence numbers stay `missing`.
+**Open.** An exporter that gives times in whole seconds, or that samples whole flows, stays `missing`.
 
 ## How it showed
 
@@ -12,11 +12,13 @@ Each looks like a fault.
 
 ## Fix
 
-Records of ARP are now skipped. The rest was not tried.
+Records of ARP are skipped. `FlowSequence` knows exporters that count their templates, and tells probes with one source id apart once any recent number has come twice.
+
+Whole seconds leave up to a fifth of an epoch's traffic in doubt at each close. A report has one margin for all keys, so bounding that would degrade every answer, and it was not built. Sampled flows have no bound.
 
 ## Test
 
-`VendorRecordsTest`, where only whole seconds have a marked test. The case was not confirmed on real processes after the change.
+`VendorRecordsTest.anExporterMayCountItsTemplatesInItsSequence` and `probesWithOneSourceIdAndNeighbouringNumbersAreToldApart`. `aRouterWithWholeSecondsContributes` is marked.
 
 ## Cost
 

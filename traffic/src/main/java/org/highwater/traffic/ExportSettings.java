@@ -106,7 +106,7 @@ public final class ExportSettings {
         exports.trustSilence(),
         exports.samplingRate(),
         maxSamplingRate,
-        exports.largestPacketBytes(),
+        exports.maxPacketBytes(),
         exports.bufferMegabytes() * 1_000_000L,
         exports.streams(),
         exports.ipv4Only(),

@@ -9,6 +9,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
+import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.local.LocalProbes;
 
@@ -42,8 +43,19 @@ final class ExportSource implements RecordSource {
 
   private Inbox startCollector() {
     Collector started = new Collector(settings, known, counters, clock.unixMs());
-    started.onNewSender(
-        from -> probes.watch(from, why -> caughtUp().lostBeforeExport(why, clock.unixMs())));
+    LocalProbes.Observer observer =
+        new LocalProbes.Observer() {
+          @Override
+          public void found(boolean isSoftflowd) {
+            started.recognizeProbe(isSoftflowd);
+          }
+
+          @Override
+          public void lost(Counter why) {
+            caughtUp().lostBeforeExport(why, clock.unixMs());
+          }
+        };
+    started.onNewSender(from -> probes.watch(from, observer));
     Inbox added = new Inbox(started);
     feed.add(added);
     return added;

@@ -33,6 +33,7 @@ abstract class DrivenCollector {
   int activeTimeoutMs;
   int longestRecordMs;
   int bufferBytes = 1 << 20;
+  int maxPacketBytes;
   int streams;
   boolean ipv4Only = true;
 
@@ -76,7 +77,7 @@ abstract class DrivenCollector {
                 trustSilence,
                 samplingRate,
                 maxSamplingRate,
-                9_216,
+                maxPacketBytes,
                 bufferBytes,
                 streams,
                 ipv4Only,

@@ -1,15 +1,15 @@
 package org.highwater.traffic;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.LongStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A list of edge interfaces that the router does not bear out gives no empty answer. */
 class EdgeListTest {
@@ -93,7 +93,7 @@ class EdgeListTest {
     @Test
     void oneThatIsNeverSeenCostsNothingIfTheCoreIsListed() {
       edges = new EdgeInterfaces(List.of("7", "513"), List.of(9L));
- run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 10), between(7, 9)));
+      run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 10), between(7, 9)));
       assertThat(counted(4, VICTIM)).isEqualTo(50);
     }
   }

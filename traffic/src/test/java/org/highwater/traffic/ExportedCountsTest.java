@@ -245,8 +245,9 @@ class ExportedCountsTest extends DrivenCollector {
   }
 
   @ParameterizedTest
-  @CsvSource({"10.0.0.1, 9216", "127.0.0.1, 29012"})
-  void jumboFramesAndLoopbacksPacketsAreWhole(String source, int bytes) {
+  @CsvSource({"10.0.0.1, 9216, 9216", "127.0.0.1, 29012, 0"})
+  void statedJumboFramesAndLoopbacksPacketsAreWhole(String source, int bytes, int stated) {
+    maxPacketBytes = stated;
     exportTcp(SOFTFLOWD, source, bytes);
     assertCounted(5);
   }

@@ -6,6 +6,7 @@ import static org.highwater.traffic.Ipfix.set;
 import static org.highwater.traffic.Ipfix.template;
 import static org.highwater.traffic.Octets.big;
 
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.UnknownFields;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,8 +88,8 @@ class FlowFieldsTest extends DrivenCollector {
   void fieldsThatAProbeDidNotReachAreUnknownButRefuseNoQuery(
       boolean v6, int proto, int dstPort, String unknown) {
     exportOne(v6, proto, dstPort, new byte[0]);
-    assertThat(UnknownFields.describe(collector.unknownFields(2))).isEqualTo(unknown);
-    assertThat(collector.unknownFields(3)).isZero();
+    assertThat(UnknownFields.describe(fieldsInTheBound(2))).isEqualTo(unknown);
+    assertThat(fieldsInTheBound(3)).isZero();
     assertThat(collector.lackingFields()).isZero();
   }
 
@@ -102,7 +103,7 @@ class FlowFieldsTest extends DrivenCollector {
   void softflowdsIpv6WithoutPortsWasCutOff(boolean v6, int proto, int dstPort, String unknown) {
     byte[] run = Ipfix.optionsTemplate(300, 143, 2, 160, 2, 305, 2, 306, 2);
     exportOne(v6, proto, dstPort, Octets.join(run, set(300, Ipfix.shorts(7, 1, 1, 0))));
-    assertThat(UnknownFields.describe(collector.unknownFields(2))).isEqualTo(unknown);
+    assertThat(UnknownFields.describe(fieldsInTheBound(2))).isEqualTo(unknown);
   }
 
   /** softflowd 1.1.0 numbers this template 2048. With "-A milli" its times take 8 bytes. */
@@ -129,7 +130,7 @@ class FlowFieldsTest extends DrivenCollector {
     send(11_000, Ipfix.netflow(9_000, 11, 0, set(0, fields), set(id, flow.bytes())));
     runUntil(16_000);
     assertThat(given).hasSize(1);
-    assertThat(UnknownFields.describe(collector.unknownFields(2))).isEqualTo(unknown);
+    assertThat(UnknownFields.describe(fieldsInTheBound(2))).isEqualTo(unknown);
   }
 
   /** With {@code -T vlan} it adds two VLANs, and with {@code -T ether} two addresses too. */
@@ -148,7 +149,7 @@ class FlowFieldsTest extends DrivenCollector {
     send(11_000, Ipfix.netflow(9_000, 11, 0, set(0, fields), set(2048, record)));
     runUntil(16_000);
     assertThat(given).hasSize(1);
-    assertThat(collector.unknownFields(2)).isEqualTo(UnknownFields.PORTS);
+    assertThat(fieldsInTheBound(2)).isEqualTo(UnknownFields.PORTS);
   }
 
   @Test
@@ -163,5 +164,13 @@ class FlowFieldsTest extends DrivenCollector {
     runUntil(13_000);
     assertThat(given).extracting(Row::dstPort).containsExactly(2_048, 0);
     assertThat(collector.unknownFields(1)).isEqualTo(UnknownFields.TCP_FLAGS);
+  }
+
+  /** Those of the one packet of 400 bytes, which must cost the switch no query. */
+  private int fieldsInTheBound(long epoch) {
+    InputLoss loss = collector.countedLoss(epoch);
+    assertThat(collector.unknownFields(epoch)).isZero();
+    assertThat(loss).isIn(InputLoss.NONE, InputLoss.partlyRead(loss.unreadFields(), 1, 400));
+    return loss.unreadFields();
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.KnownStreams;
 
@@ -19,6 +20,10 @@ abstract class JudgedCollector extends DrivenCollector {
   private final Map<Long, Long> soFar = new HashMap<>();
 
   private final Map<Long, Long> reportedEarly = new TreeMap<>();
+
+  /** By epoch, the bytes of counted packets that are only in the bound. */
+  private final Map<Long, Long> mayBePadding = new HashMap<>();
+
   private int rowsAdded;
 
   @Override
@@ -37,6 +42,8 @@ abstract class JudgedCollector extends DrivenCollector {
       lookEarly();
       for (; Epochs.closeMs(unjudged) <= collector.completeUntilMs(); unjudged++) {
         if (collector.isComplete(unjudged)) {
+          InputLoss.Amount doubtful = collector.countedLoss(unjudged).dropped();
+          mayBePadding.put(unjudged, doubtful.packets() == 0 ? doubtful.bytes() : 0);
           complete.put(
               unjudged,
               given.stream()
@@ -72,7 +79,7 @@ abstract class JudgedCollector extends DrivenCollector {
     complete.forEach(
         (epoch, bytes) -> {
           long truth = flowed.getOrDefault(epoch, 0L);
-          if (Math.abs(bytes - truth) > truth / 100) {
+          if (Math.abs(bytes + mayBePadding.getOrDefault(epoch, 0L) - truth) > truth / 100) {
             wrong.put(epoch, bytes + " of " + truth);
           }
         });

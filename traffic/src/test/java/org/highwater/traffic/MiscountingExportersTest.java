@@ -3,9 +3,13 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.ToLongFunction;
+import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -45,21 +49,39 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-36: packets that were merged before a probe count as one",
-      withExceptions = AssertionError.class)
   void twoMergedPacketsAreNotCountedAsOne() {
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 1_488 - 28)));
     assertPackets(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-35: softflowd's padding is counted as exact bytes",
-      withExceptions = AssertionError.class)
   void softflowdsBytesAreThoseOfTheIpPackets() {
-    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 46)));
-    assertMissingOrInBound(50 * 40, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 46).with(7, 53).with(11, 53)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    assertThat(given).allMatch(row -> row.bytes() == 28);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.dropped(0, 50 * 18));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"47, 0", "1500, 0", "9000, 9000"})
+  void aProbesPacketThatIsNeitherPaddedNorMergedIsExact(int bytes, int stated) {
+    maxPacketBytes = stated;
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, bytes)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    assertThat(given).allMatch(row -> row.bytes() == bytes);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-35: softflowd's MPLS labels are counted as exact bytes",
+      withExceptions = AssertionError.class)
+  void aLabelIsNotAmongAPacketsBytes() {
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 104)));
+
+    assertMissingOrInBound(50 * 100, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
   }
 
   @Test
@@ -134,11 +156,9 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-109: by arrival, flows are placed late until the router has exported a prompt one",
-      withExceptions = AssertionError.class)
   void idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs() {
     byArrival = true;
+    activeTimeoutMs = 15_000;
     delayMs = 17_000;
     run(
         60,
@@ -157,9 +177,6 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   /** Packets of 1,500 bytes, whose count wraps to 68 bytes each. */
   @Test
-  @ExpectedToFail(
-      value = "I-112: a count of bytes that wraps to a likely size is believed",
-      withExceptions = AssertionError.class)
   void aCountOfBytesThatMayHaveWrappedIsInTheBound() {
     run(
         30,
@@ -174,7 +191,74 @@ class MiscountingExportersTest extends ScriptedRouter {
                     .from(ms, ms)
                     .with(2, 3_000_000)
                     .with(1, 4_500_000_000L)));
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50 * 3_000_000);
     assertMissingOrInBound(
         50 * 4_500_000_000L, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 2900000", "8, 9000000"})
+  void oneThatCannotHaveWrappedIsExact(int width, long packets) {
+    byte[] bytes = Octets.big().ints(width, 68 * packets).bytes();
+    run(
+        30,
+        ms ->
+            export(
+                1,
+                FLOWS,
+                new Fields()
+                    .with(8, OTHER)
+                    .with(12, VICTIM)
+                    .with(4, 17)
+                    .from(ms, ms)
+                    .with(2, packets)
+                    .with(1, bytes)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50 * packets);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
+  }
+
+  /** The first flows are 6 s old. Then one is cut by the active timeout, and so comes at once. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uptimesAreBelievedOnceAFlowHasLastedForTheActiveTimeout(boolean hasLongFlow) {
+    byArrival = true;
+    activeTimeoutMs = 15_000;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          boolean cut = hasLongFlow && ms == 3_050;
+          long endMs = ms - (cut ? 0 : ms < 3_000 ? 6_000 : 15_000);
+          long uptimeMs = UPTIME_AT_START_MS + endMs;
+          Fields flow = packets(VICTIM, Epochs.at(endMs) == EPOCH ? 9 : 1);
+          export(1, FLOWS, flow.with(22, uptimeMs - (cut ? 14_990 : 0)).with(21, uptimeMs));
+        });
+
+    if (hasLongFlow) {
+      assertThat(counted(EPOCH, VICTIM)).isEqualTo(450);
+    } else {
+      assertMissing(EPOCH, "exporter_uptime_unplaced");
+    }
+  }
+
+  /** Even the flows that the active timeout cuts wait 900 ms for the next scan. */
+  @Test
+  @ExpectedToFail(
+      value = "I-109: by arrival, flows are placed as late as the promptest one came",
+      withExceptions = AssertionError.class)
+  void soAreFlowsThatAllWaitForAScan() {
+    byArrival = true;
+    activeTimeoutMs = 15_000;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          long uptimeMs = UPTIME_AT_START_MS + ms - 900;
+          Fields flow = packets(VICTIM, Epochs.at(ms - 900) == EPOCH ? 9 : 1);
+          export(1, FLOWS, flow.with(22, uptimeMs - (ms == 3_050 ? 15_000 : 0)).with(21, uptimeMs));
+        });
+
+    assertPackets(450);
   }
 }

@@ -257,7 +257,6 @@ class MisleadingRecordsTest extends ScriptedRouter {
     assertThat(LongStream.range(20, 60)).allMatch(collector::isComplete);
   }
 
-
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 10})
   void scaledCountsOfFewSamplesAreNotScaledAgain(int mostSamples) {
@@ -283,5 +282,4 @@ class MisleadingRecordsTest extends ScriptedRouter {
 
     assertThat(counted(4, VICTIM)).isEqualTo(10_000);
   }
-
 }

@@ -362,7 +362,7 @@ class SflowCollectorTest extends DrivenCollector {
     "100, 200, 18, src_port or dst_port",
     "1, 1, 0, src_port or dst_port"
   })
-  void aFewSamplesThatAreCutBeforeTheirPortsWidenTheBoundAndMoreCostThoseFields(
+  void samplesThatAreCutBeforeTheirPortsAreInTheBound(
       int rate, int samples, int lost, String unknown) {
     startSflow();
     byte[][] cut =
@@ -373,7 +373,10 @@ class SflowCollectorTest extends DrivenCollector {
     assertThat(collector.isComplete(1)).isTrue();
     assertThat(collector.sampling(1).lostPackets()).isEqualTo(100L * lost);
     assertThat(given).hasSize(samples - lost);
-    assertThat(UnknownFields.describe(collector.unknownFields(1))).isEqualTo(unknown);
+    assertThat(collector.unknownFields(1)).isZero();
+    assertThat(UnknownFields.describe(collector.countedLoss(1).unreadFields())).isEqualTo(unknown);
+    assertThat(collector.countedLoss(1).partlyRead().packets())
+        .isGreaterThanOrEqualTo((long) rate * (samples - lost));
     assertThat(collector.lackingFields()).isZero();
   }
 

@@ -60,7 +60,7 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   void steadyTrafficInBatchesOrTrafficInBursts(LongPredicate due) {
     int[] waiting = {0};
     long[] flowed = new long[10];
- long[] firstBurst = new long[10];
+    long[] firstBurst = new long[10];
     assertTwins(
         "",
         ms -> {
@@ -72,8 +72,8 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           if (due.test(ms)) {
             agent.enter(1, waiting[0]);
             int epoch = (int) ms / 5_000;
- firstBurst[epoch] += flowed[epoch] == 0 ? waiting[0] : 0;
- flowed[epoch] += waiting[0];
+            firstBurst[epoch] += flowed[epoch] == 0 ? waiting[0] : 0;
+            flowed[epoch] += waiting[0];
             waiting[0] = 0;
           }
         });

@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -476,11 +477,11 @@ class VendorRecordsTest extends ScriptedRouter {
     assertThat(counted(4, VICTIM)).isEqualTo(50);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K-40: one record of SCTP without ports makes every port of its epoch unknown",
-      withExceptions = AssertionError.class)
-  void oneOddFlowTakesNoSwitchOutOfQueriesOnPorts() {
+  @ParameterizedTest
+  @CsvSource({"1, 1, 0, 1", "100, 1, 100, 0", "100, 200, 0, 40000"})
+  void oneOddFlowTakesNoSwitchOutOfQueriesOnPorts(
+      int rate, int packets, long lost, long partlyRead) {
+    samplingRate = rate;
     run(
         30,
         ms -> {
@@ -494,11 +495,48 @@ class VendorRecordsTest extends ScriptedRouter {
                   .with(4, odd ? 132 : 17)
                   .with(7, odd ? 0 : 53)
                   .with(11, odd ? 0 : 53)
-                  .with(2, 1)
-                  .with(1, 100)
+                  .with(2, odd ? packets : 1)
+                  .with(1, 100L * (odd ? packets : 1))
                   .from(ms, ms));
         });
     assertThat(collector.unknownFields(4)).isZero();
+    assertThat(counted(4, VICTIM)).isEqualTo(rate * (49L + packets) - lost);
+    assertThat(collector.sampling(4).lostPackets()).isEqualTo(lost);
+    assertThat(collector.countedLoss(4).partlyRead().packets()).isEqualTo(partlyRead);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anExporterMayCountItsTemplatesInItsSequence(boolean losesOne) {
+    run(
+        30,
+        ms -> {
+          byte[] message = datagram(1, FLOWS, flow(VICTIM, 1));
+          ByteBuffer.wrap(message).putInt(8, (int) (2 * (ms / 100)));
+          if (!losesOne || ms != 22_050) {
+            send(ms, message);
+          }
+        });
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+    assertThat(collector.isComplete(4)).isEqualTo(!losesOne);
+  }
+
+  @Test
+  void probesWithOneSourceIdAndNeighbouringNumbersAreToldApart() {
+    netflow = true;
+    streams = 3;
+    run(
+        30,
+        ms -> {
+          for (int probe = 0; probe < 3; probe++) {
+            router = new InetSocketAddress(ROUTER.getAddress(), 1_000 + probe);
+            byte[] packet = datagram(1, FLOWS, flow(VICTIM, 1));
+            send(ms, ByteBuffer.wrap(packet).putInt(12, (int) (ms / 100 + probe)).array());
+          }
+        });
+
+    assertThat(counted(4, VICTIM)).isEqualTo(150);
   }
 
   @Test

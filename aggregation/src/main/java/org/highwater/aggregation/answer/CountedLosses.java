@@ -30,7 +30,8 @@ final class CountedLosses {
 
   private InputLoss ofEither = InputLoss.NONE;
   private int worstDevice;
-  private double worstPackets = -1;
+  private double worstAmount = -1;
+  private double worstPackets;
 
   CountedLosses(Query query, List<Contributor> withLosses) {
     this.query = query;
@@ -52,10 +53,12 @@ final class CountedLosses {
         };
     ofKeys = ofKeys.plus(matching);
     ofTotal = ofTotal.plus(inTotal);
-    inexactTotals.set(device, !inTotal.isNone());
+    inexactTotals.set(device, measure(inTotal.dropped()) + measure(inTotal.partlyRead()) > 0);
     InputLoss either = matching.isNone() ? inTotal : matching;
     ofEither = ofEither.plus(either);
-    if (packets(either) > worstPackets) {
+    double amount = measure(either.dropped()) + measure(either.partlyRead());
+    if (amount > worstAmount) {
+      worstAmount = amount;
       worstPackets = packets(either);
       worstDevice = device;
     }
@@ -123,6 +126,13 @@ final class CountedLosses {
 
   /** For the reason of a degraded answer. */
   String describe() {
+    if (packets(ofEither) == 0) {
+      return String.format(
+          Locale.ROOT,
+          "up to %d bytes are in doubt, as exported counts may have wrapped or include padding; most are at switch %d",
+          ofEither.dropped().bytes(),
+          worstDevice);
+    }
     return String.format(
         Locale.ROOT,
         "input was lost: up to %.0f packets with up to %.0f bytes were dropped%s; switch %d had"

@@ -29,8 +29,7 @@ public final class FlowCache {
   public static FlowCache feeding(LiveLab lab, Path directory)
       throws IOException, InterruptedException {
     int port = LiveLab.freePort();
-    lab.startSwitch(
-        0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1");
+    lab.startSwitch(0, "from: 'ipfix://127.0.0.1:" + port + "', sampling_rate: 1");
     FlowCache cache = new FlowCache();
     lab.feed(() -> cache.export(new IpfixExporter(Routers.from("127.0.0.1", port))));
     while (!Files.readString(directory.resolve("switch-0.log")).contains("exporter_arrivals")) {
@@ -53,7 +52,7 @@ public final class FlowCache {
     for (long nowMs = System.currentTimeMillis(); ; nowMs += 100) {
       LiveLab.sleepUntil(nowMs);
       exporter.sendTemplates();
- exporter.sendTimeouts(ACTIVE_TIMEOUT_MS / 1_000, ACTIVE_TIMEOUT_MS / 1_000);
+      exporter.sendTimeouts(ACTIVE_TIMEOUT_MS / 1_000, ACTIVE_TIMEOUT_MS / 1_000);
       // There is always a flow of one packet that has just timed out.
       long idleSinceMs = nowMs - ACTIVE_TIMEOUT_MS;
       exporter.add(Routers.flow(99, idleSinceMs, 1_000), 0, idleSinceMs);

@@ -38,9 +38,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * One process with default settings serves four routers. Three share a port for IPFIX with an active timeout
- * of 10 s: a steady 8 Gbit/s, an attack of 40, and 200,000 records a second. The fourth sends sFlow
- * at 1 in 1,024, and loses a datagram in a thousand.
+ * One process with default settings serves four routers. Three share a port for IPFIX with an
+ * active timeout of 10 s: a steady 8 Gbit/s, an attack of 40, and 200,000 records a second. The
+ * fourth sends sFlow at 1 in 1,024, and loses a datagram in a thousand.
  */
 @Tag("timed")
 class RouterExportsIT {

@@ -75,14 +75,19 @@ final class Routers {
   static void longFlow(
       IpfixExporter exporter, int host, int gigabits, long fromMs, LiveLab.Feeder also)
       throws IOException, InterruptedException {
-    longFlow(exporter, host, gigabits, fromMs, ACTIVE_TIMEOUT_MS, () -> {
- stateTimeouts(exporter);
- also.run();
- });
- }
+    longFlow(
+        exporter,
+        host,
+        gigabits,
+        fromMs,
+        ACTIVE_TIMEOUT_MS,
+        () -> {
+          stateTimeouts(exporter);
+          also.run();
+        });
+  }
 
   /** The same with any timeout, which it does not state. */
-
   static void longFlow(
       IpfixExporter exporter,
       int host,
@@ -118,8 +123,8 @@ final class Routers {
     for (long ms = System.currentTimeMillis(); ; ms++) {
       sleepUntil(ms);
       if (ms % 500 == 0) {
- exporter.sendTemplates();
- stateTimeouts(exporter);
+        exporter.sendTemplates();
+        stateTimeouts(exporter);
       }
       flow.timeMs[0] = ms;
       for (int each = 0; each < flowsAMs; each++) {

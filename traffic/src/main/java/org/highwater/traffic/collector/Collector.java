@@ -167,6 +167,11 @@ public final class Collector {
     onNewSender = listener;
   }
 
+  /** Says that an exporter is softflowd or pmacct on this host. */
+  public synchronized void recognizeProbe(boolean isSoftflowd) {
+    router.recognizeProbe(isSoftflowd);
+  }
+
   /** Says that an exporter has just lost packets, which any flow that it holds may lack. */
   public synchronized void lostBeforeExport(Counter why, long nowMs) {
     router.counters.add(why);
@@ -314,6 +319,7 @@ public final class Collector {
   public synchronized InputLoss countedLoss(long epoch) {
     return epochs
         .countedLoss(epoch)
+        .plus(epochs.fields().partlyReadIn(epoch, sampling(epoch)))
         .plus(epochs.losses().unsampledLoss(epoch, settings.largestPacketBytes()));
   }
 

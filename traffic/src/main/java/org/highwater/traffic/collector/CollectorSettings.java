@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import java.util.List;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
@@ -17,6 +18,7 @@ import org.highwater.traffic.export.Protocol;
  *     believe every record's start
  * @param samplingRate for records whose exporter states none, or 0
  * @param maxSamplingRate the coarsest sampling that the switch's certificate allows
+ * @param maxPacketBytes the longest IP packet, as the operator has stated it, or 0
  * @param streams how many carry traffic at once, or 0 if that is not stated
  * @param ipv4Only whether the operator has promised that no IPv6 enters at the router
  * @param writesTrains whether a record without a duration is a train of like packets, as in a trace
@@ -34,7 +36,7 @@ public record CollectorSettings(
     boolean trustSilence,
     int samplingRate,
     int maxSamplingRate,
-    int largestPacketBytes,
+    int maxPacketBytes,
     long bufferBytes,
     int streams,
     boolean ipv4Only,
@@ -59,5 +61,15 @@ public record CollectorSettings(
     return protocol == Protocol.FLOWS || delayMs > USUAL_TIMEOUT_MS
         ? ExportDelay.LONGEST_WAIT_MS
         : Epochs.LATE_REPORT_MS;
+  }
+
+  /** No packet of the router is longer. */
+  public int largestPacketBytes() {
+    return maxPacketBytes == 0 ? InputSampling.JUMBO_PACKET_BYTES : maxPacketBytes;
+  }
+
+  /** The longest packet that the link is known to carry. */
+  int knownPacketBytes() {
+    return Math.max(maxPacketBytes, InputSampling.STANDARD_PACKET_BYTES);
   }
 }

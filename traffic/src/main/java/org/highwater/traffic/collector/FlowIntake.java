@@ -1,9 +1,11 @@
 package org.highwater.traffic.collector;
-import org.highwater.traffic.live.EdgePorts;
 
 import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -15,7 +17,9 @@ import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.highwater.traffic.ipfix.ScaledCountDetector;
+import org.highwater.traffic.live.EdgePorts;
 import org.highwater.traffic.live.FlowSpread;
+import org.highwater.traffic.live.UnknownFieldTracker;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +80,6 @@ final class FlowIntake extends StreamIntake {
   private boolean stampedAhead;
 
   private long parts;
-  private long spreadFlows;
 
   FlowIntake(Router router, StreamId id, ExportStream stream) {
     super(router, id);
@@ -158,6 +161,9 @@ final class FlowIntake extends StreamIntake {
     }
     if (stream.cannotShowIpv6() && !settings.ipv4Only()) {
       return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
+    }
+    if (byUptime.mayBeTooLow() && timeouts.activeMs() > 0) {
+      return new Doubt(Counter.EXPORTER_UPTIME_UNPLACED, id, router.delay.idlePatienceMs());
     }
     long epoch = epochs.first();
     long closeMs = Epochs.closeMs(epoch);
@@ -247,6 +253,7 @@ final class FlowIntake extends StreamIntake {
     } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
       byUptime.forgetIfRestarted(flow.endStamp(), arrival.latestMs());
       idleMs = byUptime.ofUptime(flow.endStamp(), arrival.latestMs());
+      timeouts.limit(byUptime, idleMs, flow.durationMs());
     }
     return flow.inWholeSeconds() && idleMs <= HEADER_ERROR_MS ? 0 : withinOpenEpochs(idleMs);
   }
@@ -278,7 +285,10 @@ final class FlowIntake extends StreamIntake {
 
   private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
     long input = Integer.toUnsignedLong(one.inIf[0]);
-    long output = one.shows(Field.OUT_IF, 0) ? Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]) : EdgePorts.UNKNOWN_OUTPUT;
+    long output =
+        one.shows(Field.OUT_IF, 0)
+            ? Integer.toUnsignedLong(one.column(Field.OUT_IF)[0])
+            : EdgePorts.UNKNOWN_OUTPUT;
     if (place == Place.TRANSIT) {
       router.edgePorts.leftOut(input, output, startMs, endMs);
     } else {
@@ -382,8 +392,12 @@ final class FlowIntake extends StreamIntake {
   private void spread(RecordBatch one, ExportedFlow flow, long startMs, long endMs) {
     int rate = rateOf(flow.samplingRate());
     long packets = one.packets[0] * rate;
-    long bytes = one.bytes[0] * rate;
+    router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
+    FlowBytes shown = FlowBytes.of(one, flow, router);
+    long bytes = shown.least() * rate;
+    long doubtfulBytes = shown.doubtful() * rate;
     if (Epochs.at(startMs) == Epochs.at(endMs)) {
+      boundBytes(endMs, doubtfulBytes);
       countPart(one, flow, endMs, packets, bytes);
       return;
     }
@@ -394,15 +408,22 @@ final class FlowIntake extends StreamIntake {
             one.packets[0],
             rate > 1,
             endMs - startMs == flow.durationMs(),
-            ++spreadFlows);
+            losses.numberFlow(Math.max(epochs.first(), Epochs.at(endMs))));
     for (long fromMs = Math.max(startMs, Epochs.startMs(epochs.first())); fromMs < endMs; ) {
       long toMs = Math.min(endMs, Epochs.closeMs(Epochs.at(fromMs)));
       // The switch paces its reports by the records' times, so the parts are scattered over theirs.
       long timeMs = fromMs + (++parts * 7_919) % (toMs - fromMs);
       losses.flowEnds(Epochs.at(fromMs), endMs);
+      boundBytes(timeMs, spread.part(doubtfulBytes, fromMs, toMs));
       countPart(
           one, flow, timeMs, spread.part(packets, fromMs, toMs), spread.part(bytes, fromMs, toMs));
       fromMs = toMs;
+    }
+  }
+
+  private void boundBytes(long timeMs, long bytes) {
+    if (bytes > 0) {
+      epochs.declare(Epochs.at(timeMs), Epochs.at(timeMs), InputLoss.dropped(0, bytes));
     }
   }
 
@@ -411,8 +432,20 @@ final class FlowIntake extends StreamIntake {
     long epoch = Epochs.at(timeMs);
     if (epoch >= epochs.first() && (packets > 0 || bytes > 0)) {
       epochs.fields().flow(epoch, one.header[0], flow.absentFields(), isAggregate(one, flow));
-      epochs.fields().parsedByExporter(epoch, one.header[0], flow.mayBeFragment());
-      count(one, timeMs, packets, bytes, rateOf(flow.samplingRate()));
+      int rate = rateOf(flow.samplingRate());
+      int unread = UnknownFieldTracker.unreadByExporter(one.header[0], flow.mayBeFragment());
+      if (unread != UnknownFields.NONE) {
+        long sampled = Math.ceilDiv(packets, rate);
+        if (rate > 1 && losses.lostSamples(epoch) + sampled <= SampleIntake.FEW_SAMPLES) {
+          boolean mayBeJumbo = one.bytes[0] > InputSampling.STANDARD_PACKET_BYTES;
+          losses.sampler(epoch, rate);
+          losses.loseSamples(
+              epoch, epoch, sampled, mayBeJumbo ? sampled : 0, Counter.FRAMES_FIELDS_CUT);
+          return;
+        }
+        epochs.fields().partlyRead(epoch, unread, packets, bytes);
+      }
+      count(one, timeMs, packets, bytes, rate);
     }
   }
 

@@ -56,7 +56,8 @@ final class FlowTimeouts {
     return Math.max(statedActiveMs, statedIdleMs);
   }
 
-  private long activeMs() {
+  /** As the operator or the options state it, or 0. */
+  long activeMs() {
     return Math.max(statedActiveMs, settings.activeTimeoutMs());
   }
 
@@ -86,6 +87,16 @@ final class FlowTimeouts {
   /** How long after a close a long flow that spans it may be in the exporter's queue; or 0. */
   long queuedUntilMs() {
     return queuedMs == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs;
+  }
+
+  /** Tells what a flow's span, and the time that it seems to have been idle, show of those ages. */
+  void limit(RecordAges ages, long idleMs, long spanMs) {
+    if (activeMs() > 0) {
+      ages.limit(idleMs + spanMs, activeMs());
+    }
+    if (statedIdleMs > 0) {
+      ages.limit(idleMs, statedIdleMs);
+    }
   }
 
   void forgetShownHold() {

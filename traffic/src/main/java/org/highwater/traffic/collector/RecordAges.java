@@ -5,7 +5,8 @@ import org.highwater.core.time.TimeBudget;
 /**
  * Tells how long before its arrival a record ended, by a clock that runs right but may show any
  * time. Nothing arrives before it is stamped, so the promptest stamp so far sets that clock against
- * this host's. Ages are too low by the delay of that one stamp.
+ * this host's. Ages are too low by the delay of that one stamp, which the exporter's timeouts
+ * limit: beside a flow that it held for as long as they allow, the promptest cannot have waited.
  */
 final class RecordAges {
   /** The clocks may drift apart by a millisecond in this long: 100 parts in a million. */
@@ -19,6 +20,9 @@ final class RecordAges {
   private long promptestStamp;
   private long promptestArrivalMs;
   private long lastUptimeArrivalMs;
+
+  /** The longest that the promptest stamp can have waited. */
+  private long mostDelayMs = OLDEST_MS;
 
   /**
    * @param onMisplaced is run when a stamp shows that earlier ages were too low
@@ -60,9 +64,21 @@ final class RecordAges {
     if (known && Math.abs((long) ageMs) > TimeBudget.CLOCK_ERROR_MS) {
       onMisplaced.run();
     }
+    boolean sameClock = known && ageMs <= 0 && ageMs >= -CollectorSettings.MAX_DELAY_MS;
+    mostDelayMs = sameClock ? mostDelayMs + ageMs : OLDEST_MS;
     known = true;
     promptestStamp = stamp;
     promptestArrivalMs = arrivalMs;
     return 0;
+  }
+
+  /** Takes an age that was just given, of something that the exporter holds for at most so long. */
+  void limit(long ageMs, long timeoutMs) {
+    mostDelayMs = Math.min(mostDelayMs, timeoutMs - ageMs);
+  }
+
+  /** Whether the ages so far may be too low by more than clocks may differ. */
+  boolean mayBeTooLow() {
+    return known && mostDelayMs > TimeBudget.CLOCK_ERROR_MS;
   }
 }

@@ -38,6 +38,15 @@ final class Router {
   /** Whether any record from an edge interface has been counted. */
   boolean countedAny;
 
+  /** Whether it is known to be a program that captures behind a card, which may merge packets. */
+  boolean isProbe;
+
+  /** Whether that program counts a short frame's padding among its bytes, as softflowd does. */
+  boolean countsPadding;
+
+  /** Whether a record has shown packets of over the standard size. */
+  boolean carriesJumbos;
+
   Router(CollectorSettings settings, Counters counters, long startMs) {
     this.settings = settings;
     this.counters = counters;
@@ -49,6 +58,11 @@ final class Router {
         settings.longestRecordMs() > 0
             ? new RepeatedStarts(settings.longestRecordMs(), startMs)
             : null;
+  }
+
+  void recognizeProbe(boolean isSoftflowd) {
+    isProbe = true;
+    countsPadding |= isSoftflowd;
   }
 
   /** When all records of the first open epoch should have come. */

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SampleIntake extends StreamIntake {
   /** What one datagram holds. Admission leaves room for the loss of so many. */
-  private static final int FEW_SAMPLES = 18;
+  static final int FEW_SAMPLES = 18;
 
   /**
    * With headers of 128 bytes, so many hold about the 20 jumbo samples that any bound allows for.
@@ -199,7 +199,9 @@ final class SampleIntake extends StreamIntake {
       doubtfulPacket(one, statedRate, Counter.FRAMES_FIELDS_CUT);
     } else {
       note(Counter.FRAMES_FIELDS_CUT);
-      epochs.fields().cut(last, cutFields);
+      epochs
+          .fields()
+          .partlyRead(last, cutFields, Math.max(1, rate), one.bytes[0] * Math.max(1, rate));
       packet(one, statedRate);
     }
   }

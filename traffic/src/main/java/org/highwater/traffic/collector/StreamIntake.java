@@ -104,12 +104,18 @@ abstract class StreamIntake implements ExportSink {
   }
 
   @Override
+  public void fromSoftflowd() {
+    router.recognizeProbe(/* isSoftflowd= */ true);
+  }
+
+  @Override
   public void hasPort(long port) {
     router.edgePorts.saw(port, arrival.latestMs());
   }
 
   @Override
-  public void inTransit(long input, long output) { router.edgePorts.leftOut(input, output, arrival.latestMs(), arrival.latestMs());
+  public void inTransit(long input, long output) {
+    router.edgePorts.leftOut(input, output, arrival.latestMs(), arrival.latestMs());
   }
 
   @Override
@@ -179,8 +185,12 @@ abstract class StreamIntake implements ExportSink {
       return fault;
     }
     long packets = one.packets[0];
-    // No link carries more, so an offload has merged packets before the exporter saw them.
-    double longestBytes = Math.max(settings.largestPacketBytes(), InputSampling.JUMBO_PACKET_BYTES);
+    // Anything longer was merged by an offload. Linux does that by default, so behind a card only
+    // the operator can vouch for jumbo frames.
+    double longestBytes =
+        router.isProbe
+            ? settings.knownPacketBytes()
+            : Math.max(settings.largestPacketBytes(), InputSampling.JUMBO_PACKET_BYTES);
     boolean merged = one.bytes[0] > Math.max(1, packets) * longestBytes && !one.isFromLoopback(0);
     boolean oversized =
         merged

@@ -128,6 +128,8 @@ public enum Counter {
   EXPORTER_TIMEOUT_UNKNOWN,
   /** An epoch in which more streams carried traffic than the setting streams says. */
   EXPORTER_STREAMS_EXCEEDED,
+  /** An epoch of flows with only uptimes, before any had shown how those relate to the clock. */
+  EXPORTER_UPTIME_UNPLACED,
   /** Traffic entered by an unlisted interface, which may be a listed one by another number. */
   EDGE_INTERFACES_UNMATCHED,
   /** An IPFIX or NetFlow exporter's totals of ignored or unsent traffic have risen. */

@@ -73,6 +73,9 @@ public interface ExportSink {
   /** The longest timeouts that the exporter states at present. One that it does not state is 0. */
   default void timeouts(long activeMs, long idleMs) {}
 
+  /** The next record is softflowd's. */
+  default void fromSoftflowd() {}
+
   /** The router has shown, by a sample or by counters, that it has a port with this ifIndex. */
   default void hasPort(long port) {}
 

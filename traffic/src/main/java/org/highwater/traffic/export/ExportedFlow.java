@@ -13,6 +13,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param absentFields the {@link UnknownFields} that the record has no place for
  * @param mayBeFragment whether TCP or UDP without ports may be a flow of later fragments
  * @param inWholeSeconds whether its start or end is cut to seconds
+ * @param hasShortByteCount whether its count of bytes has only 32 bits
  */
 public record ExportedFlow(
     int template,
@@ -22,7 +23,8 @@ public record ExportedFlow(
     int endReason,
     int absentFields,
     boolean mayBeFragment,
-    boolean inWholeSeconds) {
+    boolean inWholeSeconds,
+    boolean hasShortByteCount) {
   /** The end on the clock of {@link #startStamp}; negative if the record has no such times. */
   public long endStamp() {
     return durationMs == ExportSink.NO_TIME ? ExportSink.NO_TIME : startStamp + durationMs;

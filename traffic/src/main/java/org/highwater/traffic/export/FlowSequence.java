@@ -5,13 +5,14 @@ package org.highwater.traffic.export;
  * each could make a count wrong.
  *
  * <p>NetFlow numbers datagrams. IPFIX numbers the records sent before a message, but exporters
- * differ: some leave options records out, and softflowd includes the message's own. Accepting any
- * of these at every message would let some losses pass, so a way of counting is ruled out for good
- * by the first message that contradicts it. A message that rules out the ways that were expected is
- * a gap, once, since a loss just before a message of another size looks the same.
+ * differ: some leave options records out, some count templates, and softflowd includes the
+ * message's own. Accepting any of these at every message would let some losses pass, so a way of
+ * counting is ruled out for good by the first message that contradicts it. A message that rules out
+ * the ways that were expected is a gap, once, since a loss just before a message of another size
+ * looks the same.
  */
 final class FlowSequence {
-  private static final int ALL_WAYS = 0b1111;
+  private static final int ALL_WAYS = 0b11111;
 
   private static final int STANDARD_WAYS = 0b0011;
 
@@ -26,6 +27,12 @@ final class FlowSequence {
   private int last;
   private int lastFlows;
   private int lastOptions;
+  private int lastTemplates;
+
+  /** Bit n says whether the datagram that is n before {@link #highest} has come. */
+  private long received;
+
+  private int highest;
 
   /** Whether this datagram is the next, and no number has come twice, as from two exporters. */
   boolean isNextDatagram(int sequence) {
@@ -33,7 +40,14 @@ final class FlowSequence {
   }
 
   boolean followsDatagram(int sequence) {
-    repeated |= known && sequence == last;
+    int behind = highest - sequence;
+    if (known && behind >= 0 && behind < Long.SIZE) {
+      repeated |= (received >>> behind & 1) != 0;
+      received |= 1L << behind;
+    } else {
+      received = (behind < 0 && behind > -Long.SIZE ? received << -behind : 0) | 1;
+      highest = sequence;
+    }
     boolean follows = !known || sequence == last + 1;
     known = true;
     last = sequence;
@@ -54,13 +68,14 @@ final class FlowSequence {
     return known && !wrapped && Integer.compareUnsigned(sequence, last >>> 1) < 0;
   }
 
-  boolean followsRecords(int sequence, int flows, int options) {
+  boolean followsRecords(int sequence, int flows, int options, int templates) {
     int step = sequence - last;
     int agreeing =
         (step == lastFlows + lastOptions ? 1 : 0)
             | (step == lastFlows ? 2 : 0)
             | (step == flows + options ? 4 : 0)
-            | (step == flows ? 8 : 0);
+            | (step == flows ? 8 : 0)
+            | (step == lastFlows + lastOptions + lastTemplates ? 16 : 0);
     boolean follows = !forgotten;
     if (known && !forgotten) {
       int believed = (ways & expectedWays) != 0 ? ways & expectedWays : ways;
@@ -73,6 +88,7 @@ final class FlowSequence {
     last = sequence;
     lastFlows = flows;
     lastOptions = options;
+    lastTemplates = templates;
     return follows;
   }
 

@@ -62,6 +62,7 @@ final class FlowStream implements ExportStream {
   // Of the datagram being read.
   private int flows;
   private int options;
+  private int definitions;
   private boolean counted;
   private boolean traffic;
 
@@ -122,6 +123,7 @@ final class FlowStream implements ExportStream {
   public boolean read(byte[] datagram, int length, ExportSink sink) {
     flows = 0;
     options = 0;
+    definitions = 0;
     counted = true;
     traffic = false;
     if (u16(datagram, 0) == NETFLOW) {
@@ -182,7 +184,7 @@ final class FlowStream implements ExportStream {
       return;
     }
     int missing = sequence.mostMissing(i32(datagram, 8), flows);
-    if (sequence.followsRecords(i32(datagram, 8), flows, options)) {
+    if (sequence.followsRecords(i32(datagram, 8), flows, options, definitions)) {
       return;
     }
     if (carriedPackets && !carriedFlows && missing > 0) {
@@ -207,7 +209,7 @@ final class FlowStream implements ExportStream {
         templates.readNetflow(id == 1, datagram, body, setEnd);
         rates.learn(templates);
       } else if (!netflow && (id == 2 || id == 3)) {
-        templates.readIpfix(id == 3, datagram, body, setEnd);
+        definitions += templates.readIpfix(id == 3, datagram, body, setEnd);
         rates.learn(templates);
       }
       at = setEnd;
@@ -274,6 +276,9 @@ final class FlowStream implements ExportStream {
     if (template.describesTraffic() && template.isNotIp(bytes, at)) {
       counters.add(Counter.FRAMES_NOT_IP);
       return;
+    }
+    if (isSoftflowd || template.isSoftflowds()) {
+      sink.fromSoftflowd();
     }
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
@@ -426,7 +431,8 @@ final class FlowStream implements ExportStream {
         (int) template.value(Element.END_REASON, bytes, at),
         template.absentFields(reverse),
         !hadPorts,
-        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds());
+        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
+        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
   }
 
   /**

@@ -7,8 +7,8 @@ import org.highwater.traffic.ipfix.Template;
 
 /**
  * Finds that a stream's records come from several monitors. One monitor chooses a template by the
- * kind of packet, so two that take turns for one family, protocol and direction are two monitors.
- * A template that only replaces another is not.
+ * kind of packet, so two that take turns for one family, protocol and direction are two monitors. A
+ * template that only replaces another is not.
  */
 final class MonitorDetector {
   /** Chosen, not measured: more than one monitor is given in turn while a switch runs. */

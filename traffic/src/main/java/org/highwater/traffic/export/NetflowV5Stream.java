@@ -64,7 +64,7 @@ final class NetflowV5Stream implements ExportStream {
     if (HEADER_BYTES + count * RECORD_BYTES > length) {
       throw new MalformedInputException(2, count + " records do not fit in " + length + " bytes");
     }
-    if (!sequence.followsRecords(i32(datagram, 16), count, 0)) {
+    if (!sequence.followsRecords(i32(datagram, 16), count, 0, 0)) {
       sink.lose(Counter.SEQUENCE_GAPS);
     }
     int uptimeMs = i32(datagram, 4);
@@ -131,7 +131,8 @@ final class NetflowV5Stream implements ExportStream {
               /* endReason= */ 0,
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
-              resolution.isWholeSeconds()),
+              resolution.isWholeSeconds(),
+              /* hasShortByteCount= */ true),
           place);
     }
     return count > 0;

@@ -3,7 +3,6 @@ package org.highwater.traffic.export;
 import static org.highwater.traffic.export.ExportSink.UNSTATED_RATE;
 import static org.highwater.traffic.export.ExportSink.UNUSABLE_RATE;
 
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -219,7 +218,6 @@ final class SamplingRates {
         ? ofRouter(template, bytes, at, nowMs, promisedRate)
         : fallBackOn(found, nowMs);
   }
-
 
   /** The statement about the record's sampler or interface. */
   private @Nullable Statement named(Template template, byte[] bytes, int at) {

@@ -104,6 +104,10 @@ public final class Template {
     return mask(element) != 0;
   }
 
+  public boolean has32Bits(Element element) {
+    return mask(element) == 0xffff_ffffL;
+  }
+
   private boolean hasAddresses() {
     return hasV4() || hasV6();
   }

@@ -77,9 +77,10 @@ public final class Templates {
 
   /**
    * Applies the definitions in the body of an IPFIX template set, and in a trace its withdrawals.
-   * Over UDP those must be ignored (RFC 7011, section 8.4).
+   * Over UDP those must be ignored (RFC 7011, section 8.4). Returns how many it defined.
    */
-  public void readIpfix(boolean options, byte[] bytes, int start, int end) {
+  public int readIpfix(boolean options, byte[] bytes, int start, int end) {
+    int defined = 0;
     int at = start;
     while (at + 4 <= end) {
       int id = u16(bytes, at);
@@ -87,6 +88,7 @@ public final class Templates {
       if (fields > 0) {
         int scopes = options && at + 6 <= end ? u16(bytes, at + 4) : 0;
         at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, scopes, true);
+        defined++;
       } else {
         if (ofTrace) {
           withdraw(id, options);
@@ -94,6 +96,7 @@ public final class Templates {
         at += 4;
       }
     }
+    return defined;
   }
 
   /** The same for NetFlow v9, which has no withdrawal, enterprises or variable lengths. */

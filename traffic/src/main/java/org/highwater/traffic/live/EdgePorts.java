@@ -48,7 +48,9 @@ public final class EdgePorts {
 
     /** Whether it may have taken the place of a listed port that was last seen at this time. */
     boolean mayReplace(long seenMs) {
-      return reachesEdge && !bypassesEdge ? seenMs != NEVER && seenMs < firstMs : seenMs < fromMs;
+      return (reachesEdge && !bypassesEdge)
+          ? (seenMs != NEVER && seenMs < firstMs)
+          : seenMs < fromMs;
     }
   }
 
@@ -114,7 +116,10 @@ public final class EdgePorts {
         unlisted.entrySet().stream()
             .filter(each -> Epochs.at(each.getValue().fromMs) <= epoch)
             .filter(each -> Epochs.at(each.getValue().untilMs) >= epoch)
-            .filter(each -> each.getValue().mayReplace(quietestMs) || each.getValue().mayReplace(quietestInUseMs))
+            .filter(
+                each ->
+                    each.getValue().mayReplace(quietestMs)
+                        || each.getValue().mayReplace(quietestInUseMs))
             .sorted(Map.Entry.comparingByKey())
             .limit(NAMED_PORTS)
             .toList();
@@ -123,7 +128,10 @@ public final class EdgePorts {
     }
     List<Long> silent =
         lastSeenMs.entrySet().stream()
-            .filter(listed -> doubtful.stream().anyMatch(each -> each.getValue().mayReplace(listed.getValue())))
+            .filter(
+                listed ->
+                    doubtful.stream()
+                        .anyMatch(each -> each.getValue().mayReplace(listed.getValue())))
             .map(Map.Entry::getKey)
             .sorted()
             .limit(NAMED_PORTS)

@@ -27,6 +27,7 @@ public final class EpochLossTracker {
     long lostJumbos;
     long unplacedSamples;
     long latestEndMs;
+    long spreadFlows;
 
     @SuppressWarnings("NullAway.Init")
     Counter lossCause;
@@ -85,6 +86,14 @@ public final class EpochLossTracker {
   public void flowEnds(long epoch, long endMs) {
     Entry entry = entry(epoch);
     entry.latestEndMs = Math.max(entry.latestEndMs, endMs);
+  }
+
+  /**
+   * Counts the flows of several epochs that end in this one. Each epoch counts anew, so that steady
+   * traffic is rounded alike in all.
+   */
+  public long numberFlow(long epoch) {
+    return ++entry(epoch).spreadFlows;
   }
 
   /** The epoch's parts of flows rest on what was sampled until then. */

@@ -65,14 +65,14 @@ public final class LossLog {
               + " (1 if unsampled), which must agree with any rate that is exported."
               + " Selection by flow, time or hash cannot be used";
       case FRAMES_FIELDS_CUT ->
-          "samples end before their ports or flags, so this switch may be missing from the queries that use those; have the agent send more bytes of each packet";
+          "samples end before their ports or flags, which widens the bounds of the queries that use those; have the agent send more bytes of each packet";
       case RECORDS_SCALED_ALREADY ->
           "the exporter multiplies its counts by the sampling rate itself; have it send sFlow, or not sample";
       case RECORDS_OVERFLOWED ->
           "a flow's count of bytes has wrapped; export 64 bits, or shorten the active timeout";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
       case RECORDS_OVERSIZED ->
-          "packets are longer than max_packet_bytes; raise that, or if the probe's card merges"
+          "packets are longer than the link is known to carry; add 'max_packet_bytes: 9216' or its MTU, or if the probe's card merges"
               + " them, run 'ethtool -K CARD gro off lro off tso off gso off"
               + " tx-udp-segmentation off'";
       case RECORDS_UNKNOWN_INTERFACE ->
@@ -123,6 +123,8 @@ public final class LossLog {
       case EXPORTER_TIMEOUT_UNKNOWN ->
           "the exporter does not state its active timeout, so it may be holding back a long flow."
               + " Set its timeouts to 60 s or less, and add 'active_timeout_ms: 60000', or the longest that its monitors have, to its source";
+      case EXPORTER_UPTIME_UNPLACED ->
+          "its flows have only uptimes, and none has yet lasted for the active timeout, which would set them against the clock. Export its time of boot or NetFlow v9, or give its exact active timeout as active_timeout_ms";
       case EXPORTER_STREAMS_EXCEEDED ->
           "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
       case EDGE_INTERFACES_UNMATCHED ->

@@ -4,6 +4,8 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 
 /** Remembers the {@link UnknownFields} of a live input's recent epochs. Its owner guards it. */
@@ -17,9 +19,13 @@ public final class UnknownFieldTracker {
   /** IPv6's hop-by-hop, routing, fragment, authentication and destination options headers. */
   private static final Set<Integer> EXTENSION_HEADERS = Set.of(0, 43, 44, 51, 60);
 
+  /** Chernoff's bound fails with a chance of e to minus this, which is far below any delta. */
+  private static final int CERTAIN_NATS = 50;
+
   private static final class Entry {
     int unknown;
     int lacking;
+    InputLoss partlyRead = InputLoss.NONE;
   }
 
   private final NavigableMap<Long, Entry> entries = new TreeMap<>();
@@ -27,9 +33,30 @@ public final class UnknownFieldTracker {
   /** Any field may have been unknown in this epoch and before it. */
   private long forgottenEpoch = Long.MIN_VALUE;
 
-  /** Notes a packet whose fields were cut off. */
-  public void cut(long epoch, int fields) {
-    entry(epoch).unknown |= fields;
+  /** Notes packets that count without these fields, scaled by any sampling rate. */
+  public void partlyRead(long epoch, int fields, long packets, long bytes) {
+    Entry entry = entry(epoch);
+    entry.partlyRead = entry.partlyRead.plus(InputLoss.partlyRead(fields, packets, bytes));
+  }
+
+  /** The most traffic that the epoch's partly read records can stand for. */
+  public InputLoss partlyReadIn(long epoch, InputSampling sampling) {
+    Entry entry = entries.get(epoch);
+    InputLoss read = entry == null ? InputLoss.NONE : entry.partlyRead;
+    if (read.isNone() || !sampling.isSampled()) {
+      return read;
+    }
+    return InputLoss.partlyRead(
+        read.unreadFields(),
+        mostBehind(read.partlyRead().packets(), sampling.rate()),
+        mostBehind(
+            read.partlyRead().bytes(), (double) sampling.rate() * sampling.largestPacketBytes()));
+  }
+
+  /** The largest mean of a sum of independent samples that came out as this. */
+  private static long mostBehind(long sum, double largestSample) {
+    double spare = CERTAIN_NATS * largestSample;
+    return (long) Math.ceil(sum + spare + Math.sqrt(spare * (spare + 2.0 * sum)));
   }
 
   /**
@@ -50,18 +77,20 @@ public final class UnknownFieldTracker {
   }
 
   /**
-   * Notes the header of a flow record, whose exporter may have stopped short of the transport
-   * header. Any sender can cause that, so the fields are not taken to be lacking.
+   * The fields that a flow record lacks if its exporter stopped short of the transport header. Any
+   * sender can cause that, so they cost the switch no query.
    */
-  public void parsedByExporter(long epoch, long header, boolean mayBeFragment) {
+  public static int unreadByExporter(long header, boolean mayBeFragment) {
     int proto = Header.proto(header);
     boolean noPorts = Header.srcPort(header) == 0 && Header.dstPort(header) == 0;
     if (Header.isV6(header) && EXTENSION_HEADERS.contains(proto)) {
-      cut(epoch, UnknownFields.ALL);
-    } else if (noPorts && Header.hasPorts(proto) && (!mayBeFragment || proto == Header.SCTP)) {
-      // Later fragments of TCP and UDP are common, and rightly have no ports.
-      cut(epoch, UnknownFields.presentIn(header) & ~UnknownFields.PROTO);
+      return UnknownFields.ALL;
     }
+    if (noPorts && Header.hasPorts(proto) && (!mayBeFragment || proto == Header.SCTP)) {
+      // Later fragments of TCP and UDP are common, and rightly have no ports.
+      return UnknownFields.presentIn(header) & ~UnknownFields.PROTO;
+    }
+    return UnknownFields.NONE;
   }
 
   public int unknownIn(long epoch) {

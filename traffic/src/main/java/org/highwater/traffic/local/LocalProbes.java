@@ -1,5 +1,6 @@
 package org.highwater.traffic.local;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.io.IOException;
@@ -9,9 +10,9 @@ import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.highwater.traffic.capture.CardTotals;
@@ -28,40 +29,56 @@ public final class LocalProbes {
 
   private static final Logger LOG = LoggerFactory.getLogger(LocalProbes.class);
 
+  /** Is told about the probe behind one sender. */
+  public interface Observer {
+    /** If it is not softflowd, it is pmacct. */
+    void found(boolean isSoftflowd);
+
+    void lost(Counter why);
+  }
+
   private final ScheduledThreadPoolExecutor thread =
       new ScheduledThreadPoolExecutor(
           0, Thread.ofPlatform().name("traffic-probes").daemon().factory());
 
   /** New senders are sought together, since listing the host's processes is slow. */
-  private final Map<InetSocketAddress, Consumer<Counter>> unsought = new HashMap<>();
+  private final Map<InetSocketAddress, Observer> unsought = new HashMap<>();
 
-  private final Set<InetSocketAddress> watched = ConcurrentHashMap.newKeySet();
+  /** A source that is opened again takes over the watch of the one that it replaces. */
+  private final Map<InetSocketAddress, AtomicReference<Observer>> watched =
+      new ConcurrentHashMap<>();
 
   /** If a probe on this host sends from that address, reports its losses until it ends. */
-  public synchronized void watch(InetSocketAddress sender, Consumer<Counter> onLoss) {
+  public synchronized void watch(InetSocketAddress sender, Observer observer) {
     if (unsought.isEmpty()) {
       soon(this::seekSenders);
     }
-    unsought.put(sender, onLoss);
+    unsought.put(sender, observer);
   }
 
-  private synchronized Map<InetSocketAddress, Consumer<Counter>> takeUnsought() {
-    Map<InetSocketAddress, Consumer<Counter>> senders = Map.copyOf(unsought);
+  private synchronized Map<InetSocketAddress, Observer> takeUnsought() {
+    Map<InetSocketAddress, Observer> senders = Map.copyOf(unsought);
     unsought.clear();
     return senders;
   }
 
   private void seekSenders() {
-    Map<InetSocketAddress, Consumer<Counter>> senders = takeUnsought();
+    Map<InetSocketAddress, Observer> senders = takeUnsought();
     for (LocalProcess process : LocalProcess.named("softflowd", "pmacctd")) {
-      senders.forEach((sender, onLoss) -> watchIfSending(process, sender, onLoss));
+      senders.forEach((sender, observer) -> watchIfSending(process, sender, observer));
     }
   }
 
-  private void watchIfSending(
-      LocalProcess process, InetSocketAddress sender, Consumer<Counter> onLoss) {
+  private void watchIfSending(LocalProcess process, InetSocketAddress sender, Observer observer) {
     try {
-      if (sendsFrom(process, sender) && watched.add(sender)) {
+      if (!sendsFrom(process, sender)) {
+        return;
+      }
+      observer.found(process.read("comm").startsWith("softflowd"));
+      AtomicReference<Observer> latest =
+          watched.computeIfAbsent(sender, unused -> new AtomicReference<>());
+      if (latest.getAndSet(observer) == null) {
+        Consumer<Counter> onLoss = why -> requireNonNull(latest.get()).lost(why);
         look(new Probe(process, CardTotals::of), sender, onLoss);
         // pmacct exports from a child of the process that captures, and either may be held up.
         if (process.parent().read("comm").startsWith("pmacctd")) {
