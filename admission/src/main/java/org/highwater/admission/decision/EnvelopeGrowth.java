@@ -73,8 +73,8 @@ final class EnvelopeGrowth {
   private final double headroom;
   private final Map<Subject, Heard> latest = new ConcurrentHashMap<>();
 
-  /** Guarded by this, as is the next. The queries that have had traffic, and their headroom too. */
-  private final Set<Subject> confirmed = new HashSet<>();
+  /** Guarded by this, as is the next. The most switches over whose traffic each query has had its headroom. */
+  private final Map<Subject, Integer> confirmedOver = new HashMap<>();
 
   private final Map<Subject, Long> retryAtEpoch = new HashMap<>();
 
@@ -103,12 +103,12 @@ final class EnvelopeGrowth {
   synchronized void retain(Plan plan) {
     Set<Subject> subjects = plan.queries().stream().map(Subject::of).collect(Collectors.toSet());
     latest.keySet().retainAll(subjects);
-    confirmed.retainAll(subjects);
+    confirmedOver.keySet().retainAll(subjects);
     retryAtEpoch.keySet().retainAll(subjects);
     for (PlannedQuery planned : plan.queries()) {
-      MatchedTraffic seen = trafficOf(planned).orElse(null);
-      if (seen != null && seen.traffic().total() > 0 && !isTight(planned, seen)) {
-        confirmed.add(Subject.of(planned));
+      Heard heard = latest.get(Subject.of(planned));
+      if (heard != null && heard.seen.traffic().total() > 0 && !isTight(planned, heard.seen)) {
+        confirmedOver.merge(Subject.of(planned), heard.contributors, Math::max);
       }
     }
   }
@@ -128,13 +128,15 @@ final class EnvelopeGrowth {
         continue;
       }
       Envelope wanted = wanted(planned, seen, standing);
+      if (wanted.total() <= planned.envelope().total() && wanted.busiestSwitch() <= planned.envelope().busiestSwitch()) {
+        // The estimate may only be an epoch behind the answer.
+        continue;
+      }
       Reservations after = standing.with(replaced(standing.plan, planned, wanted));
-      if ((wanted.total() > planned.envelope().total()
-              || wanted.busiestSwitch() > planned.envelope().busiestSwitch())
-          && standing.matching(planned.measurement()).mostListedKeys(planned.query(), wanted)
+      if (standing.matching(planned.measurement()).mostListedKeys(planned.query(), wanted)
               <= ListingCutoff.MAX_KEYS
           && (takesOnlyPlentifulRoom(standing, after, limits)
-              || (!confirmed.contains(Subject.of(planned))
+              || (!isConfirmed(Subject.of(planned))
                   && wouldBeAdmitted(planned, wanted, standing, model, limits)))) {
         raised.put(planned.number(), wanted);
         standing = after;
@@ -145,6 +147,12 @@ final class EnvelopeGrowth {
     return raised.isEmpty()
         ? Optional.empty()
         : Optional.of(new EnvelopeIncrease(raised, claim(before, standing, limits)));
+  }
+
+  /** An answer that lacked switches says nothing of an envelope for all of them. */
+  private boolean isConfirmed(Subject subject) {
+    Heard heard = latest.get(subject);
+    return heard != null && confirmedOver.getOrDefault(subject, 0) >= heard.contributors;
   }
 
   /** Whether half of the headroom is used up, on a logarithmic scale. */

@@ -488,6 +488,36 @@ class AdmissionPolicyTest {
     assertThat(network.raise()).isFalse();
   }
 
+  /** D-12. */
+  @Test
+  void anEnvelopeGrowsAsSoonAsTheEstimateHasCaughtUpWithTheAnswers() {
+    network.carry(10_000).submit(spreaders(0.25));
+    network.carry(1_000).answer(30_000 * TestNetwork.SWITCHES, 30_000);
+    assertThat(network.raise()).isFalse();
+
+    network.carry(30_000).answer(30_000 * TestNetwork.SWITCHES, 30_000);
+    assertThat(network.raise()).isTrue();
+  }
+
+  /** D-12. */
+  @Test
+  void anAnswerThatLacksSwitchesDoesNotConfirmALowEnvelope() {
+    assertThat(growsIntoScarceRoomAfterAnAnswerOver("0")).isTrue();
+    assertThat(growsIntoScarceRoomAfterAnAnswerOver("0-15")).isFalse();
+  }
+
+  private static boolean growsIntoScarceRoomAfterAnAnswerOver(String switches) {
+    TestNetwork busy = new TestNetwork().carry(300_000);
+    busy.submit(spreaders(0.25));
+    for (int n = 1; n < 1_000 && busy.use(Budget.COUNTERS).reserved() < 0.76 * busy.use(Budget.COUNTERS).limit(); n++) {
+      busy.submit(query("'key':['dst_ip'],'measure':'packets','epsilon':0.2,'threshold':{'absolute':20000},'filter':{'src_port':[[%d,65535]]}".formatted(n)));
+    }
+    busy.answer(10_000, 10_000, switches);
+    assertThat(busy.raise()).isFalse();
+    busy.carry(300_000).answer(450_000 * TestNetwork.SWITCHES, 450_000, "0-15");
+    return busy.raise();
+  }
+
   @Test
   void aLooseQueryCannotWidenTheEnvelopeOfAStrictOnesMeasurement() {
     Query loose = spreaders(0.25).withThreshold(2e6);

@@ -179,12 +179,16 @@ final class TestNetwork {
 
   /** Publishes an answer to the first query, with this matching traffic. */
   void answer(double total, double busiest) {
+    answer(total, busiest, "0");
+  }
+
+  void answer(double total, double busiest, String contributors) {
     String json =
         """
         {"query": "%s", "epoch": %d, "revision": 0, "status": "ok", "published_at_ms": 0,
-         "contributors": "0", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
+         "contributors": "%s", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
          "traffic": {"total": %d, "busiest_switch": %d}}"""
-            .formatted(QueryIds.of(queries.get(0).number()), epoch, (long) total, (long) busiest);
+            .formatted(QueryIds.of(queries.get(0).number()), epoch, contributors, (long) total, (long) busiest);
     policy.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
   }
 
