@@ -21,4 +21,4 @@ The coordinator's periodic tasks now run through `PeriodicTask`, which outlasts 
 
 ## Cost
 
-A shortage of direct memory that might have passed now costs a restart.
+A shortage of direct memory that might have passed now costs a restart, at each coordinator that has it.

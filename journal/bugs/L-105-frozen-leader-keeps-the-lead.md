@@ -16,7 +16,7 @@ The thread that decided hand-overs first made a directory, which blocks on a fro
 
 ## Test
 
-`ProgressRulesTest` covers the rules, and not the thread. On real processes, with the volume frozen for 20 s, answers then took at most 0.8 s.
+`ProgressIT.aLeaderWhoseStateAndSupervisorBothStandStillGivesWay` and `ProgressRulesTest`. On real processes, with the volume frozen for 20 s, answers then took at most 0.8 s.
 
 ## Cost
 

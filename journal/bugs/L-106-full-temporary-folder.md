@@ -1,6 +1,6 @@
 # L-106. A coordinator with a full temporary folder never serves
 
-**Open.** A coordinator that starts with a full or `noexec` temporary folder may never serve; the fix is untested.
+**Fixed.**
 
 ## How it showed
 
@@ -16,7 +16,7 @@ The store unpacks it in its own directory, beside RocksDB's.
 
 ## Test
 
-None yet.
+`TemporaryFolderTest`. On real processes, two coordinators that restarted with a full folder rejoined.
 
 ## Cost
 

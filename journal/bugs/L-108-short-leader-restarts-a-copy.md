@@ -1,6 +1,6 @@
 # L-108. A leader's short disk restarts a follower's copy for ever
 
-**Open.** A follower that needs a slow copy from a leader that is short of room may never return; the fix is untested.
+**Fixed.**
 
 ## How it showed
 
@@ -16,7 +16,7 @@ It gives up the lead if the other voters within reach are a majority, and all ha
 
 ## Test
 
-`VotersDisksTest` covers the choice. It has not been tried on real processes.
+`VotersDisksTest` covers the choice. On real processes, the follower that had never returned became ready.
 
 ## Cost
 

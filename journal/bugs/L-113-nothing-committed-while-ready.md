@@ -1,6 +1,6 @@
 # L-113. The log committed nothing for 15 s while a majority was ready
 
-**Open.** Once, on full cores, answers stopped for 15 s while the coordinators said that they were ready.
+**Fixed.** Why that one process stood still is not known.
 
 ## How it showed
 
@@ -8,15 +8,15 @@ Seen once by a model that checked the promises and had not written the log.
 
 ## Cause
 
-Unknown. Two things fit the record: a leader that had not caught up ignored requests to yield, and a failed transfer was not tried again for 15 s.
+A coordinator won an election just after its start. Its supervisor and its report path then logged nothing for 20 s, while its heartbeats went on. Only the supervisor could give up the lead, and only once the node had caught up.
 
 ## Fix
 
-The watchdog has neither defect. Under a leader that has committed none of its waiting entries for about 4 s, no node is ready.
+The watchdog gives it up, on a thread of its own, whether or not the node has caught up. Under a leader that has committed none of its waiting entries for about 4 s, no node is ready.
 
 ## Test
 
-`ProgressRulesTest` covers the rules. The stall itself was not staged.
+`ProgressIT.aLeaderWhoseStateAndSupervisorBothStandStillGivesWay` stages such a leader, and `ProgressRulesTest` covers the rules. The original run has not been reproduced.
 
 ## Cost
 

@@ -1,7 +1,6 @@
 package org.highwater.admission.decision;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -73,7 +72,10 @@ final class EnvelopeGrowth {
   private final double headroom;
   private final Map<Subject, Heard> latest = new ConcurrentHashMap<>();
 
-  /** Guarded by this, as is the next. The most switches over whose traffic each query has had its headroom. */
+  /**
+   * Guarded by this, as is the next. The most switches over whose traffic each query has had its
+   * headroom.
+   */
   private final Map<Subject, Integer> confirmedOver = new HashMap<>();
 
   private final Map<Subject, Long> retryAtEpoch = new HashMap<>();
@@ -128,7 +130,8 @@ final class EnvelopeGrowth {
         continue;
       }
       Envelope wanted = wanted(planned, seen, standing);
-      if (wanted.total() <= planned.envelope().total() && wanted.busiestSwitch() <= planned.envelope().busiestSwitch()) {
+      if (wanted.total() <= planned.envelope().total()
+          && wanted.busiestSwitch() <= planned.envelope().busiestSwitch()) {
         // The estimate may only be an epoch behind the answer.
         continue;
       }

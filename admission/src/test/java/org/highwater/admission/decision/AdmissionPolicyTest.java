@@ -509,8 +509,14 @@ class AdmissionPolicyTest {
   private static boolean growsIntoScarceRoomAfterAnAnswerOver(String switches) {
     TestNetwork busy = new TestNetwork().carry(300_000);
     busy.submit(spreaders(0.25));
-    for (int n = 1; n < 1_000 && busy.use(Budget.COUNTERS).reserved() < 0.76 * busy.use(Budget.COUNTERS).limit(); n++) {
-      busy.submit(query("'key':['dst_ip'],'measure':'packets','epsilon':0.2,'threshold':{'absolute':20000},'filter':{'src_port':[[%d,65535]]}".formatted(n)));
+    for (int n = 1;
+        n < 1_000
+            && busy.use(Budget.COUNTERS).reserved() < 0.76 * busy.use(Budget.COUNTERS).limit();
+        n++) {
+      busy.submit(
+          query(
+              "'key':['dst_ip'],'measure':'packets','epsilon':0.2,'threshold':{'absolute':20000},'filter':{'src_port':[[%d,65535]]}"
+                  .formatted(n)));
     }
     busy.answer(10_000, 10_000, switches);
     assertThat(busy.raise()).isFalse();

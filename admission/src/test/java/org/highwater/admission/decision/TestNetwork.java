@@ -188,7 +188,12 @@ final class TestNetwork {
         {"query": "%s", "epoch": %d, "revision": 0, "status": "ok", "published_at_ms": 0,
          "contributors": "%s", "missing": "", "threshold": 1, "epsilon": 0, "delta": 0, "keys": [],
          "traffic": {"total": %d, "busiest_switch": %d}}"""
-            .formatted(QueryIds.of(queries.get(0).number()), epoch, contributors, (long) total, (long) busiest);
+            .formatted(
+                QueryIds.of(queries.get(0).number()),
+                epoch,
+                contributors,
+                (long) total,
+                (long) busiest);
     policy.hear(AnswerJson.parse(json.getBytes(StandardCharsets.UTF_8)));
   }
 

@@ -111,6 +111,7 @@ final class NodeMain {
     switch (words[1]) {
       case "members" -> log.reconcile(members(words[2]));
       case "jam" -> state.jam(Boolean.parseBoolean(words[2]));
+      case "hold-supervisor" -> state.holdsSupervisor = Boolean.parseBoolean(words[2]);
       case "spoil" -> state.spoil();
       case "mute" -> muted = Boolean.parseBoolean(words[2]);
       case "lose-races" -> loseRacesInTransfers();

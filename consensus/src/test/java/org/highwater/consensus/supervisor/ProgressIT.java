@@ -40,6 +40,21 @@ class ProgressIT {
     }
   }
 
+  /** L-105 and L-113. Its heartbeats go on, so nobody else stands. */
+  @Test
+  void aLeaderWhoseStateAndSupervisorBothStandStillGivesWay() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node stuck = cluster.leader();
+      stuck.ask("hold-supervisor true").join();
+      stuck.ask("jam true").join();
+      cluster.write(cluster.others(stuck).getFirst(), 5, 0);
+
+      stuck.ask("jam false").join();
+      stuck.ask("hold-supervisor false").join();
+      cluster.assertNothingLost();
+    }
+  }
+
   /** D-2. The non-voter's replies keep Ratis from ever counting its majority. */
   @Test
   void aLeaderThatOnlyANonVoterFollowsStepsDown() throws Exception {

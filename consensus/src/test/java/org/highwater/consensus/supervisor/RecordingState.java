@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedState;
 
@@ -18,6 +19,9 @@ final class RecordingState implements ReplicatedState {
   static final String REVOKE = "revoke-";
 
   private static final String GONE_BAD = "(gone-bad)";
+
+  /** While set, the supervisor stands still in its next step, as it does on a frozen disk. */
+  volatile boolean holdsSupervisor;
 
   private volatile Set<BigInteger> revoked = Set.of();
   private final List<String> notes = new ArrayList<>();
@@ -79,6 +83,9 @@ final class RecordingState implements ReplicatedState {
 
   @Override
   public Set<BigInteger> revoked() {
+    while (holdsSupervisor && Thread.currentThread().getName().equals("log-supervisor")) {
+      LockSupport.parkNanos(10_000_000);
+    }
     return revoked;
   }
 
