@@ -30,9 +30,17 @@ final class SegmentTail {
   static boolean isTorn(byte[] file, int from) {
     int writtenEnd = writtenEnd(file, from);
     return writtenEnd == from
-        || (Frame.at(file, from).end() > writtenEnd
+        || (isUnfinished(file, from, writtenEnd)
             && !isWholeButForItsLength(file, from)
             && IntStream.range(from, writtenEnd).noneMatch(at -> isSound(file, at)));
+  }
+
+  /** Zeros may come first, but only before what is plainly the beginning of an entry. */
+  private static boolean isUnfinished(byte[] file, int from, int writtenEnd) {
+    int start = IntStream.range(from, writtenEnd).filter(at -> file[at] != 0).findFirst().orElseThrow();
+    Frame frame = Frame.at(file, start);
+    return frame.end() > writtenEnd
+        && (start == from || (frame.content() < writtenEnd && file[frame.content()] == TERM_TAG));
   }
 
   /** Where the zeros begin that first fill a sector, or all of it that follows the offset. */
