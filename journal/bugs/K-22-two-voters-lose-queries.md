@@ -1,15 +1,24 @@
 # K-22. Two voters lose acknowledged queries
 
-**Open.** With two voters, a replaced machine that runs again beside an emptied disk loses acknowledged queries, though its successor's disk has them.
+**Fixed.** With two voters, an empty disk without its mark waits for an operator.
 
 ## How it showed
 
-`SeededFaultsTest` lost data on seed 200. That fault was then held back in the test (K-62), and limit A was widened. Neither has been put back.
+Found by the model that wrote recovery: a replaced machine ran again beside an emptied disk, and `SeededFaultsTest` lost data on seed 200. That fault was then held back in the test (K-62), and limit A was widened.
 
 ## Cause
 
 Only the other seat knows that a machine was replaced, and that is the disk which was lost.
 
-## A fix to try
+## Fix
 
-With two seats, have an empty disk that has no mark wait for a forced start. No machine is then replaced under the same id. This was only reasoned.
+A disk cannot know that it has been replaced, so a roll call with an empty, rebooted machine needs two other disks. Four seats had the same fault: two of them could admit an empty disk, and then both lose theirs. That now takes three.
+
+## Test
+
+`SeededFaultsTest` holds no fault back any more, and also runs seed 200. Where two seats ask for a forced start it makes one, which must lose nothing. Limit A is as it was.
+In `ScriptedFaultsTest`, `anEmptyDiskWaitsSince…` replaces a test that required the loss, and `theOnlyHalfThatCouldKnow…` has four seats. The two voters of `FixedSeatsIT.aNewcomerWithoutASeat…` now lose a disk without its mark being lost too, and catch up before they reboot.
+
+## Cost
+
+Replacing one of two voters' machines is a forced start. Replacing one of four needs the other three.

@@ -18,6 +18,10 @@ The total follows every change of a token.
 
 `ReplicasAgreeTest.inEveryOutcomeAndFieldAfterEveryKindOfCommand` runs every kind of command from seeds, reloads one replica at random points, and compares outcomes and fields. Outcomes alone would show a drift only at a limit. Without the fix it failed at `tokens.savedBytes`. The only other differences were in caches and empty lists.
 
-## Cost, and what remains
+## Other differences
 
-The fix costs nothing. A coordinator whose outcomes differ for another reason would still go on serving, since the trail hashes only commands. Outcomes can join the hash from a barrier entry on, so that earlier releases' trails still compare.
+The trail now hashes each outcome's code and query number too, so a coordinator that differs for another reason stops serving within a poll or two. Wording is left out, or a release that rewords a refusal would split a cluster. It begins at a barrier, so that earlier releases' trails still compare. `PartedLogsIT.aNodeWhoseResultsDifferStopsServing` shows it for a follower and a leader.
+
+## Cost
+
+None was measured. The one reply that differs may already have been sent.

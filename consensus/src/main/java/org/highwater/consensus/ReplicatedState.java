@@ -19,6 +19,14 @@ public interface ReplicatedState {
   /** Must be deterministic. Indexes rise, with gaps. */
   byte[] apply(long index, byte[] command);
 
+  /**
+   * The part of a result of {@link #apply} that no later release may change. Nodes compare these,
+   * and one that differs from the majority stops serving.
+   */
+  default byte[] verdictIn(byte[] result) {
+    return result;
+  }
+
   /** Writes everything applied so far, durably, as plain files in a directory that it creates. */
   void saveTo(Path directory) throws IOException;
 

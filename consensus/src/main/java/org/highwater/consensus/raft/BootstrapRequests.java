@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.OptionalLong;
 import java.util.regex.Pattern;
+import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.disk.DurableFiles;
@@ -68,9 +69,9 @@ public final class BootstrapRequests {
   }
 
   /** Removes the requests that are carried out by being in that cluster. */
-  public void onCaughtUpIn(long cluster) throws IOException {
+  public void onCaughtUpIn(ClusterIdentity cluster) throws IOException {
     DurableFiles.delete(form);
-    if (clusterToJoin().equals(OptionalLong.of(cluster))) {
+    if (clusterToJoin().stream().anyMatch(cluster::isMeantBy)) {
       DurableFiles.delete(join);
     }
   }

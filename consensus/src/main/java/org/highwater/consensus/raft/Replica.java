@@ -33,6 +33,7 @@ public final class Replica {
   private volatile LogDigest digest = new LogDigest();
   private volatile Trail earlier = new Trail();
   private volatile boolean used;
+  private volatile int nonce;
 
   public Replica(ReplicatedState state) {
     this.state = state;
@@ -53,7 +54,7 @@ public final class Replica {
         digest.passBarrier(position, command);
       } else {
         result = state.apply(entry.getIndex(), command);
-        digest.add(position, command);
+        digest.add(position, command, result == null ? NOTHING : state.verdictIn(result));
       }
     } catch (RuntimeException | Error e) {
       valid = false;
@@ -102,6 +103,7 @@ public final class Replica {
     valid = false;
     applied = -1;
     furthest = -1;
+    nonce = 0;
     digest = new LogDigest();
     earlier = new Trail();
   }
@@ -114,6 +116,11 @@ public final class Replica {
   /** Of the commands that have been applied. */
   public LogDigest digest() {
     return digest;
+  }
+
+  /** The log's {@link LogDigest#nonce}. It stays known while the state is built again. */
+  public int nonce() {
+    return nonce;
   }
 
   /** Of the commands that this node has ever applied from its log, before a restart too. */
@@ -155,6 +162,9 @@ public final class Replica {
 
   private void advance(long index) {
     digest.trail().pass(index);
+    if (nonce == 0) {
+      nonce = digest.nonce();
+    }
     applied = index;
     furthest = Math.max(furthest, index);
     release();

@@ -32,7 +32,7 @@ final class ClusterChoice {
             .filter(
                 one ->
                     ordered.isPresent()
-                        ? one.id() == ordered.getAsLong()
+                        ? one.isMeantBy(ordered.getAsLong())
                         : seatsMost(one, configuredVoters))
             .map(one -> RollCall.decide(one, answers))
             .toList();

@@ -32,15 +32,18 @@ final class RollCall {
   private RollCall(ClusterIdentity cluster, List<NodeStatus> answers) {
     this.cluster = cluster;
     this.answers = answers;
+    long caughtUp =
+        answers.stream()
+            .filter(
+                one ->
+                    cluster.seats().contains(one.name())
+                        && isMember(one)
+                        && one.stage() == Stage.CAUGHT_UP)
+            .count();
     this.isVouchedFor =
-        cluster.meetsEveryMajority(
-            answers.stream()
-                .filter(
-                    one ->
-                        cluster.seats().contains(one.name())
-                            && isMember(one)
-                            && one.stage() == Stage.CAUGHT_UP)
-                .count());
+        replacesADisk(answers.getFirst())
+            ? cluster.isMajority(caughtUp)
+            : cluster.meetsEveryMajority(caughtUp);
     this.voters =
         answers.stream()
             .filter(one -> cluster.seats().contains(one.name()))
@@ -48,6 +51,14 @@ final class RollCall {
             .filter(
                 one -> condition(one) != DiskCondition.DISPLACED || hasSucceededTheLaterDisk(one))
             .toList();
+  }
+
+  /**
+   * Most seats must learn of that. If only half of an even number did, their disks could be lost
+   * together, and the replaced machine would count again.
+   */
+  private boolean replacesADisk(NodeStatus asker) {
+    return cluster.seats().contains(asker.name()) && condition(asker) != DiskCondition.WHOLE;
   }
 
   /**
@@ -100,11 +111,15 @@ final class RollCall {
         voters.stream().filter(one -> condition(one) == DiskCondition.BLANK).toList();
     // Any of them may have led, and so be alone in knowing of a commit.
     boolean allRemember = blank.stream().allMatch(one -> isMember(one) && one.remembers());
-    if (!isNew() && !allRemember && !cluster.meetsEveryMajority(voters.size() - blank.size())) {
+    int left = voters.size() - blank.size();
+    boolean areMostLost = !cluster.meetsEveryMajority(left);
+    // A disk cannot know that it has been replaced, so it takes a second to speak for it.
+    if (!isNew() && !allRemember && (areMostLost || left == 1)) {
       return Optional.of(
-          "the disks of %s: with a majority of disks lost, the newest log left (on %s) may lack saved data"
+          "the disks of %s: with %s lost, the newest log left (on %s) may lack saved data"
               .formatted(
                   String.join(" and ", blank.stream().map(NodeStatus::name).sorted().toList()),
+                  areMostLost ? "a majority of disks" : "one of two disks",
                   newestOfAll()));
     }
     return answers.stream()

@@ -17,9 +17,38 @@ public record ClusterIdentity(long id, List<String> seats) {
     seats = seats.stream().sorted().toList();
   }
 
-  /** Makes the id from 64 random or hashed bits. */
+  /** Makes the id from 64 random bits. */
   public static ClusterIdentity of(long bits, Collection<String> seats) {
-    return new ClusterIdentity(Math.max(1, bits >>> 1), List.copyOf(seats));
+    return new ClusterIdentity((bits >>> 1) | 1, List.copyOf(seats));
+  }
+
+  /**
+   * For disks that must agree on an id without talking. Copies of them would derive it again for
+   * another history, so its lower half is left for the log to draw: see {@link #shownId}.
+   */
+  public static ClusterIdentity derived(long hash, Collection<String> seats) {
+    return new ClusterIdentity(Math.max(1, hash >>> 33) << 32, List.copyOf(seats));
+  }
+
+  /**
+   * The id in answers and replies, or 0 while that is not known.
+   *
+   * @param nonce the random number in this cluster's log, or 0 before that is applied
+   */
+  public long shownId(int nonce) {
+    if (!isDerived()) {
+      return id;
+    }
+    return nonce == 0 ? 0 : id | Integer.toUnsignedLong(nonce);
+  }
+
+  /** Whether an operator who gives that id means this cluster. */
+  public boolean isMeantBy(long given) {
+    return isDerived() ? given >>> 32 == id >>> 32 : given == id;
+  }
+
+  private boolean isDerived() {
+    return id != 0 && (int) id == 0;
   }
 
   /** An id as operators and clients see it. */
@@ -30,6 +59,10 @@ public record ClusterIdentity(long id, List<String> seats) {
   /** Whether any so many seats include a member of every majority: 2 of 3, or 3 of 5. */
   public boolean meetsEveryMajority(long count) {
     return count + seats.size() / 2 >= seats.size();
+  }
+
+  public boolean isMajority(long count) {
+    return count > seats.size() / 2;
   }
 
   @Override

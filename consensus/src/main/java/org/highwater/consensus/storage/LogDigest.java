@@ -8,7 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
+import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import org.highwater.consensus.recovery.LogPosition;
@@ -17,11 +17,14 @@ import org.highwater.wire.disk.DurableFiles;
 
 /**
  * Shows whether a state was built from the same commands as another node's. It is a hash chain over
- * the applied commands, and goes with each saved state. One thread adds, and any may ask.
+ * the applied commands and what the state made of them, and goes with each saved state. One thread
+ * adds, and any may ask.
  */
 public final class LogDigest {
-  /** No command begins with a zero byte. */
-  private static final byte[] COMMON_START = {0};
+  /** A zero byte, with which no command begins, and a nonce. */
+  private static final int FIRST_BARRIER_BYTES = 1 + Integer.BYTES;
+
+  private static final String NONCE = "nonce ";
 
   private static final String FILE = "digest";
   private static final String TRAIL_FILE = "trail";
@@ -30,6 +33,7 @@ public final class LogDigest {
   private final Trail trail;
   private byte[] hash = new byte[32];
   private long since;
+  private volatile int nonce;
 
   /**
    * It began at a snapshot of an earlier release, which other nodes took at other entries. It then
@@ -63,6 +67,9 @@ public final class LogDigest {
       digest.since = Long.parseLong(lines.get(0));
       digest.startsAlone = Boolean.parseBoolean(lines.get(1));
       digest.hash = HEX.parseHex(lines.get(2));
+      if (lines.getLast().startsWith(NONCE)) {
+        digest.nonce = Integer.parseInt(lines.getLast().substring(NONCE.length()));
+      }
       return digest;
     } catch (RuntimeException e) {
       throw new IOException("the digest in " + state + " is malformed", e);
@@ -70,39 +77,62 @@ public final class LogDigest {
   }
 
   public void saveTo(Path state) throws IOException {
-    String lines = since + "\n" + startsAlone + "\n" + HEX.formatHex(hash) + "\n";
+    String lines =
+        since + "\n" + startsAlone + "\n" + HEX.formatHex(hash) + "\n" + NONCE + nonce + "\n";
     DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
     if (trail.claim().isPresent()) {
       DurableFiles.write(state.resolve(TRAIL_FILE), trail.encode());
     }
   }
 
-  /**
-   * An entry that leaves the state as it is. If this digest starts alone, it is one that has all
-   * such digests start again. No earlier release wrote one, so the first is the same for all.
-   */
+  /** An entry that leaves the state as it is. Until the log has a {@link #nonce}, it offers one. */
   public byte[] barrier() {
-    return startsAlone ? COMMON_START.clone() : new byte[0];
+    return nonce != 0
+        ? new byte[0]
+        : ByteBuffer.allocate(FIRST_BARRIER_BYTES)
+            .putInt(1, new SecureRandom().nextInt() | 1)
+            .array();
   }
 
   public static boolean isBarrier(byte[] entry) {
-    return entry.length == 0 || Arrays.equals(entry, COMMON_START);
+    return entry.length == 0
+        || (entry[0] == 0 && (entry.length == 1 || entry.length == FIRST_BARRIER_BYTES));
   }
 
+  /**
+   * Digests that start alone all start again at the first barrier that is not empty. An earlier
+   * release wrote that as a single zero byte.
+   */
   public void passBarrier(LogPosition position, byte[] entry) {
-    if (startsAlone && entry.length > 0) {
+    boolean startsAgain = startsAlone && entry.length > 0;
+    if (startsAgain) {
       hash = new byte[hash.length];
       since = position.index();
       startsAlone = false;
-      add(position, entry);
+    }
+    boolean draws = nonce == 0 && entry.length == FIRST_BARRIER_BYTES;
+    if (draws) {
+      nonce = ByteBuffer.wrap(entry).getInt(1);
+    }
+    if (startsAgain || draws) {
+      add(position, entry, new byte[0]);
     }
   }
 
-  public void add(LogPosition position, byte[] command) {
+  /** The random number in the first barrier that has one, or 0 before that. */
+  public int nonce() {
+    return nonce;
+  }
+
+  /** The verdict counts only after the nonce, since earlier releases' trails do not cover it. */
+  public void add(LogPosition position, byte[] command, byte[] verdict) {
     long index = position.index();
     MessageDigest sha = sha256();
     sha.update(hash);
     sha.update(ByteBuffer.allocate(Long.BYTES).putLong(index).array());
+    if (nonce != 0) {
+      sha.update(verdict);
+    }
     hash = sha.digest(command);
     if (!startsAlone) {
       trail.add(new Trail.Step(position.term(), index, ByteBuffer.wrap(hash).getLong()));

@@ -112,7 +112,7 @@ final class LogFormat {
     Set<String> voters = new TreeSet<>(members.voters().keySet());
     byte[] hash =
         LogDigest.sha256().digest((number() + " " + String.join(" ", voters)).getBytes(UTF_8));
-    ClusterIdentity cluster = ClusterIdentity.of(ByteBuffer.wrap(hash).getLong(), voters);
+    ClusterIdentity cluster = ClusterIdentity.derived(ByteBuffer.wrap(hash).getLong(), voters);
     return SeatTable.first(cluster, name, DiskCondition.WHOLE, lastAddresses(members.voters()));
   }
 

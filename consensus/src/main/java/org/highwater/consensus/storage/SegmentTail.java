@@ -37,7 +37,8 @@ final class SegmentTail {
 
   /** Zeros may come first, but only before what is plainly the beginning of an entry. */
   private static boolean isUnfinished(byte[] file, int from, int writtenEnd) {
-    int start = IntStream.range(from, writtenEnd).filter(at -> file[at] != 0).findFirst().orElseThrow();
+    int start =
+        IntStream.range(from, writtenEnd).filter(at -> file[at] != 0).findFirst().orElseThrow();
     Frame frame = Frame.at(file, start);
     return frame.end() > writtenEnd
         && (start == from || (frame.content() < writtenEnd && file[frame.content()] == TERM_TAG));

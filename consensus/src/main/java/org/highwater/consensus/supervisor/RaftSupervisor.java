@@ -235,7 +235,7 @@ final class RaftSupervisor {
   }
 
   private boolean isOrderedAway() {
-    return ordered.isPresent() && ordered.getAsLong() != context.seats().cluster().id();
+    return ordered.isPresent() && !context.seats().cluster().isMeantBy(ordered.getAsLong());
   }
 
   /**
@@ -243,7 +243,10 @@ final class RaftSupervisor {
    * thread.
    */
   long clusterId() {
-    return ordered.orElse(recovery.cluster().id());
+    ClusterIdentity own = recovery.cluster();
+    return ordered.isPresent() && !own.isMeantBy(ordered.getAsLong())
+        ? ordered.getAsLong()
+        : own.shownId(context.replica().nonce());
   }
 
   /** Nothing is set aside for a mistyped id. */
@@ -252,7 +255,7 @@ final class RaftSupervisor {
         "a coordinator of cluster %s, which this one was told to join%s"
             .formatted(ClusterIdentity.format(clusterId()), withErrors(peer -> true));
     for (NodeStatus peer : Stream.concat(lastReplies.stream(), polls.callers().stream()).toList()) {
-      if (peer.log().holdsLog() && peer.cluster().id() == clusterId()) {
+      if (peer.log().holdsLog() && peer.cluster().isMeantBy(ordered.getAsLong())) {
         LOG.warn("Leaving for {}, as an operator has ordered", peer.cluster());
         context.replica().discard();
         recovery.leaveFor(peer.cluster());
@@ -368,7 +371,7 @@ final class RaftSupervisor {
   /** An entry appended after this start comes after all that earlier processes acknowledged. */
   private void passBarrier(RaftNode running) throws IOException {
     if (barrier != null && barrier.isDone() && !barrier.isCompletedExceptionally()) {
-      context.bootstrap().onCaughtUpIn(context.seats().cluster().id());
+      context.bootstrap().onCaughtUpIn(context.seats().cluster());
       recovery.caughtUp();
       running.votes().lowerMinLog(recovery.minLog());
       servingRun = context.seats().run();

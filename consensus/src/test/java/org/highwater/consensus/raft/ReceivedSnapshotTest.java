@@ -78,8 +78,8 @@ class ReceivedSnapshotTest {
 
   private static LogDigest digestOf(String first) {
     LogDigest digest = new LogDigest();
-    digest.add(new LogPosition(1, 1), first.getBytes(UTF_8));
-    digest.add(new LogPosition(1, 2), "second".getBytes(UTF_8));
+    digest.add(new LogPosition(1, 1), first.getBytes(UTF_8), new byte[0]);
+    digest.add(new LogPosition(1, 2), "second".getBytes(UTF_8), new byte[0]);
     return digest;
   }
 }

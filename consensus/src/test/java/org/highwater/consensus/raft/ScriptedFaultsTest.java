@@ -251,23 +251,48 @@ class ScriptedFaultsTest {
     assertGoesOn(cluster, moreWasSaved);
   }
 
-  /** Limit A again. The two machines that answer are the same in both histories. */
-  @ParameterizedTest(name = "more was saved: {0}")
+  /** K-22. The two machines that answer are the same in both histories, so both must wait. */
+  @ParameterizedTest(name = "a later machine ran: {0}")
   @ValueSource(booleans = {false, true})
-  void anEmptyDiskCannotTellThatTheOnlyOtherSeatHadALaterMachine(boolean moreWasSaved) {
+  void anEmptyDiskWaitsSinceTheOnlyOtherSeatMayHaveHadALaterMachine(boolean oneRan) {
     SimulatedCluster two = new SimulatedCluster(2, 1);
     SimulatedMachine replaced = two.machines.get(1);
     replaced.kill();
-    if (moreWasSaved) {
-      SimulatedMachine successor = two.add("b", EMPTY);
-      two.assertAllServe();
-      successor.kill();
+    if (oneRan) {
+      two.add("b", EMPTY);
+      two.run(SimulatedCluster.PATIENCE_MS);
     }
-    two.machines.get(0).kill();
+    two.machines.forEach(SimulatedMachine::kill);
     two.run(1_000);
     two.machines.get(0).rebootWith(EMPTY);
     replaced.start();
-    assertGoesOn(two, moreWasSaved);
+    assertThat(two.saves()).isFalse();
+    assertThat(two.machines.get(0).waitingFor()).contains("one of two disks lost");
+  }
+
+  @Test
+  void oneOfTwoDisksMayBeLostWhileItsMachineRemembers() {
+    SimulatedCluster two = new SimulatedCluster(2, 1);
+    two.machines.get(0).restartWith(EMPTY);
+    two.assertAllServe();
+    two.machines.forEach(machine -> machine.rebootWith(machine.disk));
+    two.assertAllServe();
+  }
+
+  /** K-22 with four seats. */
+  @Test
+  void theOnlyHalfThatCouldKnowOfAReplacementMayLoseItsDisks() {
+    SimulatedCluster four = new SimulatedCluster(4, 1);
+    List<SimulatedMachine> first = List.copyOf(four.machines);
+    first.subList(2, 4).forEach(SimulatedMachine::kill);
+    four.add("c", EMPTY);
+    four.run(SimulatedCluster.PATIENCE_MS);
+
+    four.machines.forEach(SimulatedMachine::kill);
+    four.run(1_000);
+    first.subList(2, 4).forEach(SimulatedMachine::start);
+    first.subList(0, 2).forEach(machine -> machine.rebootWith(EMPTY));
+    four.assertAllServe();
   }
 
   /**
@@ -292,21 +317,9 @@ class ScriptedFaultsTest {
 
   @Test
   @ExpectedToFail(
-      value = "K-22: two voters go on from a replaced machine's log",
-      withExceptions = AssertionError.class)
-  void twoVotersLoseNothingWhileTheSuccessorsDiskExists() {
-    assertLosesNothingBesideAReplacedMachine(new SimulatedCluster(2, 1));
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "L-25: three voters go on from an old log, though a disk has more",
       withExceptions = AssertionError.class)
-  void norDoThree() {
-    assertLosesNothingBesideAReplacedMachine(cluster);
-  }
-
-  private static void assertLosesNothingBesideAReplacedMachine(SimulatedCluster cluster) {
+  void threeVotersLoseNothingWhileTheSuccessorsDiskExists() {
     List<SimulatedMachine> first = List.copyOf(cluster.machines);
     List<SimulatedMachine.Disk> old = first.stream().map(one -> one.disk).toList();
     first.get(1).kill();

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.SeatTable;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +39,13 @@ class SeededFaultsTest {
       Campaign campaign = new Campaign(new SimulatedCluster(seats, seed), putsBack);
       assertThatCode(campaign::run).as("seed %d", seed).doesNotThrowAnyException();
     }
+  }
+
+  /** K-22 showed with this seed. */
+  @Test
+  void norWhenTheOnlyWitnessOfAReplacementLosesItsDisk() {
+    assertThatCode(new Campaign(new SimulatedCluster(2, 200), false)::run)
+        .doesNotThrowAnyException();
   }
 
   private static final class Campaign {
@@ -91,9 +99,7 @@ class SeededFaultsTest {
     }
 
     private void harmIfBearable(SimulatedMachine machine) {
-      if (inSeat(machine.name).size() > 1
-          || !isBearableWith(List.of(machine))
-          || (cluster.seats().size() == 2 && isLastWitness(machine))) {
+      if (inSeat(machine.name).size() > 1 || !isBearableWith(List.of(machine))) {
         return;
       }
       SimulatedMachine.Image image = images.getOrDefault(machine, machine.image());
@@ -124,13 +130,6 @@ class SeededFaultsTest {
       return seatsHarmedWith(more).size() <= cluster.seats().size() / 2;
     }
 
-    /** Limit A: some seat's only disk must remember which machines have been replaced. */
-    private boolean isLastWitness(SimulatedMachine machine) {
-      Set<String> seats = seatsHarmedWith(List.of(machine));
-      return cluster.seats().stream()
-          .allMatch(seat -> seats.contains(seat) || inSeat(seat).size() > 1);
-    }
-
     private Set<String> seatsHarmedWith(List<SimulatedMachine> more) {
       Set<String> seats = new HashSet<>(cloned);
       Stream.concat(harmed.stream(), more.stream()).forEach(machine -> seats.add(machine.name));
@@ -139,9 +138,10 @@ class SeededFaultsTest {
 
     /**
      * An operator leaves each seat one machine, and empties a disk only if it is said to be
-     * replaced.
+     * replaced. A start is forced only if two seats ask for that, and must lose nothing either.
      */
     private void mend() {
+      List<SimulatedMachine> everyMachine = List.copyOf(cluster.machines);
       cluster.unreliability = 0;
       cluster.heal();
       for (String seat : cluster.seats()) {
@@ -153,6 +153,11 @@ class SeededFaultsTest {
       cluster.machines.forEach(SimulatedMachine::start);
       if (!cluster.allServe()) {
         String reasons = cluster.machines.toString();
+        if (reasons.contains("one of two disks lost")) {
+          cluster.forceStartFromNewestOf(everyMachine);
+          cluster.assertAllServe();
+          return;
+        }
         List<SimulatedMachine> displaced =
             cluster.machines.stream()
                 .filter(one -> reasons.contains(one.name + " has been replaced"))

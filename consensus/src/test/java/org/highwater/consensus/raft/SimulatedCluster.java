@@ -35,7 +35,7 @@ final class SimulatedCluster {
   /** The share of messages that are lost. As many again are seconds late. */
   double unreliability;
 
-  private final ClusterIdentity identity;
+  private ClusterIdentity identity;
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::atMs).thenComparingLong(Event::order));
   private final Set<List<SimulatedMachine>> cuts = new HashSet<>();
@@ -63,6 +63,25 @@ final class SimulatedCluster {
     machines.add(machine);
     machine.start();
     return machine;
+  }
+
+  /** Founds another cluster with the same seats and machines. Its log must go on from all saves. */
+  void forceStartFromNewestOf(List<SimulatedMachine> candidates) {
+    SimulatedMachine.Disk newest =
+        candidates.stream()
+            .map(one -> one.disk)
+            .max(Comparator.comparing(SimulatedMachine.Disk::last))
+            .orElseThrow();
+    identity = new ClusterIdentity(identity.id() + 1, seats());
+    termsWon.clear();
+    machines.forEach(one -> one.rebootWith(SimulatedMachine.Disk.EMPTY));
+    SimulatedMachine founder = machines.getFirst();
+    founder.rebootWith(
+        new SimulatedMachine.Disk(
+            newest.term(),
+            "",
+            newest.log(),
+            SeatTable.first(identity, founder.name, DiskCondition.NEW, Map.of())));
   }
 
   /** Loses what the first sends to the second. */

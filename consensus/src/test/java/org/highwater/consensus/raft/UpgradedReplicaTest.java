@@ -11,12 +11,15 @@ import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.recovery.Trail;
+import org.highwater.consensus.storage.LogDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Replicas that begin at a snapshot of an earlier release, which has no digest. */
 class UpgradedReplicaTest {
   @TempDir Path directory;
+
+  private final byte[] barrier = new LogDigest().barrier();
 
   @Test
   void thoseThatBeginAtOtherEntriesAgreeFromTheFirstBarrierOn() throws IOException {
@@ -46,7 +49,7 @@ class UpgradedReplicaTest {
     Replica replica = new Replica(state);
     replica.load(snapshot, directory);
     for (String word : later) {
-      byte[] command = word.equals("barrier") ? replica.digest().barrier() : word.getBytes(UTF_8);
+      byte[] command = word.equals("barrier") ? barrier : word.getBytes(UTF_8);
       replica.apply(
           LogEntryProto.newBuilder()
               .setTerm(1)

@@ -79,6 +79,26 @@ class LogDigestTest {
     assertThat(loaded.trail().claim()).isEqualTo(log(2, -1).claim());
   }
 
+  @Test
+  void anotherVerdictDiffersOnlyInEntriesAfterTheNonce() throws IOException {
+    LogDigest one = new LogDigest();
+    LogDigest other = new LogDigest();
+    byte[] command = {7};
+    one.add(new LogPosition(1, 1), command, new byte[] {1});
+    other.add(new LogPosition(1, 1), command, new byte[] {2});
+    byte[] barrier = one.barrier();
+    one.passBarrier(new LogPosition(1, 2), barrier);
+    other.passBarrier(new LogPosition(1, 2), barrier);
+    assertThat(one.trail().claim()).isEqualTo(other.trail().claim());
+
+    other.saveTo(directory);
+    LogDigest loaded = LogDigest.load(directory, 2);
+    assertThat(loaded.nonce()).isNotZero().isEqualTo(one.nonce());
+    one.add(new LogPosition(1, 3), command, new byte[] {1});
+    loaded.add(new LogPosition(1, 3), command, new byte[] {2});
+    assertThat(one.trail().contradicts(loaded.trail())).isTrue();
+  }
+
   private static Trail log(int last, int other) {
     LogDigest digest = new LogDigest();
     for (int index = 1; index <= last; index++) {
@@ -88,6 +108,6 @@ class LogDigestTest {
   }
 
   private static void add(LogDigest digest, int index, String word) {
-    digest.add(new LogPosition(1, index), (word + index).getBytes(UTF_8));
+    digest.add(new LogPosition(1, index), (word + index).getBytes(UTF_8), new byte[] {1});
   }
 }

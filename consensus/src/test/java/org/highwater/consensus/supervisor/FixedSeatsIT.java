@@ -178,11 +178,14 @@ class FixedSeatsIT {
 
       b.kill();
       Cluster.assertSavesNothing(a);
-      cluster.nodes.forEach(Node::powerOff);
+      // With two seats, only its mark lets a machine that has lost its disk return by itself.
+      a.kill();
+      cluster.others(a).forEach(Node::powerOff);
       a.wipe();
       a.start();
       b.start();
       cluster.write(a, 3, 0);
+      awaitInTouch(List.of(a));
 
       cluster.nodes.forEach(Node::powerOff);
       cluster.startAll();

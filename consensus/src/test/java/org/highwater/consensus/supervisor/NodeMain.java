@@ -112,6 +112,7 @@ final class NodeMain {
       case "members" -> log.reconcile(members(words[2]));
       case "jam" -> state.jam(Boolean.parseBoolean(words[2]));
       case "hold-supervisor" -> state.holdsSupervisor = Boolean.parseBoolean(words[2]);
+      case "drift" -> state.drift();
       case "spoil" -> state.spoil();
       case "mute" -> muted = Boolean.parseBoolean(words[2]);
       case "lose-races" -> loseRacesInTransfers();

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old disks that go on while those who know better are away, and what happens when they meet. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -51,6 +53,25 @@ class PartedLogsIT {
       node.kill();
       node.swapDisk(right);
       node.start();
+      cluster.assertNothingLost();
+    }
+  }
+
+  @ParameterizedTest(name = "it leads: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNodeWhoseResultsDifferStopsServing(boolean leads) throws Exception {
+    try (Cluster cluster = new Cluster(directory, 3).form()) {
+      Node odd = leads ? cluster.leader() : cluster.others(cluster.leader()).get(0);
+      cluster.write(odd, 3, 0);
+      odd.ask("drift").join();
+      odd.append("unchecked", 0, Cluster.PATIENCE_MS).join();
+
+      Cluster.awaitWaitingFor(odd, "an operator to choose");
+      cluster.write(cluster.others(odd).get(0), 3, 0);
+
+      odd.powerOff();
+      odd.wipe();
+      odd.start();
       cluster.assertNothingLost();
     }
   }

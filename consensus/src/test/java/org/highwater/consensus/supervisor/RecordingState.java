@@ -65,6 +65,11 @@ final class RecordingState implements ReplicatedState {
     }
   }
 
+  /** As a bug in applying does: later commands have other results than on the other nodes. */
+  synchronized void drift() {
+    notes.add("(drift)");
+  }
+
   /** As a bad bit in the store does, which no snapshot shares yet. */
   synchronized void spoil() {
     notes.set(0, GONE_BAD);

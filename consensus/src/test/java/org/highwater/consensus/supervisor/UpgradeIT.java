@@ -9,7 +9,6 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Logs are turned into the previous format, and started on real processes. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -38,19 +37,21 @@ class UpgradeIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "O-104: the id is derived from the files that are upgraded",
-      withExceptions = AssertionError.class)
   void aCopyThatIsUpgradedAgainGetsAnotherId() throws Exception {
-    try (Cluster cluster = new Cluster(directory, 1).form()) {
-      Node node = cluster.leader();
-      node.powerOff();
+    try (Cluster cluster = new Cluster(directory, 1)) {
+      Node node = cluster.nodes.get(0);
+      // It has never run, so its log lacks this release's first barrier, as one of format 2 does.
+      node.founding().fromNothing(id -> {});
       Files.delete(node.file("seats"));
       Files.writeString(node.file("history"), "format 2 history 1799061730412\n".repeat(2));
       Path copy = node.copyDisk();
       node.start();
       cluster.assertNothingLost();
       String first = node.cluster();
+      node.powerOff();
+      Cluster.join(cluster.nodes, first);
+      cluster.assertNothingLost();
+      assertThat(node.cluster()).isEqualTo(first);
 
       node.powerOff();
       node.swapDisk(copy);

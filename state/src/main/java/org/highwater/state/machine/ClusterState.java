@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Timer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -292,6 +293,20 @@ public final class ClusterState implements ReplicatedState {
       throw new UncheckedIOException("entry " + index + " of the log is not a command", e);
     } finally {
       sample.stop(applying);
+    }
+  }
+
+  /** A later release may word a refusal anew, or say more of a query. */
+  @Override
+  public byte[] verdictIn(byte[] result) {
+    try {
+      Outcome outcome = Outcome.parseFrom(result);
+      return ByteBuffer.allocate(Integer.BYTES + Long.BYTES)
+          .putInt(outcome.getCodeValue())
+          .putLong(outcome.getNumber())
+          .array();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
