@@ -1,6 +1,6 @@
 # K-45. Some healthy exporters are always missing
 
-**Open.** An exporter that gives times in whole seconds, or that samples whole flows, stays `missing`.
+**Open.** An exporter that gives times in whole seconds, or samples whole flows, stays `missing`, and one with a timeout of 60 s and options once a minute needs `sampling_rate`.
 
 ## How it showed
 

@@ -12,7 +12,7 @@ Found by a model that tested the fixes for inputs and had not written them. With
 
 ## Fix
 
-Each different multiple divides the chance by the rate, and each further flow of exactly one scaled sample halves it. At one in a billion the switch is `missing`. One count that is no multiple refutes it.
+Each different multiple divides the chance by the rate, and each further flow of exactly one scaled sample halves it. At one in a billion the switch is `missing`. A count that is no multiple begins the test again ([I-306](I-306-one-unscaled-record.md)).
 
 ## Test
 

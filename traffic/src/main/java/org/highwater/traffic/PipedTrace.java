@@ -367,7 +367,7 @@ final class PipedTrace implements RecordSource {
 
   /** Another live capture has begun to write, and the last one's final drops are unknown. */
   private synchronized void restart() {
-    if (declaresDrops()) {
+    if (options.shiftMs() == 0) {
       counters.add(Counter.CAPTURE_RESTARTS);
       long fromMs = Math.max(0, Math.min(accountedMs, reachedMs()) - holdMs());
       losses.gap(Counter.CAPTURE_RESTARTS, fromMs, Math.max(reachedMs(), clock.unixMs()));

@@ -8,6 +8,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,58 @@ public final class Sources {
                 && options.exports().samplingRate() <= 1),
         spec
             + " counts every packet as it enters those cards; remove shift_ms, edge_interfaces and sampling_rate");
+  }
+
+  /**
+   * Throws what {@link #open} would, once the sources that this one replaces are closed. It
+   * disturbs none that is open.
+   */
+  public void tryOut(String spec, SourceOptions options, Path streamsFile) throws IOException {
+    if (isListener(spec)) {
+      var _ = new KnownStreams(streamsFile, spec);
+      InetSocketAddress address = ListenAddress.parse(spec).socket();
+      UdpListener.bind(
+              spec, isHeld(address) ? new InetSocketAddress(address.getAddress(), 0) : address)
+          .close();
+    } else if (spec.startsWith(CAPTURE) || Files.isRegularFile(Path.of(spec))) {
+      open(spec, options).close();
+    }
+  }
+
+  private static boolean isListener(String spec) {
+    return spec.contains("://") && !spec.startsWith(CAPTURE);
+  }
+
+  private boolean isHeld(InetSocketAddress address) {
+    return ports.entrySet().stream()
+        .filter(each -> !each.getValue().isClosed() && each.getKey().getPort() == address.getPort())
+        .map(each -> each.getKey().getAddress())
+        .anyMatch(
+            held ->
+                held.equals(address.getAddress())
+                    || held.isAnyLocalAddress()
+                    || address.getAddress().isAnyLocalAddress());
+  }
+
+  /** Throws IllegalArgumentException if these names and options cannot all be open together. */
+  public static void checkTogether(List<Map.Entry<String, SourceOptions>> sources) {
+    Map<InetSocketAddress, List<Prefix>> taken = new HashMap<>();
+    for (Map.Entry<String, SourceOptions> each : sources) {
+      if (isListener(each.getKey())) {
+        ListenAddress listen = ListenAddress.parse(each.getKey());
+        List<Prefix> exporters = ExportSettings.ofListener(listen, each.getValue(), 1).exporters();
+        List<Prefix> others = taken.computeIfAbsent(listen.socket(), unused -> new ArrayList<>());
+        requireApart(each.getKey(), exporters, others);
+        others.addAll(exporters);
+      }
+    }
+  }
+
+  private static void requireApart(String spec, List<Prefix> exporters, List<Prefix> others) {
+    require(
+        others.stream()
+            .noneMatch(taken -> exporters.stream().anyMatch(each -> overlap(each, taken))),
+        "two routers on " + spec + " have an exporter's address in common");
   }
 
   /** Opens a source that may be sampled at any rate, and that keeps nothing across a restart. */
@@ -139,11 +192,7 @@ public final class Sources {
       port = new UdpListener(spec, address, clock);
       ports.put(address, port);
     }
-    for (Prefix taken : port.exporters()) {
-      require(
-          settings.exporters().stream().noneMatch(each -> overlap(each, taken)),
-          "two routers on " + spec + " have an exporter's address in common");
-    }
+    requireApart(spec, settings.exporters(), port.exporters());
     return new ExportSource(port, settings, known, probes, clock);
   }
 

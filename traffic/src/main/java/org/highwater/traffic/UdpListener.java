@@ -52,17 +52,25 @@ final class UdpListener implements ExportFeed {
   UdpListener(String name, InetSocketAddress address, Clock clock) throws IOException {
     this.name = name;
     this.clock = clock;
-    channel = DatagramChannel.open();
+    channel = bind(name, address);
     try {
-      channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES);
-      channel.bind(address).configureBlocking(false);
       selector = Selector.open();
-      channel.register(selector, SelectionKey.OP_READ);
+      channel.configureBlocking(false).register(selector, SelectionKey.OP_READ);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+    thread.setDaemon(true);
+  }
+
+  static DatagramChannel bind(String name, InetSocketAddress address) throws IOException {
+    DatagramChannel channel = DatagramChannel.open();
+    try {
+      return channel.setOption(StandardSocketOptions.SO_RCVBUF, SOCKET_BUFFER_BYTES).bind(address);
     } catch (IOException e) {
       channel.close();
       throw new IOException("cannot listen on " + name + ": " + e.getMessage(), e);
     }
-    thread.setDaemon(true);
   }
 
   int port() {

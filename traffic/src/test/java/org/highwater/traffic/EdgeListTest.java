@@ -82,6 +82,32 @@ class EdgeListTest {
       assertMissing(5, "edge_interfaces_unmatched");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {100, 9_000})
+    void aPortAndItsReplacementMayOverlap(int overlapMs) {
+      edges = new EdgeInterfaces(List.of("1"));
+      run(
+          60,
+          ms ->
+              export(
+                  1,
+                  FLOWS,
+                  between(ms < 12_000 ? 1 : 100, 9),
+                  between(ms < 12_000 + overlapMs ? 1 : 100, 9)));
+
+      assertThat(counted(1, VICTIM)).isEqualTo(100);
+      assertMissing(4, "edge_interfaces_unmatched");
+      assertMissing(8, "edge_interfaces_unmatched");
+    }
+
+    @Test
+    void aNewCorePortCostsNoEpoch() {
+      edges = new EdgeInterfaces(List.of("1"));
+      run(100, ms -> export(1, FLOWS, between(1, 9), between(ms < 12_000 ? 10 : 100, 9)));
+
+      assertThat(LongStream.rangeClosed(1, 18)).allMatch(epoch -> counted(epoch, VICTIM) == 50);
+    }
+
     @Test
     void aCorePortMayComeAndGo() {
       edges = new EdgeInterfaces(List.of("7"));

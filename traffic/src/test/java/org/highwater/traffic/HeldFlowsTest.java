@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a router holds its flows comes from its statements, and never from its traffic. */
 class HeldFlowsTest extends ScriptedRouter {
@@ -66,6 +67,56 @@ class HeldFlowsTest extends ScriptedRouter {
         });
     assertThat(counted(2, VICTIM)).isEqualTo(4_000);
     assertThat(counted(3, VICTIM)).isEqualTo(5_000);
+  }
+
+  /**
+   * Flows of this length wait out an idle timeout of 60 s. A flood from 66 to 124 s is still held.
+   */
+  private void holdForTwoMinutes(int shortFlowMs) {
+    waitAsNeeded(0);
+    run(
+        170,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
+          }
+          long endMs = ms > 80_000 ? ms - 60_000 : ms;
+          export(1, FLOWS, packets(OTHER, 2).from(endMs - (ms > 80_000 ? shortFlowMs : 0), endMs));
+        });
+  }
+
+  @Test
+  void anExporterThatShowsThatItsTimeoutsAddUpToTooMuchIsMissing() {
+    holdForTwoMinutes(15_000);
+
+    assertMissing(14, "exporter_timeouts_add_up");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-301: the first flow that is held for two timeouts of 60 s is in no answer",
+      withExceptions = AssertionError.class)
+  void soIsOneThatHasNotShownItYet() {
+    holdForTwoMinutes(0);
+
+    assertThat(collector.isComplete(14)).isFalse();
+  }
+
+  @Test
+  void aPromptRecordDoesNotHideHowLongOthersWait() {
+    waitAsNeeded(10_000);
+    run(
+        110,
+        ms -> {
+          long endMs = Math.max(1, ms - 30_000);
+          Fields idle =
+              ms == 92_050
+                  ? packets(VICTIM, 9_500).from(52_500, 62_000)
+                  : packets(OTHER, 1).from(endMs, endMs);
+          export(1, FLOWS, idle, flow(OTHER, 1));
+        });
+
+    assertThat(counted(10, VICTIM)).isEqualTo(2_500);
   }
 
   /** Short flows leave the cache after 15 s. From 25 s on the queue passes a part of them. */

@@ -3,12 +3,14 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Routers with their vendors' timeouts, at a listener that has only its defaults. */
 class LongTimeoutsTest extends ScriptedRouter {
@@ -136,6 +138,17 @@ class LongTimeoutsTest extends ScriptedRouter {
         assertMissing(epoch, "records_queue_full");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-45: a timeout of 60 s with options once a minute needs sampling_rate",
+      withExceptions = AssertionError.class)
+  void withOptionsOnceAMinuteARouterIsInEveryEpoch() {
+    optionsMs = 60_000;
+    route(450, ms -> 100);
+
+    assertThat(LongStream.range(2, 70)).allMatch(collector::isComplete);
   }
 
   /** Its exports are those of a router whose rate changes late in each flow. */

@@ -282,4 +282,30 @@ class MisleadingRecordsTest extends ScriptedRouter {
 
     assertThat(counted(4, VICTIM)).isEqualTo(10_000);
   }
+
+  @Test
+  void repliesThatEqualTheirRequestsAreInTheBoundOnceOthersHaveShownWhatTheyAre() {
+    run(
+        30,
+        ms ->
+            export(
+                1,
+                FLOWS,
+                flow(OTHER, 5).with(24, 7).with(23, 700),
+                flow(VICTIM, 90).with(24, 90).with(23, 9_000)));
+
+    assertThat(counted(4, VICTIM)).isEqualTo(4_500);
+    assertThat(collector.countedLoss(4).dropped().packets()).isEqualTo(50 * 97);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 9_050})
+  void oneUnscaledRecordDoesNotHideThatOthersAreScaled(int unscaledMs) {
+    samplingRate = 1_000;
+    run(
+        30,
+        ms -> export(1, FLOWS, flow(VICTIM, ms == unscaledMs ? 1 : 1_000 * (1 + ms / 100 % 10))));
+
+    assertMissing(4, "records_scaled_already");
+  }
 }

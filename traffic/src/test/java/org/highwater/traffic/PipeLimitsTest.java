@@ -181,4 +181,20 @@ class PipeLimitsTest extends DrivenPipe {
     readUntil(() -> isSealedWhole(3));
     assertThat(given).extracting(Row::timeMs).endsWith(19_999L, 21_000L, 22_000L);
   }
+
+  @Test
+  void aWriterThatFollowsAnotherWithoutAnEndCostsOnlyTheEpochsBetween() throws Exception {
+    beginPcap();
+    deliver(FIRST);
+    nowMs = 11_500;
+    write(Frames.pcapHeader(true, false, 101));
+    deliver(new Packet(12_000, 40));
+    deliver(new Packet(17_000, 40));
+    deliver(new Packet(21_000, 40));
+
+    readUntil(() -> isSealedWhole(3));
+    assertThat(source.counters()).containsEntry("capture_restarts", 1L);
+    assertThat(source.qualitySoFar(1).complete()).isFalse();
+    assertThat(source.qualitySoFar(2).complete()).isFalse();
+  }
 }

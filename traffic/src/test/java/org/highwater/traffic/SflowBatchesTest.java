@@ -37,6 +37,17 @@ class SflowBatchesTest extends DrivenSflowCollector {
     LongStream.rangeClosed(3, 10).forEach(epoch -> assertInBound(epoch, 500));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 1_800, 2_000, 3_000})
+  void soIsOneOfAnAgentThatHoldsSamplesForSeconds(int periodMs) {
+    sendSteadyTraffic(1, 5, ms -> ms % periodMs == 100);
+
+    for (long epoch = 6; epoch <= 9; epoch++) {
+      assertThat(collector.isComplete(epoch)).as(collector.problem(epoch)).isTrue();
+      assertInBound(epoch, 500);
+    }
+  }
+
   @Test
   void largeBatchesOfASamplerWidenItsBoundAndKeepItIn() {
     sendSteadyTraffic(10, 200, ms -> ms % 900 == 100);

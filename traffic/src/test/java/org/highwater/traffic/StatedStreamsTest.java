@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,5 +73,23 @@ class StatedStreamsTest extends ScriptedRouter {
           }
         });
     assertMissing(4, "exporter_silences");
+  }
+
+  @Test
+  void norByASecondExportOfThatOne() {
+    streams = 2;
+    run(
+        50,
+        ms -> {
+          exportFrom(1, 1);
+          if (ms < 7_000) {
+            exportFrom(1, 2);
+          } else if (ms > 12_000) {
+            router = new InetSocketAddress(ROUTER.getAddress(), 2);
+            send(ms, ByteBuffer.wrap(datagram(3, FLOWS, flow(VICTIM, 1))).putInt(12, 1).array());
+          }
+        });
+
+    assertMissing(6, "exporter_silences");
   }
 }

@@ -94,6 +94,9 @@ final class ConfiguredSwitches {
         .anyMatch(each -> each.source().equals("-"))) {
       throw new ConfigException(file + ": a change to a switch on standard input needs a restart");
     }
+    if (!going.isEmpty()) {
+      tryOut(coming, configs);
+    }
     // They go first, since others may take over their ports and exporters.
     going.keySet().forEach(host::remove);
     applied.keySet().removeAll(going.keySet());
@@ -119,6 +122,23 @@ final class ConfiguredSwitches {
           going.size(),
           applied.size());
     }
+  }
+
+  /** Finds mistakes before any switch is stopped, which would lose the flows that it holds. */
+  private void tryOut(List<SwitchConfig> coming, List<SwitchConfig> all) throws IOException {
+    try {
+      Sources.checkTogether(
+          all.stream().map(each -> Map.entry(each.source(), each.options())).toList());
+      for (SwitchConfig each : coming) {
+        sources.tryOut(each.source(), each.options(), stateFile(each, ".streams"));
+      }
+    } catch (IllegalArgumentException e) {
+      throw wrongSource(e);
+    }
+  }
+
+  private ConfigException wrongSource(IllegalArgumentException e) {
+    return new ConfigException(file + ": source: " + e.getMessage());
   }
 
   private boolean hasSameSource(SwitchConfig next) {
@@ -158,7 +178,7 @@ final class ConfiguredSwitches {
           config.revokedSerials(),
           stateFile(config, ".revoked"));
     } catch (IllegalArgumentException e) {
-      throw new ConfigException(file + ": source: " + e.getMessage());
+      throw wrongSource(e);
     }
   }
 

@@ -29,6 +29,7 @@ import org.yaml.snakeyaml.Yaml;
  * all that its switch process needs. A file that is right already is not touched.
  */
 final class CollectorFolders {
+  private static final String CONFIGURATION = "switch.yaml";
   private static final Set<String> LISTS =
       Set.of("exporters", "edge_interfaces", "core_interfaces", "families");
 
@@ -113,6 +114,24 @@ final class CollectorFolders {
     return changed;
   }
 
+  /** Empties the folders of the collectors that have lost their last router, and names those. */
+  List<String> emptyUnused(FleetFile fleet) throws IOException {
+    Path all = directory.resolve("collectors");
+    List<String> emptied = new ArrayList<>();
+    if (fleet.hasCollectors() && Files.isDirectory(all)) {
+      for (Path folder : DurableFiles.children(all)) {
+        String name = String.valueOf(folder.getFileName());
+        if (Files.exists(folder.resolve(CONFIGURATION))
+            && fleet.routers().stream().noneMatch(router -> router.collector().equals(name))) {
+          fill(folder, Map.of());
+          DurableFiles.delete(folder.resolve(CONFIGURATION));
+          emptied.add(name);
+        }
+      }
+    }
+    return emptied;
+  }
+
   /** The configuration comes last, since a switch may be following it. */
   private Map<String, byte[]> filesOf(List<FleetFile.Router> routers, List<String> coordinators)
       throws IOException {
@@ -136,7 +155,7 @@ final class CollectorFolders {
     config.put("coordinators", coordinators);
     config.put("routers", entries);
     String heading = "# \"highwater fleet apply\" writes this file, and overwrites any edit.\n";
-    files.put("switch.yaml", (heading + new Yaml().dump(config)).getBytes(UTF_8));
+    files.put(CONFIGURATION, (heading + new Yaml().dump(config)).getBytes(UTF_8));
     return files;
   }
 

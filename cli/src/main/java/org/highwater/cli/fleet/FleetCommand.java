@@ -152,6 +152,11 @@ public final class FleetCommand {
               .toList();
       int issued = folders.issueCertificates(fleet, revoked);
       output.say("Issued " + Figures.count(issued, "certificate", "certificates") + ".");
+      ArrayNode unused = result.putArray("collectors_to_stop");
+      for (String name : folders.emptyUnused(fleet)) {
+        unused.add(name);
+        output.say("Stop the collector " + name + " first, since it has no router left.");
+      }
       ArrayNode changed = result.put("issued", issued).putArray("changed_folders");
       for (Path folder : folders.write(fleet, coordinators)) {
         changed.add(folder.toString());

@@ -86,6 +86,11 @@ final class FleetFile {
     return columns.contains("name");
   }
 
+  /** Without that column, collectors' folders stay as they are. */
+  boolean hasCollectors() {
+    return columns.contains("collector");
+  }
+
   List<String> ignoredColumns() {
     return columns.stream().filter(column -> !isKnown(column) && !column.isEmpty()).toList();
   }

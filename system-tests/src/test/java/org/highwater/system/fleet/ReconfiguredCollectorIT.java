@@ -55,6 +55,7 @@ class ReconfiguredCollectorIT {
       awaitTraffic(1);
       awaitTraffic(2);
 
+      long arrivals = arrivals();
       Files.writeString(site.etcOf("east").resolve("switch.yaml"), "tsl: {}\n");
       awaitLog("switch.yaml:1:1: unknown key");
       apply(row(0, port, 0) + row(1, port, 1) + row(2, taken.getLocalPort(), 2));
@@ -64,9 +65,16 @@ class ReconfiguredCollectorIT {
         awaitTraffic(id);
       }
       assertThat(collector.isAlive()).isTrue();
+      assertThat(arrivals()).as("inputs that began").isEqualTo(arrivals);
 
       assertThat(fleetApply(row(0, port, 0)).endsWith(2)).contains("lacks 2 of the 3 routers");
       assertThat(site.client.devices()).hasSize(3);
+
+      String moved = (row(0, port, 0) + row(1, port, 1) + row(2, port, 2)).replace("east", "west");
+      assertThat(fleetApply(moved).succeeds()).contains("Stop the collector east");
+      assertThat(site.pki.resolve("collectors/east/switch.yaml")).doesNotExist();
+      assertThat(site.pki.resolve("collectors/east/switch-0.key")).doesNotExist();
+      assertThat(site.pki.resolve("collectors/west/switch-0.key")).exists();
     }
   }
 
@@ -85,6 +93,11 @@ class ReconfiguredCollectorIT {
   private void apply(String rows) throws Exception {
     fleetApply(rows).succeeds();
     site.copyFolderTo("east");
+  }
+
+  /** A switch that starts again has lost what it held, and logs this anew. */
+  private long arrivals() throws IOException {
+    return site.logOf("east").lines().filter(line -> line.contains("exporter_arrivals")).count();
   }
 
   private void awaitLog(String text) throws Exception {

@@ -17,8 +17,14 @@ final class BatchTimer {
   /** A shorter gap moves no more traffic than the error that clocks are allowed. */
   private static final int SHORTEST_GAP_MS = TimeBudget.CLOCK_ERROR_MS;
 
-  /** An agent may hold a sample for a second. Slower bursts are the traffic's own. */
-  private static final int LONGEST_PERIOD_MS = 1_000 + TimeBudget.CLOCK_ERROR_MS;
+  /**
+   * An agent may hold a sample for a second. Slower bursts may be the traffic's own, and so may
+   * slip.
+   */
+  private static final int LONGEST_HOLD_MS = 1_000 + TimeBudget.CLOCK_ERROR_MS;
+
+  /** pmacct sends a batch within 50 ms. */
+  private static final int SENDING_MS = 100;
 
   /** pmacct's timer was measured to keep within 8 ms. */
   private static final int JITTER_MS = 20;
@@ -73,9 +79,11 @@ final class BatchTimer {
   private void beginBatch(long nowMs) {
     long intervalMs = nowMs - batchMs;
     long expectedMs = nextDueMs();
+    boolean cameAtOnce = lastSampleMs - batchMs <= SENDING_MS;
     // A timer that finds no sample sends nothing, and one that was held up may keep its new phase.
     boolean late =
         nowMs < periodKnownUntilMs
+            && periodMs <= LONGEST_HOLD_MS
             && nowMs > expectedMs
             && nowMs < expectedMs + 2 * periodMs
             && (nowMs - expectedMs + JITTER_MS) % periodMs > 2 * JITTER_MS
@@ -96,7 +104,9 @@ final class BatchTimer {
     lastIntervalMs = intervalMs;
     if (equalIntervals >= FEWEST_PERIODS) {
       periodMs = intervalMs;
-      periodKnownUntilMs = periodMs <= LONGEST_PERIOD_MS ? nowMs + REMEMBERED_MS : Long.MIN_VALUE;
+      boolean mayBeTimer =
+          periodMs <= LONGEST_HOLD_MS || (cameAtOnce && periodMs < Epochs.LENGTH_MS);
+      periodKnownUntilMs = mayBeTimer ? nowMs + REMEMBERED_MS : Long.MIN_VALUE;
     }
   }
 
@@ -148,7 +158,7 @@ final class BatchTimer {
             && nowMs <= batchMs + SHORTEST_GAP_MS;
     boolean awaited =
         nextDueMs() < closeMs
-            ? nowMs < nextDueMs() + periodMs
+            ? periodMs <= LONGEST_HOLD_MS && nowMs < nextDueMs() + periodMs
             : batchMs < closeMs
                 && isLarge()
                 && isOutOfStep(closeMs - batchMs)

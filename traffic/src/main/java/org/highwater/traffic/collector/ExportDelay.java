@@ -21,7 +21,7 @@ final class ExportDelay {
    * A record that was slow after a silence may show a stall and not a habit, so it raises the delay
    * only for so long. Chosen, not measured: ten minutes.
    */
-  private static final int RAISED_MS = 600_000;
+  static final int RAISED_MS = 600_000;
 
   private final CollectorSettings settings;
   private long delayMs;

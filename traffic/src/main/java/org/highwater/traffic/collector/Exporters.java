@@ -163,7 +163,17 @@ final class Exporters {
             .filter(each -> each.id.differsOnlyInDomain(silent.id))
             .filter(each -> each.firstDatagram < silent.lastTrafficDatagram)
             .count();
-    return stated > 0 && later.size() >= stated && siblings < stated;
+    // A second export from one line card stands in for no other.
+    long places =
+        later.stream()
+            .map(
+                each ->
+                    each.id.domain() == silent.id.domain()
+                        ? each.id
+                        : new StreamId(each.id.sender(), 0, 0, each.id.domain()))
+            .distinct()
+            .count();
+    return stated > 0 && places >= stated && siblings < stated;
   }
 
   /** Waits from now on for a stream that has begun to carry traffic. */

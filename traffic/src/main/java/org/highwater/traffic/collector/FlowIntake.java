@@ -162,6 +162,10 @@ final class FlowIntake extends StreamIntake {
     if (stream.cannotShowIpv6() && !settings.ipv4Only()) {
       return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
     }
+    Doubt held = timeouts.holdsTooLong(drainedMs);
+    if (held != null) {
+      return held;
+    }
     if (byUptime.mayBeTooLow() && timeouts.activeMs() > 0) {
       return new Doubt(Counter.EXPORTER_UPTIME_UNPLACED, id, router.delay.idlePatienceMs());
     }
@@ -343,7 +347,6 @@ final class FlowIntake extends StreamIntake {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
-    timeouts.idled(arrival.earliestMs() - endMs);
     sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);

@@ -6,6 +6,8 @@ import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
+import org.highwater.traffic.live.RecentMaximum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Knows how long one stream's exporter holds a flow, from the operator or from options records. The
@@ -34,8 +36,11 @@ final class FlowTimeouts {
   private long statedActiveMs;
   private long statedIdleMs;
 
-  /** The least that its latest record had waited for export after leaving the cache. */
-  private long queuedMs;
+  /** How much longer than its timeouts explain its recent records had waited for export. */
+  private final RecentMaximum queuedMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
+
+  /** When it last showed that an idle flow is not exported at the active timeout. */
+  private long heldForBothMs = Long.MIN_VALUE;
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -63,14 +68,32 @@ final class FlowTimeouts {
 
   /** How long a flow may stay in the cache after its last packet. */
   private long idleHoldMs() {
-    return CollectorSettings.holdMs(
-        statedIdleMs > 0 ? statedIdleMs : Math.max(CollectorSettings.USUAL_TIMEOUT_MS, activeMs()));
+    return CollectorSettings.holdMs(idleMs());
   }
 
-  /** Takes the time from a record's last packet to its arrival. */
-  void idled(long idleMs) {
+  private long idleMs() {
+    return statedIdleMs > 0
+        ? statedIdleMs
+        : Math.max(CollectorSettings.USUAL_TIMEOUT_MS, activeMs());
+  }
+
+  private void checkIdleTime(long startMs, long endMs, long nowMs, boolean heldUp) {
     // Some exporters keep every flow until the active timeout.
-    queuedMs = Math.max(0, idleMs - Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs())));
+    long eitherMs = Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs()));
+    queuedMs.add(Math.max(0, nowMs - endMs - eitherMs), nowMs);
+    if (activeMs() + idleMs() > CollectorSettings.MAX_DELAY_MS
+        && nowMs - endMs >= idleMs()
+        && nowMs - startMs > eitherMs + queuedMs.get() + CollectorSettings.EXPIRY_SCAN_MS
+        && !heldUp) {
+      heldForBothMs = nowMs;
+    }
+  }
+
+  /** Null unless it has lately held a flow in a way that can outlast the longest wait. */
+  @Nullable Doubt holdsTooLong(long nowMs) {
+    return heldForBothMs > nowMs - ExportDelay.RAISED_MS
+        ? new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0)
+        : null;
   }
 
   /**
@@ -81,12 +104,12 @@ final class FlowTimeouts {
   long bothTimeoutsMs() {
     return activeMs() == 0
         ? 0
-        : Math.min(CollectorSettings.MAX_DELAY_MS, activeMs() + idleHoldMs() + queuedMs);
+        : Math.min(CollectorSettings.MAX_DELAY_MS, activeMs() + idleHoldMs() + queuedMs.get());
   }
 
   /** How long after a close a long flow that spans it may be in the exporter's queue; or 0. */
   long queuedUntilMs() {
-    return queuedMs == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs;
+    return queuedMs.get() == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs.get();
   }
 
   /** Tells what a flow's span, and the time that it seems to have been idle, show of those ages. */
@@ -141,6 +164,7 @@ final class FlowTimeouts {
     } else if (heldUp ? stalls.isHabit() : !showsTimeout) {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
+    checkIdleTime(startMs, endMs, arrival.earliestMs(), heldUp);
     boolean finalized = Epochs.at(startMs) < epochs.first();
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());
@@ -174,7 +198,7 @@ final class FlowTimeouts {
     return String.format(
         Locale.ROOT,
         "%s: traffic is exported up to %.0f s after it flowed, and at most %.0f s can be waited for."
-            + " Set the exporter's active and inactive timeouts to 60 s or less, check its clock,"
+            + " Set the exporter's active and inactive timeouts to 60 s or less, and their sum to 80 s, check its clock,"
             + " and leave export_delay_ms unset",
         id,
         ageMs / 1000.0,

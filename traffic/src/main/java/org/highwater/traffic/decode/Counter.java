@@ -126,6 +126,8 @@ public enum Counter {
   EXPORTER_ARRIVALS,
   /** An epoch in which some exporter of flows had no stated active timeout. */
   EXPORTER_TIMEOUT_UNKNOWN,
+  /** An epoch of an exporter that holds flows for both timeouts in turn, which takes too long. */
+  EXPORTER_TIMEOUTS_ADD_UP,
   /** An epoch in which more streams carried traffic than the setting streams says. */
   EXPORTER_STREAMS_EXCEEDED,
   /** An epoch of flows with only uptimes, before any had shown how those relate to the clock. */

@@ -59,6 +59,9 @@ final class FlowStream implements ExportStream {
 
   private boolean isSoftflowd;
 
+  /** Whether element 24 has had more packets than came in, which no router forwards. */
+  private boolean countsReplies;
+
   // Of the datagram being read.
   private int flows;
   private int options;
@@ -363,8 +366,10 @@ final class FlowStream implements ExportStream {
       int id, Template template, byte[] bytes, int at, int rate, ExportSink sink) {
     long outPackets = template.value(Element.OUT_PACKETS, bytes, at);
     long outBytes = template.value(Element.OUT_BYTES, bytes, at);
+    countsReplies |= outPackets > template.value(Element.PACKETS, bytes, at);
     boolean repeats =
-        outPackets == template.value(Element.PACKETS, bytes, at)
+        !countsReplies
+            && outPackets == template.value(Element.PACKETS, bytes, at)
             && outBytes == template.value(Element.BYTES, bytes, at);
     long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
     if (outPackets > 0 && outBytes > 0 && !repeats && (output == 0 || edges.contains(output))) {

@@ -6,11 +6,14 @@ import java.util.function.LongSupplier;
 
 /**
  * Finds that an exporter multiplies its counts by the sampling rate itself, as Open vSwitch does:
- * every count of packets that it has sent is a multiple of the rate, beyond chance.
+ * its counts of packets are all multiples of the rate, beyond chance.
  *
  * <p>Small counts of samples are the commonest, so one is a multiple of n by a chance of about 1 in
  * n. A steady flow repeats its count, and so may the like flows of a flood. So each different count
  * is evidence once, and a further flow with just one scaled sample only halves the chance.
+ *
+ * <p>A count that is no multiple begins the test again. A healthy stream does that all the time, so
+ * such a later run needs twice the evidence, and only different counts give any.
  */
 public final class ScaledCountDetector {
   private static final double CONCLUSIVE_CHANCE = 1e-9;
@@ -25,14 +28,19 @@ public final class ScaledCountDetector {
     if (rate == 1) {
       return false;
     }
-    refuted = refuted || packets % rate != 0;
-    if (!refuted && chance > CONCLUSIVE_CHANCE) {
+    if (packets % rate != 0) {
+      refuted = true;
+      if (!multiples.isEmpty()) {
+        multiples.clear();
+      }
+      chance = 1 / CONCLUSIVE_CHANCE;
+    } else if (chance > CONCLUSIVE_CHANCE) {
       if (multiples.add(packets)) {
         chance /= rate;
-      } else if (packets == rate && flowsOfOneSample.add(flowKey.getAsLong())) {
+      } else if (!refuted && packets == rate && flowsOfOneSample.add(flowKey.getAsLong())) {
         chance /= 2;
       }
     }
-    return !refuted && chance <= CONCLUSIVE_CHANCE;
+    return chance <= CONCLUSIVE_CHANCE;
   }
 }

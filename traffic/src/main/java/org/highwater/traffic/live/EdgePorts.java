@@ -27,10 +27,13 @@ public final class EdgePorts {
   /** In sFlow, the device itself. Like 0, it can be listed but not renumbered. */
   private static final long NO_INTERFACE = 0x3FFF_FFFF;
 
+  /** Chosen, not measured: a port and its replacement may both carry traffic for so long. */
+  private static final int OVERLAP_MS = 60_000;
+
   private static final int NAMED_PORTS = 8;
   private static final long NEVER = Long.MIN_VALUE;
 
-  private static final class Unlisted {
+  private final class Unlisted {
     long firstMs;
 
     // Its latest spell of traffic. An idle epoch ends a spell, once that is beyond doubt.
@@ -47,16 +50,26 @@ public final class EdgePorts {
     }
 
     /** Whether it may have taken the place of a listed port that was last seen at this time. */
-    boolean mayReplace(long seenMs) {
-      return (reachesEdge && !bypassesEdge)
-          ? (seenMs != NEVER && seenMs < firstMs)
-          : seenMs < fromMs;
+    boolean mayReplace(long seenMs, long nowMs) {
+      if (reachesEdge && !bypassesEdge) {
+        return seenMs != NEVER && seenMs < overlapEndMs(firstMs, nowMs);
+      }
+      return seenMs < overlapEndMs(fromMs, nowMs);
+    }
+
+    /** Traffic that was there when the exports began has replaced nothing since. */
+    long overlapEndMs(long startMs, long nowMs) {
+      return startMs <= firstExportMs + Epochs.LENGTH_MS
+          ? startMs
+          : Math.clamp(Math.min(nowMs, untilMs), startMs, startMs + OVERLAP_MS);
     }
   }
 
   private final EdgeInterfaces edges;
   private final Map<Long, Long> lastSeenMs = new HashMap<>();
   private final Map<Long, Unlisted> unlisted = new HashMap<>();
+
+  private long firstExportMs = NEVER;
 
   public EdgePorts(EdgeInterfaces edges) {
     this.edges = edges;
@@ -65,6 +78,11 @@ public final class EdgePorts {
 
   private static boolean isPort(long number) {
     return number != 0 && number != NO_INTERFACE;
+  }
+
+  /** Comes before the ports of each datagram, with its arrival. */
+  public void heard(long nowMs) {
+    firstExportMs = firstExportMs == NEVER ? nowMs : firstExportMs;
   }
 
   /** The router had this port at this time. */
@@ -91,7 +109,7 @@ public final class EdgePorts {
     port.reachesEdge |= isPort(output) && edges.contains(output);
     port.bypassesEdge |= isPort(output) && !edges.contains(output);
     if (fromMs > port.untilMs + Epochs.LENGTH_MS) {
-      port.fromMs = allSeenSince(port.fromMs) ? fromMs : port.fromMs;
+      port.fromMs = allSeenSince(port.overlapEndMs(port.fromMs, fromMs)) ? fromMs : port.fromMs;
     } else if (untilMs >= port.fromMs - Epochs.LENGTH_MS || !allSeenSince(fromMs)) {
       // Flows are exported out of order, so any other is of an earlier spell.
       port.fromMs = Math.min(port.fromMs, fromMs);
@@ -106,6 +124,7 @@ public final class EdgePorts {
 
   /** Names the ports that may have been mistaken for each other in this epoch; null if none. */
   public @Nullable String unmatched(long epoch) {
+    long closeMs = Epochs.closeMs(epoch);
     long quietestMs = lastSeenMs.values().stream().min(Long::compare).orElse(Long.MAX_VALUE);
     long quietestInUseMs =
         lastSeenMs.values().stream()
@@ -118,8 +137,8 @@ public final class EdgePorts {
             .filter(each -> Epochs.at(each.getValue().untilMs) >= epoch)
             .filter(
                 each ->
-                    each.getValue().mayReplace(quietestMs)
-                        || each.getValue().mayReplace(quietestInUseMs))
+                    each.getValue().mayReplace(quietestMs, closeMs)
+                        || each.getValue().mayReplace(quietestInUseMs, closeMs))
             .sorted(Map.Entry.comparingByKey())
             .limit(NAMED_PORTS)
             .toList();
@@ -131,7 +150,7 @@ public final class EdgePorts {
             .filter(
                 listed ->
                     doubtful.stream()
-                        .anyMatch(each -> each.getValue().mayReplace(listed.getValue())))
+                        .anyMatch(each -> each.getValue().mayReplace(listed.getValue(), closeMs)))
             .map(Map.Entry::getKey)
             .sorted()
             .limit(NAMED_PORTS)

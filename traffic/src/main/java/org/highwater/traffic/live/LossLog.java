@@ -123,6 +123,8 @@ public final class LossLog {
       case EXPORTER_TIMEOUT_UNKNOWN ->
           "the exporter does not state its active timeout, so it may be holding back a long flow."
               + " Set its timeouts to 60 s or less, and add 'active_timeout_ms: 60000', or the longest that its monitors have, to its source";
+      case EXPORTER_TIMEOUTS_ADD_UP ->
+          "the exporter keeps an idle flow beyond its active timeout, for longer than can be waited for. Set its inactive timeout to 15 s";
       case EXPORTER_UPTIME_UNPLACED ->
           "its flows have only uptimes, and none has yet lasted for the active timeout, which would set them against the clock. Export its time of boot or NetFlow v9, or give its exact active timeout as active_timeout_ms";
       case EXPORTER_STREAMS_EXCEEDED ->

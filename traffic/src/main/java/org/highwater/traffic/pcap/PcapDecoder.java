@@ -27,9 +27,11 @@ public final class PcapDecoder implements FrameDecoder {
   private final ReadBuffer window;
   private final Counters counters;
   private final EdgeInterfaces edges;
-  private final boolean swapped;
-  private final boolean nanoseconds;
-  private final LinkType link;
+  private final boolean live;
+  private boolean swapped;
+  private boolean nanoseconds;
+  private LinkType link = LinkType.UNKNOWN;
+  private @Nullable Counter gap;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
   private final CapturedFrame parsed = new CapturedFrame();
@@ -48,22 +50,29 @@ public final class PcapDecoder implements FrameDecoder {
     this.window = window;
     this.counters = counters;
     this.edges = edges;
+    this.live = live;
+    readFileHeader();
+  }
+
+  private void readFileHeader() throws IOException {
+    long offset = window.offset();
     if (!window.fill(FILE_HEADER)) {
-      throw new MalformedInputException(0, "the pcap file header is cut short");
+      throw new MalformedInputException(offset, "the pcap file header is cut short");
     }
     swapped = !isMagic(Bytes.i32(window.bytes, window.position()));
     nanoseconds = (int) u32(0) == NANOSECONDS;
     int linkNumber = (int) u32(20) & 0xffff;
     link = LinkType.of(linkNumber);
     if (link == LinkType.UNKNOWN) {
-      throw new MalformedInputException(20, "link type " + linkNumber + " is not supported");
+      throw new MalformedInputException(
+          offset + 20, "link type " + linkNumber + " is not supported");
     }
     if (live) {
       LiveCaptures.checkLink(link);
     }
     if (!edges.isAll() && (link != LinkType.LINUX_COOKED_2 || edges.hasNames())) {
       throw new MalformedInputException(
-          20,
+          offset + 20,
           "edge interfaces are set, but classic pcap has no interface names, and has numbers"
               + " only with link type LINUX_SLL2");
     }
@@ -74,12 +83,19 @@ public final class PcapDecoder implements FrameDecoder {
   public boolean step(RecordBatch batch) throws IOException {
     frameMs = NO_FRAME;
     isParsed = false;
+    gap = null;
     long offset = window.offset();
     if (!window.fill(PACKET_HEADER)) {
       if (window.buffered() == 0) {
         return false;
       }
       throw new MalformedInputException(offset, "a packet header is cut short");
+    }
+    if (live && recognises(Bytes.i32(window.bytes, window.position())) && u32(8) == 0) {
+      // A pipe's next writer began before the last one's end was seen. No packet is of 0 bytes.
+      readFileHeader();
+      gap = Counter.CAPTURE_RESTARTS;
+      return true;
     }
     long timeMs = u32(0) * 1000 + (nanoseconds ? u32(4) / 1_000_000 : u32(4) / 1000);
     long captured = u32(8);
@@ -102,7 +118,7 @@ public final class PcapDecoder implements FrameDecoder {
 
   @Override
   public @Nullable Counter gap() {
-    return null;
+    return gap;
   }
 
   @Override
