@@ -1,5 +1,9 @@
 # Q-15. A restarted coordinator admits queries as if absent switches did not exist
 
+**Open.** After all coordinators restart, admission ignores a switch that is away, and can overbook it.
+
+The rest of this bug is fixed.
+
 ## How it showed
 
 Found by an independent checker of the promises ([record](../runs/promises-after-the-first-fixes.md)).
@@ -27,3 +31,7 @@ It asks as soon as it hears a peer or learns of the fleet, so the reply comes wi
 ## Cost
 
 One more bit set in a heartbeat, about once a second.
+
+## What remains
+
+A model that tested heavy use, and had not written the code, paused a busy switch across a restart of all coordinators. 60 queries were admitted where one fits, and 50 answers were `degraded` on its return. Statistics are only in memory. No fix has been tried: each switch's last totals would have to be saved. `StatsCoverageTest.aViewAfterARestartAllowsForASwitchThatIsAway` is marked as expected to fail.

@@ -93,7 +93,7 @@ final class TrafficStatsReporter {
   void sealed(StatsMessage.Builder stats) {
     countersPeak = Math.max(countersPeak, stats.getCountersPeak());
     dueStats = stats.setCountersPeakEver(countersPeak);
-    forecast.sealed(stats.getRecords());
+    forecast.sealed(stats);
     heldForecast.sealed(stats);
     // A forecast that is still waiting would now only delay the closing reports.
     dueForecast = null;

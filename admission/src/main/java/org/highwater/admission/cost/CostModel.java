@@ -2,6 +2,7 @@ package org.highwater.admission.cost;
 
 import java.util.Arrays;
 import org.highwater.admission.traffic.FilteredTraffic;
+import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.ErrorBudgetAllocator;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
@@ -121,6 +122,27 @@ public final class CostModel {
   /** The level of a distinct count that is good for any traffic; 0 if there may be none. */
   public int ampleLevel(Query query, int enrolled) {
     return levels.ample(query, new Envelope(0, 0), SingletonSuppression.slack(query, enrolled));
+  }
+
+  /** The epsilon of a distinct count among so many pairs, if every one is reported. */
+  public static double bestEpsilon(Query query, double pairs) {
+    return DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, pairs, 0);
+  }
+
+  /**
+   * The envelope, lowered to the pairs among which a distinct count can meet its epsilon at all. It
+   * keeps the threshold's worth, below which no answer could list a key.
+   */
+  public Envelope withinAccuracy(Query query, Envelope envelope) {
+    if (!query.measure().isDistinct() || ampleLevel(query, 0) > 0) {
+      return envelope;
+    }
+    double pairs = envelope.total();
+    while (pairs / 2 > Math.max(1, query.threshold().value())
+        && bestEpsilon(query, pairs) > query.epsilon()) {
+      pairs = Math.floor(pairs / 2);
+    }
+    return envelope.loweredTo(pairs, pairs);
   }
 
   /** A filter's prefixes, ranges and labels. */

@@ -86,7 +86,7 @@ public final class PaneCost {
         query.threshold().basis() == Threshold.Basis.TOTAL
             ? Math.max(traffic, matching.wholeTotal)
             : traffic;
-    double keys = curve.keysIn(Math.min(matching.flows * growth, traffic / leastKept(total)));
+    double keys = matching.keysWith(leastKept(total), growth);
     return Math.min(most(envelope.total()), memory(keys, 0));
   }
 

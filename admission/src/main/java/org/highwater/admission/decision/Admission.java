@@ -11,6 +11,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.stats.OutlierLimit;
 import org.highwater.admission.stats.RefreshSchedule;
@@ -213,10 +215,10 @@ public final class Admission implements AutoCloseable {
       fleet.setMergeCapacity(policy.mergeCapacity(catalog.get()));
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       if (whole.isPresent()) {
-        double weight = weight(whole.get());
+        double[] weights = weights(whole.get());
         schedule.noteSampling(whole.get());
         pollAtMs = Math.min(restedAtMs(startMs, whole.get()), nowMs() + untilNextRoundMs());
-        refreshIfDue(whole.get(), weight);
+        refreshIfDue(whole.get(), weights);
         trust.renew();
       } else if (coverage.lacksSwitches()) {
         trust.withdraw();
@@ -267,22 +269,31 @@ public final class Admission implements AutoCloseable {
     return limit.believed();
   }
 
-  private void refreshIfDue(List<TrafficStats> recentStats, double weight) {
+  private void refreshIfDue(List<TrafficStats> recentStats, double[] weights) {
     long round = Epochs.at(fleet.clusterTimeMs() - REFRESH_AFTER_CLOSE_MS);
 
     long startMs = nowMs();
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
-    if (schedule.isDue(round, weight, merging, startMs)) {
+    if (schedule.isDue(round, weights, merging, startMs)) {
       policy.refresh(believed(recentStats), catalog.get());
-      schedule.refreshed(weight, startMs, nowMs());
+      schedule.refreshed(weights, startMs, nowMs());
     }
   }
 
-  /** Flows, on which most costs depend, in each switch's busiest epoch. */
-  private static double weight(List<TrafficStats> recentStats) {
+  /** Most costs depend on flows, and the envelopes of sums on packets or bytes. */
+  private static double[] weights(List<TrafficStats> recentStats) {
+    return Stream.<ToLongFunction<TrafficStats>>of(
+            TrafficStats::flows, TrafficStats::packets, TrafficStats::bytes)
+        .mapToDouble(figure -> sumOfPeaks(recentStats, figure))
+        .toArray();
+  }
+
+  private static double sumOfPeaks(
+      List<TrafficStats> recentStats, ToLongFunction<TrafficStats> figure) {
     Int2LongOpenHashMap peaks = new Int2LongOpenHashMap(recentStats.size());
-    recentStats.forEach(stats -> peaks.mergeLong(stats.device(), stats.flows(), Math::max));
+    recentStats.forEach(
+        stats -> peaks.mergeLong(stats.device(), figure.applyAsLong(stats), Math::max));
     return peaks.values().longStream().asDoubleStream().sum();
   }
 

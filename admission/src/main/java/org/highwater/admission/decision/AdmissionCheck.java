@@ -17,7 +17,6 @@ import org.highwater.admission.traffic.FilteredTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.budget.Budget;
@@ -464,11 +463,9 @@ final class AdmissionCheck {
     if (ofSamples != null) {
       return ofSamples;
     }
-    if (query.measure().isDistinct()
-        && !standing.snapshot.isIdle()
-        && model.ampleLevel(query, 0) == 0) {
-      double records = Math.max(0x1p31, envelope.total());
-      double best = DistinctBound.epsilonAt(query, PairSampling.neededBy(query), 0, records, 0);
+    if (query.measure().isDistinct() && model.ampleLevel(query, 0) == 0) {
+      double pairs = Math.max(standing.snapshot.isIdle() ? 0 : 0x1p31, envelope.total());
+      double best = CostModel.bestEpsilon(query, pairs);
       if (best > query.epsilon()) {
         return Shortage.of(
             Budget.ACCURACY,

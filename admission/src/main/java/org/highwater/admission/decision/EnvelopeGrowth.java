@@ -129,7 +129,7 @@ final class EnvelopeGrowth {
           || seen.epoch() < retryAtEpoch.getOrDefault(Subject.of(planned), 0L)) {
         continue;
       }
-      Envelope wanted = wanted(planned, seen, standing);
+      Envelope wanted = wanted(planned, seen, standing, model);
       if (wanted.total() <= planned.envelope().total()
           && wanted.busiestSwitch() <= planned.envelope().busiestSwitch()) {
         // The estimate may only be an epoch behind the answer.
@@ -163,13 +163,18 @@ final class EnvelopeGrowth {
     return seen.partOf(planned.envelope()) * Math.sqrt(headroom) > 1;
   }
 
-  private Envelope wanted(PlannedQuery planned, MatchedTraffic seen, Reservations standing) {
+  private Envelope wanted(
+      PlannedQuery planned, MatchedTraffic seen, Reservations standing, CostModel model) {
     Envelope estimated =
         standing.matching(planned.measurement()).envelope(planned.query().threshold(), headroom);
     double total = withHeadroom(seen.traffic().total(), estimated.total());
     double busiest = withHeadroom(seen.traffic().busiestSwitch(), estimated.busiestSwitch());
     Envelope raised =
-        planned.envelope().raisedTo(new Envelope(total, busiest).withSpread(estimated.spread()));
+        planned
+            .envelope()
+            .raisedTo(
+                model.withinAccuracy(
+                    planned.query(), new Envelope(total, busiest).withSpread(estimated.spread())));
     return standing.repriced(planned.withEnvelope(raised, planned.changedVersion()));
   }
 

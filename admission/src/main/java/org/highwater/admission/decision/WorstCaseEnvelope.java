@@ -69,7 +69,7 @@ final class WorstCaseEnvelope {
       }
     }
     // Its spread stays, since switches choose their way of counting by that.
-    return counted.loweredTo(listed, listed);
+    return model.withinAccuracy(query, counted.loweredTo(listed, listed));
   }
 
   /** The most traffic that cannot bring more than so many keys near the threshold. */

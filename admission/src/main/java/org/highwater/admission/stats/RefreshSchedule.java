@@ -3,6 +3,7 @@ package org.highwater.admission.stats;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.TrafficStats;
 
 /**
@@ -28,7 +29,7 @@ public final class RefreshSchedule {
 
   private long lastRound = -1;
   private long refreshedRound = -1;
-  private double refreshedWeight;
+  private double[] refreshedWeights = {};
   private long endedMs;
   private long tookMs;
 
@@ -58,25 +59,30 @@ public final class RefreshSchedule {
 
   /**
    * @param round rises at the moment of each epoch that suits a refresh
-   * @param weight any measure of the traffic
+   * @param weights any measures of the traffic
    * @param merging whether an epoch's answers are being made, which only a brief refresh may
    *     overlap
    */
-  public boolean isDue(long round, double weight, boolean merging, long nowMs) {
+  public boolean isDue(long round, double[] weights, boolean merging, long nowMs) {
     if (merging && tookMs >= BRIEF_MS) {
       return false;
     }
     boolean suits = round != lastRound;
     lastRound = round;
     long restedMs = nowMs - endedMs;
-    boolean urgent = weight > (1 + NOTABLE_CHANGE) * refreshedWeight || isAnyCoarser();
+    boolean urgent = isAnyLarger(weights, refreshedWeights) || isAnyCoarser();
     // Too large an envelope breaks no promise, so a fall is not worth a core during a merge.
-    boolean fallen = refreshedWeight > (1 + NOTABLE_CHANGE) * weight;
+    boolean fallen = isAnyLarger(refreshedWeights, weights);
     boolean changed = urgent || (fallen && (suits || tookMs < BRIEF_MS));
     return refreshedRound < 0
         || Math.abs(round - refreshedRound) >= MAX_ROUNDS_APART
         || (suits && restedMs >= ROUTINE_REST_TIMES_WORK * tookMs)
         || (changed && restedMs >= MIN_REST_TIMES_WORK * tookMs);
+  }
+
+  private static boolean isAnyLarger(double[] these, double[] those) {
+    return IntStream.range(0, Math.min(these.length, those.length))
+        .anyMatch(i -> these[i] > (1 + NOTABLE_CHANGE) * those[i]);
   }
 
   private boolean isAnyCoarser() {
@@ -87,9 +93,9 @@ public final class RefreshSchedule {
                     > (1 + NOTABLE_CHANGE) * refreshedRates.getOrDefault(now.getKey(), 1));
   }
 
-  public void refreshed(double weight, long startMs, long endMs) {
+  public void refreshed(double[] weights, long startMs, long endMs) {
     refreshedRound = lastRound;
-    refreshedWeight = weight;
+    refreshedWeights = weights;
     refreshedRates = rates;
     endedMs = endMs;
     tookMs = endMs - startMs;

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.admission.traffic.FilterSelectivity.Matches;
@@ -139,6 +140,14 @@ public final class FilteredTraffic {
   /** How many times more flows its records have than as many of all records would; at least 1. */
   private final double shortFlowFactor;
 
+  /** The records above the mean size: their keys, and how many the network has at most. */
+  private record HeavyRecords(DistinctKeyCurve keys, double records) {}
+
+  /** Only windows need them. */
+  private final Supplier<HeavyRecords> findHeavyRecords;
+
+  private volatile @Nullable HeavyRecords heavyRecords;
+
   FilteredTraffic(
       TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
     this.snapshot = snapshot;
@@ -175,6 +184,9 @@ public final class FilteredTraffic {
                 new KeyFields(measurement.key(), lists, snapshot.switchesIn(filter)),
                 v6Share)
             : keys;
+    double[] sizes =
+        measurement.measure().kind() == Measure.Kind.BYTES ? sample.bytes : sample.packets;
+    findHeavyRecords = () -> aboveMean(sizes, key);
     keyBytes = key.bytes(v6Share);
     keyDomain = key.domainWithin(filter);
     networkKeyDomain =
@@ -240,6 +252,33 @@ public final class FilteredTraffic {
     busiest = most;
     wholeBusiest = wholeMost;
     flows = flowSum;
+  }
+
+  /**
+   * About how many of a sum's keys have this much traffic, once that has grown so many times. Keys
+   * are counted among the heavier records too, since a mass of small flows to one key hides them.
+   */
+  public double keysWith(double least, double growth) {
+    double most = total * growth / least;
+    double ofAll = networkKeys.keysIn(Math.min(flows * growth, most));
+    HeavyRecords heavy = heavyRecords;
+    if (heavy == null) {
+      heavy = findHeavyRecords.get();
+      heavyRecords = heavy;
+    }
+    return Math.max(
+        ofAll, heavy.keys.keysIn(Math.min(Math.min(flows, heavy.records) * growth, most)));
+  }
+
+  private HeavyRecords aboveMean(double[] sizes, KeyFields key) {
+    int[] all = matchingRows == null ? IntStream.range(0, sample.size).toArray() : matchingRows;
+    double mean = IntStream.of(all).mapToDouble(row -> sizes[row]).average().orElse(0);
+    int[] heavy = IntStream.of(all).filter(row -> sizes[row] > mean).toArray();
+    double records =
+        IntStream.of(snapshot.places).mapToDouble(at -> draws[at] * multiplicity[at]).sum();
+    return new HeavyRecords(
+        new DistinctKeyCurve(sample, heavy, key, v6Share),
+        records * Math.min(1, withCountingError(heavy.length) / Math.max(1, all.length)));
   }
 
   /**

@@ -9,6 +9,7 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutlierLimitTest {
   private static final DeviceSet FLEET = DeviceSet.parse("0-9");
@@ -32,6 +33,17 @@ class OutlierLimitTest {
     assertBelieved(FLEET, DeviceSet.EMPTY, FULL_LINK, FULL_LINK / 3, 0);
     assertBelieved(FLEET, DeviceSet.parse("0"), FULL_LINK, 0);
     assertBelieved(DeviceSet.parse("0"), DeviceSet.EMPTY, FULL_LINK);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-58: a switch is believed only up to four times the next busiest",
+      withExceptions = AssertionError.class)
+  void aSwitchsOwnBudgetsArePricedForAllThatItStates() {
+    OutlierLimit limit =
+        new OutlierLimit(List.of(stats(0, FULL_LINK), stats(1, 1_000_000)), FLEET, DeviceSet.EMPTY);
+
+    assertThat(limit.believed().getFirst().records()).isEqualTo(FULL_LINK);
   }
 
   private static void assertBelieved(DeviceSet enrolled, DeviceSet trusted, long... records) {

@@ -51,9 +51,10 @@ class RefreshScheduleTest {
     List<Long> starts = new ArrayList<>();
     for (long now = 0; now < 20_000; now += 100) {
       schedule.noteSampling(List.of(stats(1, 1), stats(2, rate.applyAsInt(now))));
-      if (schedule.isDue(now / 5_000, weight.applyAsDouble(now), merging.test(now), now)) {
+      double[] weights = {1, weight.applyAsDouble(now)};
+      if (schedule.isDue(now / 5_000, weights, merging.test(now), now)) {
         starts.add(now);
-        schedule.refreshed(weight.applyAsDouble(now), now, now + takesMs);
+        schedule.refreshed(weights, now, now + takesMs);
         now += takesMs;
       }
     }

@@ -14,6 +14,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatsCoverageTest implements Fleet {
   private static final int SWITCHES = 20;
@@ -58,6 +59,18 @@ class StatsCoverageTest implements Fleet {
     hear(0, 5, 100);
     assertThat(after(0)).isEmpty();
     assertThat(after(StatsCoverage.CONNECTING_MS)).isPresent();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Q-15: a switch's statistics do not outlast a restart of all coordinators",
+      withExceptions = AssertionError.class)
+  void aViewAfterARestartAllowsForASwitchThatIsAway() {
+    connected = SWITCHES - 1;
+    hear(0, connected, 100);
+    after(0);
+
+    assertThat(after(StatsCoverage.CONNECTING_MS).orElseThrow()).hasSize(SWITCHES);
   }
 
   @Test

@@ -33,8 +33,19 @@ public final class FlowSample {
 
   private static final int WORDS = TrafficStatsCodec.FLOW_WORDS;
 
-  /** Keeps the pairs whose hash has none of the mask's bits set. */
-  private record Thinning(long seedA, long seedB, int mask) {}
+  /**
+   * Keeps the pairs, and apart from them the flows, whose hash has none of the mask's bits set. A
+   * port scan is many flows of one pair, which must not all be kept or left out together.
+   */
+  private record Thinning(long seedA, long seedB, int mask) {
+    long headerSecret() {
+      return (seedA ^ seedB) | 1;
+    }
+
+    int start() {
+      return (int) (seedA >>> 16);
+    }
+  }
 
   /** The rows of a batch that are left by thinning. */
   public static final class Rows {
@@ -119,10 +130,10 @@ public final class FlowSample {
   public void thin(RecordBatch batch, int from, int to, Rows into) {
     Thinning by = thinning;
     int[] rows = into.rows;
-    Arrays.fill(rows, (int) (by.seedA >>> 16));
+    Arrays.fill(rows, by.start());
     addHashes(batch.srcHigh, batch.srcLow, by.seedA | 1, from, to, rows);
     addHashes(batch.dstHigh, batch.dstLow, by.seedB | 1, from, to, rows);
-    markThinned(by.mask, from, to, rows);
+    markThinned(batch.header, by.headerSecret(), by.mask, from, to, rows);
     into.count = Lanes.keepNonNegative(rows, from, to, rows);
     into.thinning = by;
   }
@@ -130,15 +141,27 @@ public final class FlowSample {
   private static void addHashes(
       long[] highs, long[] lows, long secret, int from, int to, int[] sums) {
     for (int row = from; row < to; row++) {
-      sums[row] += (int) ((secret * (lows[row] + highs[row])) >>> 32);
+      sums[row] += hash(lows[row] + highs[row], secret);
     }
   }
 
-  /** Replaces each sum with its row, or with a negative number if its pair is left out. */
-  private static void markThinned(int mask, int from, int to, int[] sums) {
+  private static int hash(long word, long secret) {
+    return (int) ((secret * word) >>> 32);
+  }
+
+  /** Negative if this sum of hashes is left out, and otherwise 0. */
+  private static int leftOut(int sum, int mask) {
+    return -(((sum ^ sum >>> 16) * 0x9e3779b1) >>> 24 & mask);
+  }
+
+  /**
+   * Replaces each sum with its row, or with a negative number if its pair and flow are left out.
+   */
+  private static void markThinned(
+      long[] headers, long secret, int mask, int from, int to, int[] sums) {
     for (int row = from; row < to; row++) {
-      int mixed = (sums[row] ^ sums[row] >>> 16) * 0x9e3779b1;
-      sums[row] = -(mixed >>> 24 & mask) | row;
+      int pair = sums[row];
+      sums[row] = (leftOut(pair, mask) & leftOut(pair + hash(headers[row], secret), mask)) | row;
     }
   }
 
@@ -147,9 +170,19 @@ public final class FlowSample {
     long dst = batch.dstLow[row] + batch.dstHigh[row] * seedA;
     long pair = Hashing.mix(src ^ seedA, dst ^ seedB);
     long flow = Hashing.mix(pair ^ seedB, batch.header[row] ^ seedA);
-    pairs.add(pair);
+    Thinning by = thinning;
+    int sum =
+        by.start()
+            + hash(batch.srcLow[row] + batch.srcHigh[row], by.seedA | 1)
+            + hash(batch.dstLow[row] + batch.dstHigh[row], by.seedB | 1);
+    if (leftOut(sum, by.mask) == 0) {
+      pairs.add(pair);
+      pairSample.offer(pair, batch.header[row]);
+    }
+    if (leftOut(sum + hash(batch.header[row], by.headerSecret()), by.mask) != 0) {
+      return;
+    }
     flows.add(flow);
-    pairSample.offer(pair, batch.header[row]);
     int place = Hashing.index(flow, least.length);
     long rank = flow & 0xffff_ffffL;
     if (rank < least[place]) {

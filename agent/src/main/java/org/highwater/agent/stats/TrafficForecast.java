@@ -3,6 +3,7 @@ package org.highwater.agent.stats;
 import java.util.function.Supplier;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
+import org.highwater.wire.message.StatsMessageOrBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,10 @@ public final class TrafficForecast {
   /** Halfway through the epoch, which leaves coordinators 2.5 s to cost the plan again. */
   private static final int SURGE_LOOK_MS = Epochs.LENGTH_MS / 2;
 
-  /** Times the last epoch's records. It is half of the default headroom, on a logarithmic scale. */
+  /**
+   * Times the last epoch's records, packets or bytes. It is half of the default headroom, on a
+   * logarithmic scale.
+   */
   static final double SURGE = Math.sqrt(2);
 
   private static final long NONE = Long.MAX_VALUE;
@@ -42,6 +46,8 @@ public final class TrafficForecast {
   private long flows;
   private long addressPairs;
   private long recordsLastEpoch = NONE;
+  private long packetsLastEpoch = NONE;
+  private long bytesLastEpoch = NONE;
   private long surgeLookAtMs = NONE;
 
   /**
@@ -57,8 +63,10 @@ public final class TrafficForecast {
     surgeLookAtMs = Epochs.startMs(epoch) + SURGE_LOOK_MS;
   }
 
-  public void sealed(long records) {
-    recordsLastEpoch = records;
+  public void sealed(StatsMessageOrBuilder stats) {
+    recordsLastEpoch = stats.getRecords();
+    packetsLastEpoch = stats.getPackets();
+    bytesLastEpoch = stats.getBytes();
   }
 
   public void sawRecord(long unixMs) {
@@ -106,6 +114,8 @@ public final class TrafficForecast {
     surgeLookAtMs = NONE;
     StatsMessage.Builder seen = soFar.get();
     return times * seen.getRecords() > SURGE * recordsLastEpoch
+            || times * seen.getPackets() > SURGE * packetsLastEpoch
+            || times * seen.getBytes() > SURGE * bytesLastEpoch
         ? scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT)
         : null;
   }

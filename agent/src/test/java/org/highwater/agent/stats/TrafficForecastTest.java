@@ -42,12 +42,25 @@ class TrafficForecastTest {
   @Test
   void aSurgeIsToldOnceAndBeforeItsEpochCloses() {
     run(EPOCH, false, 0);
-    forecast.sealed(40_000);
+    forecast.sealed(epochOf(40_000, 40_000));
     assertThat(run(EPOCH + 1, true, 0)).isEmpty();
-    forecast.sealed(20_000);
+    forecast.sealed(epochOf(20_000, 40_000));
     assertThat(run(EPOCH + 2, true, 0))
         .extracting(StatsMessage.Builder::getRecords)
         .containsExactly(50_000L);
+  }
+
+  @Test
+  void soIsASurgeOfBytesInAsManyRecords() {
+    run(EPOCH, false, 0);
+    forecast.sealed(epochOf(50_000, 5_000));
+    assertThat(run(EPOCH + 1, true, 0))
+        .extracting(StatsMessage.Builder::getBytes)
+        .containsExactly(50_000L);
+  }
+
+  private static StatsMessage.Builder epochOf(long records, long bytes) {
+    return StatsMessage.newBuilder().setRecords(records).setBytes(bytes);
   }
 
   private List<StatsMessage.Builder> run(long epoch, boolean afterStats, int trafficFromMs) {
@@ -57,7 +70,7 @@ class TrafficForecastTest {
     List<StatsMessage.Builder> told = new ArrayList<>();
     for (int ms = 0; trafficFromMs + ms < Epochs.LENGTH_MS; ms += 50) {
       StatsMessage.Builder soFar =
-          StatsMessage.newBuilder().setRecords(10L * ms).setFlows(flows(ms));
+          StatsMessage.newBuilder().setRecords(10L * ms).setBytes(10L * ms).setFlows(flows(ms));
       Optional.ofNullable(forecast.due(firstMs + ms, () -> soFar)).ifPresent(told::add);
     }
     return told;

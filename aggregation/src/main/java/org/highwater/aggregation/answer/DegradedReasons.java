@@ -41,8 +41,12 @@ public final class DegradedReasons {
     if (declared.level() <= needed) {
       double pairs = declared.mass() / sampling.reportedPart(declared.level());
       return format(
-          "the envelope was exceeded: about %.0f pairs against an envelope of %.0f",
-          pairs, envelopeOf(planned));
+          "%s: about %.0f pairs against an envelope of %.0f",
+          declared.level() == 0 && pairs <= envelopeOf(planned)
+              ? "the accuracy that reporting every pair gives was exceeded"
+              : "the envelope was exceeded",
+          pairs,
+          envelopeOf(planned));
     }
     // The fleet follows the second highest level, so a switch that is alone at the top chose it.
     String cause =

@@ -149,7 +149,7 @@ public final class CoverageStudy {
         StatsMessage.Builder due = forecast.due(batch.timeMs[batch.size - 1], () -> soFar(epoch));
         told = due == null ? told : TrafficStatsCodec.decode(due.setDevice(id).build());
       }
-      forecast.sealed(records);
+      forecast.sealed(soFar(epoch));
       return TrafficStatsCodec.decode(soFar(epoch).setDevice(id).setSamplingRate(1).build());
     }
 

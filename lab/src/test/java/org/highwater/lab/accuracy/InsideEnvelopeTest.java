@@ -3,6 +3,7 @@ package org.highwater.lab.accuracy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -11,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.admission.AdmissionSettings;
+import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.decision.AdmissionPolicy;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.plan.PlanCompiler;
@@ -18,6 +20,7 @@ import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
@@ -312,6 +315,112 @@ class InsideEnvelopeTest {
     assertThat(degradedInside(id -> scans(34_500), 1)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "S-102: no processor time is reserved for the small packets that an envelope allows",
+      withExceptions = AssertionError.class)
+  void aSwitchHasTheTimeForSmallPacketsInsideEnvelopesOfBytes() {
+    admit(
+        1,
+        id -> rows(500_000, () -> Row.v4(random.nextLong(100), 7, 1_400)),
+        withOwnFilters("SUM(bytes) > 1% WITHIN 10%"));
+    run(id -> Collections.nCopies(12_000_000, Row.v4(1, 7, 40)), 1);
+    checkPremise(merge.merge().stream().allMatch(this::isInside));
+
+    var time = policyOnLastEpoch().capacity(catalog()).budgets().get(Budget.PROCESSOR.ordinal());
+
+    assertThat(time.reserved()).isLessThanOrEqualTo(time.limit());
+  }
+
+  @Test
+  void anIdleNetworksEnvelopeHasOnlyThePairsThatCanBeCountedAsAsked() {
+    String form = "SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 20 WITHIN 1%% DELTA %s";
+    admit(16, id -> List.of(), Stream.of("1e-9", "1e-6").map(form::formatted));
+
+    assertThat(admitted.getLast().envelope().total()).isGreaterThan(20_000);
+    assertThat(admitted)
+        .allMatch(one -> CostModel.bestEpsilon(one.query(), one.envelope().total()) <= 0.01);
+  }
+
+  @Test
+  void anEnvelopeCoversAPortScan() {
+    List<Row> traffic = new ArrayList<>(scans(250_000));
+    for (int port = 1; port <= 65_535; port++) {
+      traffic.add(new Row(0, 1, 0, 2, Header.of(false, 40_000, port, 6, 2), 1, 100));
+    }
+    Query ports =
+        QueryText.parse(
+            "SELECT src_ip WHERE proto = 6 HAVING COUNT(DISTINCT dst_port) > 1000 WITHIN 50%");
+    admit(1, id -> traffic, Stream.of());
+
+    for (int trial = 0; trial < 5; trial++) {
+      run(id -> traffic, 1);
+      assertThat(policyOnLastEpoch().assess(ports, catalog()).envelope().total())
+          .isGreaterThanOrEqualTo(65_535);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S-106: the sample of records is uniform, and so misses a large one",
+      withExceptions = AssertionError.class)
+  void aCustomersEnvelopeCoversItsTunnel() {
+    long tunnelBytes = 625_000_000;
+    List<Row> traffic = new ArrayList<>(rows(100_000, () -> Row.v4(anyAddress(), 7, 14_000)));
+    for (long customer = 1; customer <= 20; customer++) {
+      long host = customer << 24;
+      traffic.addAll(rows(500, () -> Row.v4(anyAddress(), host, 14_000)));
+      traffic.add(new Row(0, 1, 0, host, Header.of(false, 0, 0, 50, 0), 440_000, tunnelBytes));
+    }
+    String form =
+        "SELECT src_ip WHERE dst_ip = %d.0.0.0/8 HAVING SUM(bytes) > 5%% OF matched WITHIN 20%%";
+    admit(1, id -> traffic, IntStream.rangeClosed(1, 20).mapToObj(form::formatted));
+    checkPremise(!admitted.isEmpty());
+
+    assertThat(admitted)
+        .extracting(query -> query.envelope().total())
+        .allMatch(total -> total >= (double) tunnelBytes);
+  }
+
+  @Test
+  void smallFlowsToOneServerDoNotLowerThePriceOfAWindow() {
+    assertWindowCostsAsMuchBeside(100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W-208: the sample has none of the large records",
+      withExceptions = AssertionError.class)
+  void norDoSoManyThatTheyFillTheSample() {
+    assertWindowCostsAsMuchBeside(2_000_000);
+  }
+
+  private void assertWindowCostsAsMuchBeside(int smallFlows) {
+    List<Row> traffic = new ArrayList<>(rows(600, () -> Row.v4(1, anyAddress(), 3_500_000)));
+    Query window = QueryText.parse("SELECT dst_ip HAVING SUM(bytes) > 1% OVER 5m WITHIN 10%");
+    admit(1, id -> traffic, Stream.of());
+    long alone = windowBytes(window);
+
+    traffic.addAll(Collections.nCopies(smallFlows, Row.v4(1, 7, 40)));
+    run(id -> traffic, 1);
+
+    assertThat(windowBytes(window)).isGreaterThan(alone / 2);
+  }
+
+  private long windowBytes(Query query) {
+    return policyOnLastEpoch()
+        .assess(query, catalog())
+        .cost()
+        .toArray()[Budget.WINDOW_MEMORY.ordinal()];
+  }
+
+  /** Fails in a way that no marked test expects. */
+  private static void checkPremise(boolean holds) {
+    if (!holds) {
+      throw new IllegalStateException("the test no longer stages its case");
+    }
+  }
+
   private List<Row> scans(int count) {
     return rows(count, () -> Row.v4(random.nextLong(1 << 14) * 65_537, anyAddress(), 60));
   }
@@ -347,17 +456,7 @@ class InsideEnvelopeTest {
           new Meter(id, (unused, frame, last) -> merge.add(device, frame), random.split(), false));
     }
     run(calm, fleet);
-    List<TrafficStats> stats =
-        IntStream.range(0, fleet)
-            .mapToObj(
-                id ->
-                    TrafficStatsCodec.decode(
-                        TrafficStatsCodec.put(quality().sampling(), meters.get(id).stats())
-                            .setDevice(id)
-                            .build()))
-            .toList();
-    AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
-    policy.refresh(stats, catalog());
+    AdmissionPolicy policy = policyOnLastEpoch();
     for (Query query : queries.map(QueryText::parse).toList()) {
       if (policy.assess(query, catalog()) instanceof Verdict.Admitted verdict) {
         long number = admitted.size() + 1L;
@@ -375,6 +474,21 @@ class InsideEnvelopeTest {
       }
     }
     run(calm, fleet);
+  }
+
+  private AdmissionPolicy policyOnLastEpoch() {
+    List<TrafficStats> stats =
+        IntStream.range(0, switches)
+            .mapToObj(
+                id ->
+                    TrafficStatsCodec.decode(
+                        TrafficStatsCodec.put(quality().sampling(), meters.get(id).stats())
+                            .setDevice(id)
+                            .build()))
+            .toList();
+    AdmissionPolicy policy = new AdmissionPolicy(AdmissionSettings.withHeadroom(2));
+    policy.refresh(stats, catalog());
+    return policy;
   }
 
   private Catalog catalog() {

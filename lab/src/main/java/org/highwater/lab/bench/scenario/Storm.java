@@ -52,6 +52,7 @@ final class Storm implements RecordableScenario {
     double after = Usage.of(outcome.readings(), storm, Long.MAX_VALUE).coordinatorResidentBytes();
     return List.of(
         Criteria.onTime(figures),
+        Criteria.nearlyAllContribute(figures),
         Check.of("95% ok in the storm's epoch", shareOk >= 0.95, "%.2f%%", 100 * shareOk),
         recovered(outcome, storm),
         Check.of(

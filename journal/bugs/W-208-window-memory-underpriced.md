@@ -1,0 +1,19 @@
+# W-208. Many small flows to one server hide a window's memory
+
+**Open.** Where large flows are so rare that a switch's sample has none, windows can be admitted past their memory, and then be `degraded`.
+
+## How it showed
+
+Found by a model that tested windows and had not written them. With 600 large destinations and 100,000 small flows to one server, 150 windows were admitted at a seventeenth of their memory. All were `degraded`.
+
+## Cause
+
+`PaneCost` counted the keys among so many flows, but a pane keeps keys by their bytes.
+
+## Fix
+
+`FilteredTraffic.keysWith` also counts keys among the records above the mean size, which covers the case that was found. What remains has the cause of [S-106](S-106-envelope-misses-a-large-record.md).
+
+## Test
+
+`InsideEnvelopeTest.smallFlowsToOneServerDoNotLowerThePriceOfAWindow` passes. `norDoSoManyThatTheyFillTheSample` is marked as expected to fail.
