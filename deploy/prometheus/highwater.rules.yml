@@ -81,10 +81,10 @@ groups:
           summary: "{{ $labels.instance }} cannot write to its disk."
           description: "It falls behind until it can."
       - alert: HighwaterReportsDropped
-        expr: 'increase(highwater_epochs_evicted_total[10m]) > 0 or increase(highwater_contributions_damaged_total[10m]) > 0'
+        expr: 'increase(highwater_epochs_evicted_total[10m]) > 0 or increase(highwater_epochs_given_up_total[10m]) > 0 or increase(highwater_contributions_damaged_total[10m]) > 0'
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} dropped reports, for lack of memory or because they were damaged."
+          summary: "{{ $labels.instance }} dropped reports, for lack of memory or time, or because they were damaged."
           description: "Published answers are still true, but may lack switches or revisions."
       - alert: HighwaterCoordinatorClockOff
         expr: 'max by (job) (highwater_peers_worst_clock_offset_seconds) > 0.25'

@@ -122,6 +122,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   private boolean rewindDue;
 
+  /** As a coordinator last said. */
+  private long finishedBelowEpoch;
+
   /** When it could have opened the epoch, had it not waited for the plan. */
   private long readyMs = Long.MAX_VALUE;
 
@@ -362,9 +365,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (now < Epochs.startMs(epoch) || plan.get() == Plan.NONE) {
       return false;
     }
-    // Nobody would take the reports of an earlier epoch.
-    long revisable = Epochs.at(now) - Epochs.revisableEpochs(source.holding().longestWaitMs());
-    long earliest = Math.max(plan.get().validFromEpoch(), revisable);
+    long earliest = Math.max(plan.get().validFromEpoch(), firstUsefulEpoch(now));
     if (epoch < earliest) {
       events.count("epochs_skipped", earliest - epoch);
       skipTo(earliest);
@@ -372,7 +373,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return false;
     }
     readyMs = Math.min(readyMs, now);
-    if (plan.isWorthWaitingFor(epoch)) {
+    if (plan.isWorthWaitingFor(epoch) || waitsForUplink(now)) {
       return false;
     }
     events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
@@ -393,6 +394,30 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     readyMs = Long.MAX_VALUE;
     reportSchedule.open(pollSchedule.recordsLastEpoch());
     return true;
+  }
+
+  /**
+   * Earlier epochs are finished, or would not fit the send buffer. A switch whose clock is slow
+   * still measures, since its statistics are what shows that clock.
+   */
+  private long firstUsefulEpoch(long now) {
+    long current = Epochs.at(now);
+    return Math.clamp(
+        finishedBelowEpoch,
+        current - Uplink.MAX_EPOCHS,
+        current - Epochs.revisableEpochs(source.holding().longestWaitMs()));
+  }
+
+  /**
+   * A listener may release a minute of epochs at once, and measuring them is far quicker than
+   * sending their reports. So those that are late already wait in its buffer, unless that is about
+   * to lose records itself.
+   */
+  private boolean waitsForUplink(long now) {
+    RecordSource.Holding held = source.holding();
+    return now >= Epochs.closeMs(epoch) + Epochs.DEADLINE_MS
+        && held.bufferedBytes() < held.limitBytes() / 8 * 7
+        && !uplink.hasRoomForAnEpoch();
   }
 
   private void skipTo(long firstEpoch) {
@@ -527,6 +552,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
               .map(serial -> new BigInteger(1, serial.toByteArray()))
               .toList());
     }
+    finishedBelowEpoch = news.getWindowStart() > 0 ? news.getWindowStart() : finishedBelowEpoch;
     plan.hear(news);
     clusterClock.hear(news);
     if (news.hasEarlyTuning()) {

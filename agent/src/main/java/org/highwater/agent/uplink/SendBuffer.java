@@ -10,6 +10,8 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.EpochMasks;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +25,9 @@ final class SendBuffer {
   /** Leaves room for the frame and the blocks that are still being built. */
   private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
 
-  /** An hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
-  private static final int MAX_EPOCHS = 720;
+  /** All that the uplink carries in an epoch. */
+  private static final int MAX_EPOCH_BYTES =
+      Budgets.UPLINK_BYTES_PER_SECOND * (Epochs.LENGTH_MS / 1_000);
 
   /** One epoch's frames, by sequence number. */
   static final class Held {
@@ -54,6 +57,10 @@ final class SendBuffer {
     /** The first that has yet to be sent; the number of frames if there is none. */
     int nextUnsent() {
       return Math.min(frames.size(), sent.nextClearBit(0));
+    }
+
+    private boolean isDelivered() {
+      return heldWhole || acknowledged.cardinality() == frames.size();
     }
 
     private boolean isWanted() {
@@ -99,10 +106,16 @@ final class SendBuffer {
     makeRoom(0);
   }
 
+  /** Whether the largest epoch would fit without the loss of an undelivered frame. */
+  boolean hasRoomForAnEpoch() {
+    long undelivered = unsentBytes(Long.MIN_VALUE) + Budgets.UNACKNOWLEDGED_BYTES;
+    return undelivered + MAX_EPOCH_BYTES <= CAPACITY;
+  }
+
   private void makeRoom(int more) {
     while (!epochs.isEmpty()
-        && (setAside + bytes + more > CAPACITY || epochs.size() > MAX_EPOCHS)) {
-      if (epochs.size() > MAX_EPOCHS || !(dropAnswered() || discardDeliveredFrame())) {
+        && (setAside + bytes + more > CAPACITY || epochs.size() > Uplink.MAX_EPOCHS)) {
+      if (epochs.size() > Uplink.MAX_EPOCHS || !(dropAnswered() || discardDeliveredFrame())) {
         drop(epochs.firstEntry().getValue());
       }
     }
@@ -153,10 +166,7 @@ final class SendBuffer {
     epochs.remove(victim.epoch);
     bytes -= victim.bytes;
     droppedEpoch = victim.sealed ? droppedEpoch : victim.epoch;
-    boolean delivered =
-        victim.answered
-            || victim.heldWhole
-            || victim.acknowledged.cardinality() == victim.frames.size();
+    boolean delivered = victim.answered || victim.isDelivered();
     events.count("epochs_dropped_from_send_buffer", delivered ? 0 : 1);
   }
 
@@ -188,6 +198,16 @@ final class SendBuffer {
       sum += held.epoch >= firstEpoch ? held.unsentBytes() : 0;
     }
     return sum;
+  }
+
+  /** The oldest sealed epoch before that one which no coordinator is known to have; 0 if none. */
+  long oldestUndeliveredBefore(long epoch) {
+    for (Held held : epochs.headMap(epoch).values()) {
+      if (held.sealed && !held.isDelivered()) {
+        return held.epoch;
+      }
+    }
+    return 0;
   }
 
   long bytesLackedBy(Downstream probeAnswer, long firstEpoch) {
@@ -262,7 +282,6 @@ final class SendBuffer {
   }
 
   private static boolean isIn(long mask, Held held, Downstream downstream) {
-    long offset = held.epoch - downstream.getWindowStart();
-    return held.sealed && offset >= 0 && offset < Long.SIZE && (mask >>> offset & 1) != 0;
+    return held.sealed && EpochMasks.contains(mask, held.epoch, downstream);
   }
 }

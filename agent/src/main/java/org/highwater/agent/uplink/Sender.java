@@ -127,8 +127,16 @@ final class Sender {
     return buffer.unsentBytes(firstTimelyEpoch()) + restBytes;
   }
 
+  boolean hasRoomForAnEpoch() {
+    return buffer.hasRoomForAnEpoch();
+  }
+
   long lateBytes() {
     return buffer.unsentBytes(Long.MIN_VALUE) - buffer.unsentBytes(firstTimelyEpoch());
+  }
+
+  long oldestUndeliveredEpoch() {
+    return buffer.oldestUndeliveredBefore(firstTimelyEpoch());
   }
 
   /** What it still needs credit for. */

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * does not fill the send buffer.
  */
 public final class Uplink implements Connection.Listener {
+  /** It keeps an hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
+  public static final int MAX_EPOCHS = 720;
+
   /** The longest that it waits on average to dial again, while it has no working home. */
   private static final int REDIAL_MS = 1_500;
 
@@ -127,6 +130,11 @@ public final class Uplink implements Connection.Listener {
 
   public long lateBytes() {
     return sender.lateBytes();
+  }
+
+  /** Whether a whole epoch's frames could be enqueued at once, with none lost. */
+  public boolean hasRoomForAnEpoch() {
+    return sender.hasRoomForAnEpoch();
   }
 
   /** Whether a message that no answer needs would hold up no frame, here or at the home. */
@@ -395,6 +403,7 @@ public final class Uplink implements Connection.Listener {
         .status()
         .setHome(route == home)
         .setReturning(returned)
+        .setOldestUndeliveredEpoch(sender.oldestUndeliveredEpoch())
         .setBackfillBytes(sender.uncreditedBytes());
   }
 

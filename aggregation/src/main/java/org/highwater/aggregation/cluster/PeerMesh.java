@@ -550,7 +550,7 @@ public final class PeerMesh implements Connection.Listener {
     disks.hear(peer.member.name(), heartbeat);
     time.hear(peer.member.name(), heartbeat);
     if (peer.onHeartbeat(heartbeat, incarnation, now)) {
-      peer.replication.onRestart(store, firstOpenEpoch);
+      peer.replication.sendAllAgain(store, firstOpenEpoch);
       listener.onRestart(peer.member.name());
     }
     for (LinkState state : heartbeat.getLinksList()) {

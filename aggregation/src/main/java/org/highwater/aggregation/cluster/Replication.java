@@ -29,6 +29,7 @@ import org.highwater.wire.message.Gap;
  *
  * <p>Last come repairs. A peer that has restarted is sent again all that it held and that is held
  * here, since a revision needs every earlier contributor, and restarts in turn would lose them all.
+ * A node that ceases to be an aggregator hands its frames over in the same way.
  *
  * <p>Ahead of everything go the frames that a peer asks for. A report that is split between two
  * homes is whole nowhere, and on full links the copies of an old epoch never get their turn.
@@ -177,8 +178,11 @@ final class Replication {
     window = new CongestionWindow();
   }
 
-  /** The peer has restarted. Epochs that still lack answers are copied anew, and go first. */
-  void onRestart(ReportStore store, long firstOpenEpoch) {
+  /**
+   * For a peer that may hold nothing, as after a restart. Epochs that still lack answers are copied
+   * anew, and go first.
+   */
+  void sendAllAgain(ReportStore store, long firstOpenEpoch) {
     cursors.clear();
     for (EpochReports reports : store.epochs().values()) {
       Cursor cursor = new Cursor();

@@ -1,7 +1,5 @@
 package org.highwater.aggregation.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.Collection;
@@ -53,10 +51,20 @@ final class SpareCopies {
   }
 
   void setCatalog(Catalog catalog, String name) {
+    boolean changed = !aggregators.equals(catalog.aggregators());
     aggregators = catalog.aggregators();
     placement = Placement.of(catalog);
     self = aggregators.stream().filter(member -> member.name().equals(name)).findAny().orElse(null);
     holders = 1 + Placement.failuresTolerated(catalog.members());
+    if (changed && self == null) {
+      handOver();
+    }
+  }
+
+  /** No merge reads this node's frames any more, and their switches may not have them either. */
+  private void handOver() {
+    store.epochs().values().forEach(held -> held.toCopy().copyAll());
+    peers.forEach(peer -> peer.replication.sendAllAgain(store, Long.MAX_VALUE));
   }
 
   boolean isAggregator() {
@@ -92,7 +100,6 @@ final class SpareCopies {
       peer.replication.refill(now);
 
       if (peer.isOpen()
-          && self != null
           && peer.member.aggregator()
           && !peer.replication.window.isOverdue(peer.lagMs(now))) {
         sentBytes.increment(
@@ -110,7 +117,7 @@ final class SpareCopies {
   private int copyOf(int device, Peer peer) {
     int rank = placement.rank(device, peer.member.switchAddress());
     int ahead =
-        placement.rank(device, requireNonNull(self).switchAddress()) < rank ? rank - 1 : rank;
+        self != null && placement.rank(device, self.switchAddress()) < rank ? rank - 1 : rank;
     return rank < holders ? Math.min(ahead, Placement.MAX_FAILURES - 1) : -1;
   }
 

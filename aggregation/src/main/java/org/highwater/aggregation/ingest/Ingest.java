@@ -278,6 +278,13 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
+  /**
+   * From this epoch on, the first that one of its switches has yet to deliver, or Long.MAX_VALUE.
+   */
+  public long oldestUndeliveredEpoch(long firstEpoch) {
+    return table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs());
+  }
+
   public PlanDelivery delivery() {
     return delivery;
   }

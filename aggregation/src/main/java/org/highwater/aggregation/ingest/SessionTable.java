@@ -27,7 +27,8 @@ final class SessionTable {
   /** The version that the switch has, or -1 if this is not its home. */
   private static final int PLAN_AT_HOME = 5;
 
-  private static final int COLUMNS = 6;
+  private static final int OLDEST_UNDELIVERED_EPOCH = 6;
+  private static final int COLUMNS = 7;
 
   /** A switch is waited for if it is not silent, and is at most this far behind. */
   private static final int KEEPING_UP_BEHIND_MS = 2_000;
@@ -68,6 +69,7 @@ final class SessionTable {
       rows[row + HEARD_UNTIL_MS] = session.heardUntilMs();
       rows[row + KEEPING_UP_UNTIL_MS] =
           keepsUp ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
+      rows[row + OLDEST_UNDELIVERED_EPOCH] = status.getOldestUndeliveredEpoch();
       rows[row + UNIX_LESS_MONOTONIC_MS] = session.unixLessMonotonicMs;
       rows[row + PLAN_AT_HOME] = status.getHome() ? Math.max(0, status.getPlanVersion()) : -1;
     }
@@ -110,6 +112,20 @@ final class SessionTable {
       }
     }
     return switches;
+  }
+
+  /** See {@link Ingest#oldestUndeliveredEpoch}. */
+  long oldestUndeliveredEpoch(long firstEpoch, long now) {
+    long oldest = Long.MAX_VALUE;
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      long epoch = rows[row + OLDEST_UNDELIVERED_EPOCH];
+      if (now < rows[row + HEARD_UNTIL_MS]
+          && rows[row + PLAN_AT_HOME] >= 0
+          && epoch >= firstEpoch) {
+        oldest = Math.min(oldest, epoch);
+      }
+    }
+    return oldest;
   }
 
   /** See {@link Ingest#clockOffsetsMs}. */

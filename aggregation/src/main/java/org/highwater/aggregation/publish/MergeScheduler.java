@@ -89,6 +89,9 @@ public final class MergeScheduler {
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
 
+    /** Whether its last revision left out windows, which may yet gain by the same switches. */
+    boolean windowsWait;
+
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
     @Nullable BitSet switchesThatImprovedNothing;
   }
@@ -305,16 +308,35 @@ public final class MergeScheduler {
             : revisable(epoch, catalog, available);
     state.revisableSinceMs =
         revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
-    if (!revisable.isEmpty()
+    List<PlannedQuery> ready = withoutWaitingWindows(revisable, epoch, catalog);
+    if (!ready.isEmpty()
         && (now - state.revisableSinceMs >= REVISION_DELAY_MS
             || DeviceSet.copyOf(available).containsAll(catalog.enrolled()))
         && mesh.disks().room().takesRevisions()
         && isQuiet()
         && (!isShort() || hasRoom())) {
-      start(epoch, state, Trigger.REVISION, revisable, available, now);
+      state.windowsWait = ready.size() < revisable.size();
+      start(epoch, state, Trigger.REVISION, ready, available, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  /**
+   * A window's epochs are revised in order. Only a report of its last epoch revises an answer, so
+   * one that overtook an earlier epoch's revision would keep that gap for good.
+   */
+  private List<PlannedQuery> withoutWaitingWindows(
+      List<PlannedQuery> queries, long epoch, Catalog catalog) {
+    int longest = queries.stream().mapToInt(each -> each.query().windowEpochs()).max().orElse(1);
+    for (long earlier : epochs.subMap(epoch - longest, false, epoch, false).descendingKeySet()) {
+      if (owesRevision(earlier, catalog)) {
+        return queries.stream()
+            .filter(each -> each.query().windowEpochs() <= epoch - earlier)
+            .toList();
+      }
+    }
+    return queries;
   }
 
   private boolean lacksAnswers(long epoch, Catalog catalog) {
@@ -372,15 +394,21 @@ public final class MergeScheduler {
     return available;
   }
 
-  /** Whether this node has yet to make a revision of the epoch, for which the reports are in. */
-  public boolean owesRevision(long epoch, Catalog catalog) {
-    List<String> view = mesh.view().members();
-    if (!mesh.isServing() || !view.get(0).equals(host.name())) {
-      return false;
-    }
-    BitSet available = available(epoch, view, catalog);
+  /**
+   * The first epoch that this node has yet to revise, and has the reports for, or Long.MAX_VALUE.
+   */
+  public long firstOwedRevision(Catalog catalog) {
+    return locations.epochs().stream()
+        .filter(epoch -> isFirst() && owesRevision(epoch, catalog))
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  private boolean owesRevision(long epoch, Catalog catalog) {
+    BitSet available = available(epoch, mesh.view().members(), catalog);
     EpochState state = epochs.get(epoch);
-    return (state == null || !available.equals(state.switchesThatImprovedNothing))
+    return !available.isEmpty()
+        && (state == null || !available.equals(state.switchesThatImprovedNothing))
         && !revisable(epoch, catalog, available).isEmpty();
   }
 
@@ -512,7 +540,7 @@ public final class MergeScheduler {
     durations.record(now - attempt.startedMs, TimeUnit.MILLISECONDS);
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
-    boolean inVain = attempt.isRevision && attempt.answers == 0;
+    boolean inVain = attempt.isRevision && attempt.answers == 0 && !state.windowsWait;
     state.switchesThatImprovedNothing = inVain ? attempt.switches : null;
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;

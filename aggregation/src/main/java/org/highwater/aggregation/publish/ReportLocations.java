@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.EpochReports;
@@ -140,6 +141,11 @@ public final class ReportLocations {
 
   public void forgetBefore(long epoch) {
     epochs.headMap(epoch).clear();
+  }
+
+  /** The epochs that some coordinator has told of, in order. Not a copy. */
+  Set<Long> epochs() {
+    return epochs.keySet();
   }
 
   /** The switches that at least one of these coordinators has whole. */

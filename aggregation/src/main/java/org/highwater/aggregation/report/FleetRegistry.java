@@ -165,11 +165,9 @@ final class FleetRegistry implements Fleet {
   int refreshRevisableEpochs(Catalog catalog) {
     startedMs = Math.min(startedMs, clock.monotonicMs());
     boolean justStarted = clock.monotonicMs() - startedMs < FIRST_STATS_MS;
-    BitSet connected = new BitSet();
-    homes.keySet().forEach(name -> connected.or(switchesAt(name)));
     BitSet expected = catalog.enrolled().toBitSet();
     if (!justStarted) {
-      expected.and(connected);
+      expected.and(connected());
     }
     int waitMs =
         Math.max(
@@ -184,9 +182,9 @@ final class FleetRegistry implements Fleet {
     return revisableEpochs;
   }
 
-  void refresh(Catalog catalog, long windowStart) {
+  void refresh(Catalog catalog, long firstUnfinishedEpoch) {
     askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
-    firstRevisableEpoch = windowStart;
+    firstRevisableEpoch = firstUnfinishedEpoch;
     enrolled = catalog.enrolled();
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
     peers =
@@ -202,6 +200,13 @@ final class FleetRegistry implements Fleet {
                         mesh.time().errorOf(name),
                         switchesAt(name).cardinality()))
             .toList();
+  }
+
+  /** A new set of the switches that have a home. */
+  BitSet connected() {
+    BitSet connected = new BitSet();
+    homes.keySet().forEach(name -> connected.or(switchesAt(name)));
+    return connected;
   }
 
   private BitSet switchesAt(String coordinator) {

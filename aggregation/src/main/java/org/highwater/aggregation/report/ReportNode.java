@@ -15,6 +15,8 @@ import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.publish.LastResort;
 import org.highwater.aggregation.publish.MergeScheduler;
 import org.highwater.aggregation.publish.ReportLocations;
+import org.highwater.aggregation.publish.UnfinishedEpochs;
+import org.highwater.aggregation.publish.UnfinishedEpochs.Service;
 import org.highwater.aggregation.rows.Decoder;
 import org.highwater.aggregation.store.ChunkPool;
 import org.highwater.aggregation.store.EpochReports;
@@ -29,6 +31,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -88,6 +91,8 @@ public final class ReportNode {
   private final ClusterTime time;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
+  private final UnfinishedEpochs unfinished;
+  private final CutOffSwitches cutOff = new CutOffSwitches();
   private final AwaitedReports awaited;
   private final ReportLocations locations;
   private final Ingest ingest;
@@ -104,6 +109,7 @@ public final class ReportNode {
   private long clocksMs;
   private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
+  private long claimedEpoch = Long.MAX_VALUE;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
     this.name = name;
@@ -121,6 +127,7 @@ public final class ReportNode {
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
     time = mesh.time();
     watermark = new EpochWatermark(log, store);
+    unfinished = new UnfinishedEpochs(metrics);
     awaited = new AwaitedReports(log);
     locations = new ReportLocations(store, TimeBudget.soloMergeBytes(on.workerThreads()));
     ingest =
@@ -390,7 +397,7 @@ public final class ReportNode {
     ingest.setTuning(tuner.tuning(now));
     ingest.describe(heartbeat);
 
-    heartbeat.setFirstNeededEpoch(watermark.firstNeededEpoch());
+    heartbeat.setFirstNeededEpoch(claimedEpoch == Long.MAX_VALUE ? 0 : claimedEpoch);
     heartbeat.setProgress(tuner.ownSumsOfLastTuning()).addAllLateProgress(tuner.takeLateSums());
     List<StatsMessage> batch =
         newStats.take(
@@ -410,16 +417,46 @@ public final class ReportNode {
   }
 
   private void followLog() {
-    watermark.setRevisableEpochs(fleet.refreshRevisableEpochs(catalog));
+    long finishedBelow = log.finalizedBelowEpoch();
+    unfinished.advance(service(), finishedBelow, currentEpoch(), clock.monotonicMs());
     watermark.refresh(
         catalog,
         currentEpoch(),
-        epoch -> locations.whole(epoch, mesh.view().members()),
-        epoch -> scheduler.owesRevision(epoch, catalog));
+        Math.max(finishedBelow, firstEpochOfAnyUse()),
+        epoch -> locations.whole(epoch, mesh.view().members()));
     awaited.refresh(
         catalog, store.epochs(), currentEpoch(), fleet.keepingUpWithin(TimeBudget.EXPIRY_MS));
     locations.forgetBefore(watermark.windowStart());
-    fleet.refresh(catalog, watermark.windowStart());
+    claimedEpoch = firstEpochWithAWaitingReport();
+    unfinished.claim(claimedEpoch);
+    // An overdue epoch's first answers may yet turn out to lack a report that is held.
+    unfinished.claim(watermark.firstOpenEpoch());
+    long firstUnfinished = unfinished.first(fleet.refreshRevisableEpochs(catalog));
+    fleet.refresh(catalog, Math.max(firstUnfinished, watermark.windowStart()));
+  }
+
+  /** The log finishes nothing before the first query. This node may not yet know a recent one. */
+  private long firstEpochOfAnyUse() {
+    return catalog.plan().queries().stream()
+        .mapToLong(PlannedQuery::firstEpoch)
+        .reduce(currentEpoch() - Epochs.MAX_REVISABLE_EPOCHS, Math::min);
+  }
+
+  private Service service() {
+    if (!log.inTouch() || !log.takesAnswers() || mesh.view().members().isEmpty()) {
+      return Service.NONE;
+    }
+    return mesh.disks().room().takesRevisions() ? Service.REVISES : Service.TAKES_REPORTS;
+  }
+
+  private long firstEpochWithAWaitingReport() {
+    long start = watermark.windowStart();
+    long known =
+        Math.min(ingest.oldestUndeliveredEpoch(start), scheduler.firstOwedRevision(catalog));
+    boolean reachesAll = catalog.aggregators().stream().map(Member::name).allMatch(mesh::reaches);
+    long likely = cutOff.firstEpoch(fleet.connected(), reachesAll, start, currentEpoch());
+    // What may not exist must not take the room that an outage would need.
+    return store.roomFor(2 * Math.max(1, mesh.holders())) > 0 ? Math.min(known, likely) : known;
   }
 
   private boolean send(String to, MergeMessage message) {
@@ -442,7 +479,7 @@ public final class ReportNode {
     @Override
     public void onHeartbeat(String peer, PeerHeartbeat heartbeat) {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
-      watermark.hear(peer, heartbeat.getFirstNeededEpoch(), currentEpoch());
+      unfinished.claim(heartbeat.getFirstNeededEpoch());
       fleet.hear(peer, heartbeat);
       heartbeat.getEarlyList().forEach(early::hearPeer);
 

@@ -101,6 +101,11 @@ class LongAbsenceTest implements AnswerLog {
   }
 
   @Override
+  public long finalizedBelowEpoch() {
+    return LEFT - Epochs.revisableEpochs(0);
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return firstUnpublished;
   }

@@ -84,6 +84,7 @@ public final class PeriodicCommands implements Runnable {
               .tick(state.answers(), nowMs)
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
+              .setFinishesEpochs(true)
               .setCorrectsTime(true)
               .setDropsUnusedLists(true));
     } else if (state.isFormed() && rotation.isDue(epoch)) {

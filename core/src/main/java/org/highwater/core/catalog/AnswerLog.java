@@ -25,12 +25,17 @@ public interface AnswerLog {
    */
   boolean inTouch();
 
+  /** Earlier epochs are finished, and take no more answers. It is 0 before the first query. */
+  default long finalizedBelowEpoch() {
+    return 0;
+  }
+
   /** For a query of the plan: the first of its epochs that has no answer yet. */
   long firstUnpublishedEpoch(long query);
 
   /**
-   * Null if not published, as far as this node has read. Known at least for every epoch that closed
-   * in the last minute, and for every epoch from {@link #firstUnpublishedEpoch} on.
+   * Null if not published, as far as this node has read. Known from {@link #finalizedBelowEpoch}
+   * on.
    */
   @Nullable Published latest(long query, long epoch);
 

@@ -16,6 +16,12 @@ public final class Epochs {
   /** A late report is in a revision within this long. */
   public static final int REVISION_MS = 10_000;
 
+  /**
+   * A report that is known to wait keeps its epoch open for at most this long, counted while the
+   * cluster makes revisions. The full send buffers of 4,000 switches take a quarter of it.
+   */
+  public static final int LONGEST_CLAIM_MS = 600_000;
+
   /** A forecast from less of an epoch than this would be mostly noise. Chosen by judgement. */
   public static final int MIN_FORECAST_MS = 250;
 

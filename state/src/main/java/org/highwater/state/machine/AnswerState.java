@@ -25,6 +25,7 @@ import org.highwater.state.message.EpochSpan;
 import org.highwater.state.message.LostEpochs;
 import org.highwater.state.message.Publish;
 import org.highwater.state.message.SavedAnswers;
+import org.highwater.state.message.Tick;
 import org.highwater.state.message.UnconfirmedStart;
 import org.highwater.state.model.RecentEvents;
 import org.highwater.state.model.RereadEvents;
@@ -46,8 +47,8 @@ import org.jspecify.annotations.Nullable;
 public final class AnswerState {
 
   /**
-   * An epoch stays open to revisions for this long after its close, and after its last answer. The
-   * contract needs 40 s, and the rest is a margin that was chosen by hand.
+   * By the ticks of earlier releases, an epoch stays open to revisions for this long after its
+   * close, and after its last answer.
    */
   static final long REVISABLE_MS = 61_000;
 
@@ -350,14 +351,9 @@ public final class AnswerState {
             && Premises.knewTheFleet(batch.getFleetChangedMs(), fleet, head.getEpoch()));
   }
 
-  /**
-   * Closes epochs to revisions, but never one that still lacks an answer.
-   *
-   * @param firstRevisable if not 0, the first epoch that an outage has kept open
-   */
-  void finalizeEpochs(Plan plan, long nowMs, long firstRevisable) {
-    long limit = Math.min(Epochs.at(nowMs - REVISABLE_MS), revisions.firstUnpublishedEpoch(plan));
-    limit = firstRevisable == 0 ? limit : Math.min(limit, firstRevisable);
+  /** Closes epochs to revisions, but never one that still lacks an answer. */
+  void finalizeEpochs(Plan plan, long nowMs, Tick tick) {
+    long limit = Math.min(firstUnfinished(tick, nowMs), revisions.firstUnpublishedEpoch(plan));
     long finalized = revisions.finalizedBelowEpoch();
     if (finalized != 0) {
       limit = Math.min(limit, Math.max(highestEpoch + 1, finalized + EPOCHS_PER_TICK));
@@ -365,10 +361,28 @@ public final class AnswerState {
       // A new cluster has nothing to close, and its only clock may yet be put right.
       return;
     }
-    revisions.finalizeBelow(firstWrittenSince(nowMs - REVISABLE_MS, finalized, limit));
+    revisions.finalizeBelow(limit);
     if (revisions.finalizedBelowEpoch() > finalized) {
       panes.keepForWindowsFrom(revisions.finalizedBelowEpoch());
     }
+  }
+
+  private long firstUnfinished(Tick tick, long nowMs) {
+    long stated = tick.getFirstRevisableEpoch();
+    if (!tick.getFinishesEpochs()) {
+      return Math.min(
+          firstActiveSince(nowMs - REVISABLE_MS), stated == 0 ? Long.MAX_VALUE : stated);
+    }
+    // Only finished epochs expire, so a revision that waited for room for ever would never get any.
+    long keptMs = Math.max(tick.getRetentionMs(), Epochs.LONGEST_CLAIM_MS);
+    return Math.min(
+        Math.max(stated, firstActiveSince(nowMs - keptMs)),
+        Epochs.at(nowMs) - Epochs.revisableEpochs(0));
+  }
+
+  /** The first unfinished epoch that closed, or got an answer, since then. */
+  private long firstActiveSince(long sinceMs) {
+    return firstWrittenSince(sinceMs, revisions.finalizedBelowEpoch(), Epochs.at(sinceMs));
   }
 
   /** Drops the finalized epochs that closed, and got their last answer, before this time. */

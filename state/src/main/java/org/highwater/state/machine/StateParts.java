@@ -113,7 +113,7 @@ final class StateParts {
       // The one clock may be far ahead, and nothing is being added.
       return;
     }
-    answers.finalizeEpochs(queries.plan(), nowMs, tick.getFirstRevisableEpoch());
+    answers.finalizeEpochs(queries.plan(), nowMs, tick);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {
       // Nothing is finalized before the first query, but former lists must still go.

@@ -170,6 +170,11 @@ public final class AnswerProposer implements AnswerLog {
   }
 
   @Override
+  public long finalizedBelowEpoch() {
+    return state.answers().finalizedBelowEpoch();
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return state.firstUnpublishedEpoch(query);
   }

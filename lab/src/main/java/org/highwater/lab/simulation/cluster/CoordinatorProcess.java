@@ -152,6 +152,7 @@ public final class CoordinatorProcess {
                       .setRetentionMs(RETENTION_MS)
                       .setKeysOnDisk(keysOnDisk)
                       .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
+                      .setFinishesEpochs(true)
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),
           r -> {});
@@ -187,6 +188,10 @@ public final class CoordinatorProcess {
 
   long timeMs() {
     return requireNonNull(node).fleet().clusterTimeMs();
+  }
+
+  boolean hasFinished(long epoch) {
+    return epoch < requireNonNull(replica).state.answers().finalizedBelowEpoch();
   }
 
   boolean knowsTime() {

@@ -28,12 +28,17 @@ class LateExportsTest {
 
   @BeforeEach
   void formCluster() {
+    form(Scenario.STANDARD);
+  }
+
+  private void form(Scenario scenario) {
     long seed = 0;
     do {
       timeline = new Timeline(null);
-      cluster = new SimulatedCluster(Scenario.STANDARD, timeline, new SplittableRandom(++seed));
+      cluster = new SimulatedCluster(scenario, timeline, new SplittableRandom(++seed));
     } while (cluster.coordinators.size() != 3
-        || cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy));
+        || (scenario == Scenario.STANDARD
+            && cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy)));
     new Operator(cluster, new SplittableRandom(seed)).workUntil(Epochs.closeMs(LAST_EPOCH));
   }
 
@@ -66,6 +71,61 @@ class LateExportsTest {
     timeline.runUntil(Epochs.closeMs(LAST_EPOCH) + 100_000);
     assertThat(cluster.seen.revisions(1, LAST_EPOCH)).hasSize(1);
     assertThat(cluster.seen.plan().queries()).allMatch(each -> each.lastEpoch() > LAST_EPOCH + 2);
+  }
+
+  @Test
+  void aBusyOneLosesNoneOfAMinutesEpochsThatAreReleasedTogether() {
+    form(Scenario.FULL_UPLINKS);
+    RecordSource held = heldUntil(Timeline.START_MS + 60_000);
+    cluster.sources = id -> id == 0 ? held : cluster.traffic.sourceOf(id);
+
+    timeline.runUntil(Timeline.START_MS + 130_000);
+
+    for (long epoch = FIRST_EPOCH; epoch < FIRST_EPOCH + 8; epoch++) {
+      assertThat(cluster.seen.revisions(1, epoch).getLast().answer().contributors())
+          .as(Timeline.epochLabel(epoch))
+          .isEqualTo(cluster.enrolled());
+    }
+  }
+
+  /** As a listener that waits for a sampling rate, and from then on only for each close. */
+  private RecordSource heldUntil(long releaseMs) {
+    RecordSource prompt = cluster.traffic.sourceOf(0);
+    prompt.skipTo(Timeline.START_MS);
+    return new RecordSource() {
+      private long nextEpoch = Epochs.at(Timeline.START_MS);
+      private int released;
+
+      @Override
+      public void read(RecordBatch batch) {
+        batch.size = 0;
+        if (released == 0 && timeline.nowMs() >= Math.max(releaseMs, Epochs.closeMs(nextEpoch))) {
+          released = cluster.traffic.flows(0, nextEpoch++).size();
+        }
+        if (released > 0) {
+          prompt.read(batch);
+          released -= batch.size;
+        }
+      }
+
+      @Override
+      public long completeUntilMs(long nowMs) {
+        return Epochs.startMs(nextEpoch);
+      }
+
+      @Override
+      public boolean isLive() {
+        return true;
+      }
+
+      @Override
+      public Holding holding() {
+        return new Holding(60_000, 89_000, 0, 1_000_000);
+      }
+
+      @Override
+      public void close() {}
+    };
   }
 
   private void assertRevisedWithin(int ms) {

@@ -309,6 +309,42 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH + 3, EPOCH + 18)).isEmpty();
   }
 
+  /**
+   * Both holders of a dead switch's reports are taken out of the report path, one after the other.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLateReportIsRevisedThoughTheOthersHoldersWereDrained(int dead) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    reportLate((dead + 1) % 3, 20_000);
+    cluster.network.crash(cluster.switches.get(dead), false);
+    for (int holder = dead; holder < dead + 2; holder++) {
+      drain(holder % 3);
+      timeline.runUntil(timeline.nowMs() + 2_000);
+    }
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 29_000);
+
+    assertThat(cluster.coordinators.get((dead + 2) % 3).isHomeOf((dead + 1) % 3)).isTrue();
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aWindowsRevisionHasTheLateReportsOfItsEarlierEpochsToo(int paused) {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 15");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 1_500);
+    cluster.switches.get(paused).pause(22_000);
+    timeline.runUntil(timeline.nowMs() + 32_000);
+
+    for (long epoch = EPOCH; epoch < EPOCH + 4; epoch++) {
+      Answer last = cluster.seen.revisions(1, epoch).getLast().answer();
+      assertThat(last.contributors()).isEqualTo(cluster.enrolled());
+      assertThat(last.gaps()).isEmpty();
+    }
+  }
+
   @Test
   void aBusySwitchLosesNoEpochWhileOneCoordinatorIsLeft() {
     start(Scenario.FULL_UPLINKS);
@@ -537,6 +573,92 @@ class OutagesTest {
     cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1);
     timeline.runUntil(timeline.nowMs() + 60_000);
     return missingFrom(EPOCH, EPOCH);
+  }
+
+  @Test
+  void aBacklogThatTakesMinutesToSendIsRevised() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    restartAll(300_000);
+    timeline.runUntil(timeline.nowMs() + 299_000);
+    List<Host> slow = cluster.switches.subList(0, 1);
+    slow.getFirst().outbound.setBytesPerSecond(3_000);
+    timeline.runUntil(timeline.nowMs() + 120_000);
+    slow.getFirst().outbound.setBytesPerSecond(Budgets.UPLINK_BYTES_PER_SECOND);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+
+    assertThat(missingFrom(EPOCH + 1, EPOCH + 58)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aSwitchThatIsCutOffWithACoordinatorLosesNoEpoch(int index) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    List<Host> away = List.of(cluster.coordinatorHosts().get(index), cluster.switches.get(0));
+    List<Host> others = new ArrayList<>(cluster.coordinatorHosts());
+    others.addAll(cluster.switches);
+    others.removeAll(away);
+    cut(away, others, 1);
+    cut(others, away, 1);
+    timeline.runUntil(timeline.nowMs() + 90_000);
+    cut(away, others, -1);
+    cut(others, away, -1);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 18)).isEmpty();
+  }
+
+  @Test
+  void noEpochIsLostWhileTheVotersWorkWithoutAnAggregator() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    drain(0);
+    drain(1);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    cluster.coordinatorHosts().get(2).pause(100_000);
+    timeline.runUntil(timeline.nowMs() + 140_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 20)).isEmpty();
+  }
+
+  @Test
+  void aRevisionWaitsForRoomOnTheDisksForFiveMinutes() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    setMostDisks(DiskRoom.NO_REVISIONS);
+    reportLate(0, 5_000);
+    timeline.runUntil(timeline.nowMs() + 300_000);
+    setMostDisks(DiskRoom.AMPLE);
+    timeline.runUntil(timeline.nowMs() + 10_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatPausesInAnOutageSkipsNoEpoch() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    restartAll(75_000);
+    cluster.switches.get(0).pause(62_000);
+    timeline.runUntil(timeline.nowMs() + 110_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 15)).isEmpty();
+  }
+
+  @Test
+  void aDeadSwitchKeepsNoEpochOpenBeyondItsTime() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cluster.network.crash(cluster.switches.get(0), false);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 39_000);
+    assertThat(cluster.coordinators).noneMatch(each -> each.hasFinished(EPOCH));
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 47_000);
+    assertThat(cluster.coordinators).allMatch(each -> each.hasFinished(EPOCH));
   }
 
   @Test
@@ -871,6 +993,13 @@ class OutagesTest {
           .filter(to -> to != from)
           .forEach(to -> cluster.network.way(from, to).cuts += by);
     }
+  }
+
+  private void drain(int index) {
+    commit(
+        Command.newBuilder()
+            .setPutMember(
+                cluster.coordinators.get(index).member().toBuilder().setTakesNoReports(true)));
   }
 
   private ListVersion newestList() {

@@ -1,0 +1,91 @@
+package org.highwater.aggregation.publish;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * Decides which epochs can still gain a report. The leader puts its verdict in the log with each
+ * tick, and switches, aggregators and alerts all go by the log.
+ *
+ * <p>An epoch is finished once it has had its time for late reports, and nobody claims it. That
+ * time runs only while the cluster is seen to take reports. A claim is evidence that a report still
+ * exists, as in a switch's backlog. "Revisions" in docs/merge.md has the rules.
+ */
+public final class UnfinishedEpochs {
+  /** What the cluster can do with a late report. */
+  public enum Service {
+    NONE,
+    TAKES_REPORTS,
+    REVISES
+  }
+
+  private final EpochClock taking = new EpochClock(Epochs.LONGEST_CLAIM_MS);
+  private final EpochClock revising = new EpochClock(Epochs.LONGEST_CLAIM_MS);
+
+  /** By epoch, when it was last claimed, by {@link #taking}. */
+  private final NavigableMap<Long, Long> claims = new TreeMap<>();
+
+  private final Counter givenUp;
+  private long advancedMs = Long.MIN_VALUE / 2;
+  private long finishedBelow;
+
+  /** When the last interruption ended, by {@link #taking}. */
+  private long resumedMs;
+
+  public UnfinishedEpochs(MeterRegistry metrics) {
+    givenUp =
+        Counter.builder("highwater.epochs.given.up")
+            .description("Epochs that were finished while a report was still waiting")
+            .register(metrics);
+  }
+
+  /**
+   * Keeps this epoch and all later ones open. A claim lasts for as long as a revision may take, so
+   * that it bridges the report's way from one claimant to the next.
+   */
+  public void claim(long epoch) {
+    if (epoch > 0 && epoch >= finishedBelow && epoch != Long.MAX_VALUE) {
+      claims.put(epoch, taking.readingMs());
+    }
+  }
+
+  /**
+   * Call it a few times a second. A node that stood still cannot tell what the cluster did then.
+   *
+   * @param logFinishedBelow the first epoch that the log has not finished
+   */
+  public void advance(Service service, long logFinishedBelow, long currentEpoch, long nowMs) {
+    long passedMs = nowMs - advancedMs;
+    boolean interrupted = service == Service.NONE || passedMs > TimeBudget.HOLD_DOWN_MS;
+    advancedMs = nowMs;
+    taking.advance(interrupted ? 0 : passedMs, currentEpoch);
+    revising.advance(interrupted || service != Service.REVISES ? 0 : passedMs, currentEpoch);
+    resumedMs = interrupted ? taking.readingMs() : resumedMs;
+    finishedBelow = logFinishedBelow;
+    taking.forgetBefore(finishedBelow);
+    revising.forgetBefore(finishedBelow);
+    claims.values().removeIf(atMs -> taking.readingMs() - atMs > Epochs.REVISION_MS);
+    givenUp.increment(claims.headMap(finishedBelow).size());
+    claims.headMap(finishedBelow).clear();
+  }
+
+  /**
+   * The first epoch that is not finished.
+   *
+   * @param revisableEpochs for how many epochs' time late reports are awaited without any evidence
+   */
+  public long first(int revisableEpochs) {
+    long first = taking.firstYoungerThan((long) revisableEpochs * Epochs.LENGTH_MS);
+    if (taking.readingMs() - resumedMs < Epochs.REVISION_MS) {
+      // The switches have yet to come back and make their claims.
+      first = 1;
+    } else if (!claims.isEmpty()) {
+      first = Math.min(first, claims.firstKey());
+    }
+    return Math.max(first, revising.firstYoungerThan(Epochs.LONGEST_CLAIM_MS));
+  }
+}
