@@ -12,7 +12,7 @@ import org.highwater.core.query.Threshold;
  * @param query the version that it answers
  * @param ofLastEpoch the contributors that count in its own epoch
  * @param gaps the contributors that each epoch lacks, for the epochs that lack any
- * @param epochs how many it covers
+ * @param epochs how many it spans
  * @param totalPerEpoch 0 unless the threshold is a share
  */
 record Coverage(
@@ -26,7 +26,7 @@ record Coverage(
     double totalPerEpoch) {
 
   static Coverage of(Answer answer, Query query) {
-    int epochs = answer.coveredEpochs();
+    int epochs = answer.spannedEpochs();
     return new Coverage(
         query,
         answer.epoch(),

@@ -100,6 +100,16 @@ final class ModelNetwork {
     progress = follower.progress().build();
   }
 
+  /** As a forced start does. */
+  void lose(long first, long last) {
+    for (long epoch = first; epoch <= last; epoch++) {
+      reported.put(epoch, DeviceSet.EMPTY);
+    }
+    RevisionFollower follower = follower();
+    follower.skipTo(last + 1);
+    progress = follower.progress().build();
+  }
+
   private void noteStats(int device, long epoch) {
     noteStats(device, epoch, traffic.at(device, epoch).values().stream().reduce(0L, Long::sum));
   }

@@ -138,6 +138,16 @@ class WholeNetworkTest {
   }
 
   @Test
+  void norDoEpochsThatAForcedStartTookOutOfAWindow() {
+    ModelNetwork network = network("2000 OVER 1m", epoch -> epoch < 50 ? 200 : 0);
+    network.rule.setHoldDownEpochs(8);
+    network.report(0, 19, "0-3");
+    network.lose(20, 25);
+    network.report(26, 70, "0-3");
+    assertThat(network.news()).containsExactly("10 53 firing", "58 53 resolved");
+  }
+
+  @Test
   void anEditToAShareDoesNotForgetASwitchThatHasJustGone() {
     ModelNetwork network = network("100", epoch -> 20);
     network.report(0, 29, "0-3");

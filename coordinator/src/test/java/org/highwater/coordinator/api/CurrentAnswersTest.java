@@ -104,6 +104,17 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
+  void soIsOneWhoseDelayGrows() throws IOException {
+    for (int epoch = 0; epoch < 14; epoch++) {
+      publish(answer(epoch, 0, "1-15"), 100);
+      if (epoch == 3) {
+        publish(answer(0, 1, "0-15"), 17_000);
+      }
+    }
+    assertThat(latestEpoch()).isZero();
+  }
+
+  @Test
   void aPauseBesideASwitchThatIsOutOfServiceSendsNothingBackInTime() throws IOException {
     for (int epoch = 0; epoch < 12; epoch++) {
       publish(answer(epoch, 0, epoch >= 1 && epoch <= 5 ? "2-15" : "1-15"), 100);
@@ -116,7 +127,7 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
-  void aLateSwitchThatDiesIsWaitedForNoLongerThanItWasLate() throws IOException {
+  void aSwitchThatIsASecondLateAndThenDiesIsNotWaitedFor() throws IOException {
     publish(answer(0, 0, "1-15"), 100);
     publish(answer(0, 1, "0-15"), 1_000);
     publish(answer(1, 0, "1-15"), 100);

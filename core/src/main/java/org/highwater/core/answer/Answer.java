@@ -269,9 +269,15 @@ public record Answer(
         saved);
   }
 
-  /** Fewer than its query's window has, while that is still filling. */
-  public int coveredEpochs() {
+  /** From its first epoch to its last: fewer than its query's window while that is still filling. */
+  public int spannedEpochs() {
     return (int) (epoch - windowStartEpoch + 1);
+  }
+
+  /** Those of them in which any switch counts. A forced start can lose an epoch for all. */
+  public int coveredEpochs() {
+    long empty = gaps.values().stream().filter(gap -> gap.containsAll(contributors)).count();
+    return (int) Math.max(1, spannedEpochs() - empty);
   }
 
   public DeviceSet contributorsOfLastEpoch() {

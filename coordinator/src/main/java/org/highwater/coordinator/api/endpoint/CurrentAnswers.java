@@ -139,7 +139,9 @@ final class CurrentAnswers {
   private static boolean showsLatenessUpTo(long epoch, Answer revision) {
     long delayMs = revision.publishedAtMs() - Epochs.closeMs(revision.epoch());
     long sinceMs = Epochs.closeMs(epoch) - revision.publishedAtMs();
-    return revision.revision() > 0 && sinceMs > 0 && sinceMs <= delayMs + Epochs.LENGTH_MS;
+    // A router's delay varies, as with the wait for its options. A second's delay is no router's.
+    long patienceMs = delayMs > Epochs.LENGTH_MS ? Epochs.LATE_EXPORT_MS : delayMs + Epochs.LENGTH_MS;
+    return revision.revision() > 0 && sinceMs > 0 && sinceMs <= patienceMs;
   }
 
   /** Spares reading many answers of every query for as long as a switch is simply down. */

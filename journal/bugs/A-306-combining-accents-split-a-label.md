@@ -1,0 +1,23 @@
+# A-306. Composed and combining accents split a customer
+
+**Fixed.** `lists import` normalizes labels to NFC.
+
+## How it showed
+
+Found by a model that tested the first fixes for alerts and had not written them. Two prefixes with 7 Gbps each, both named Télé, were not listed against 10 Gbps.
+
+## Cause
+
+The fix of A-109 did not normalize.
+
+## Fix
+
+`Spreadsheet.visibleText` does.
+
+## Test
+
+`NamesCsvTest.norDoesTheWayThatItsAccentsAreEncoded`. The case was run again on real processes, and passed.
+
+## Cost
+
+A filter that spells such a label with combining accents must be edited after the next import.

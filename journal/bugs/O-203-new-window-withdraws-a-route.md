@@ -1,0 +1,23 @@
+# O-203. `query apply` that added a window withdrew a steady flood's route
+
+**Fixed.** The old query stays until the new window is full.
+
+## How it showed
+
+Found by a model that tested the operator's tools and had not written them. With 13 Gbps against 10, adding `OVER 5m` withdrew the route within 7 s.
+
+## Cause
+
+Both queries stood only for the `--for`, while the new window had to fill towards its threshold.
+
+## Fix
+
+While an old rule has an alert firing, the command waits for the window too. An interrupted run leaves both standing.
+
+## Test
+
+`RefusedChangesTest.aFiringRuleStaysUntilItsSuccessorsWindowIsFull`. The case was written anew from its description, and passed at a real `gobgpd`.
+
+## Cost
+
+In mid-flood, the command can take five minutes longer.
