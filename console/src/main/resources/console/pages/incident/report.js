@@ -15,7 +15,7 @@ const NO_BREAKDOWNS = {
 const ROUTE_TONES = { announced: 'good', awaiting_approval: 'warn', refused: 'warn', undelivered: 'bad' };
 
 const timeOf = (text) => clock(Date.parse(text));
-const intervalOf = ({ lower, upper, unit }) => (lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
+const intervalOf = ({ lower, upper, unit }) => (upper === null ? `at least ${rate(lower, unit)}` : lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
 const RouteState = ({ state }) => html`<${Badge} tone=${ROUTE_TONES[state]}>${words(state)}<//>`;
 
 export const StateBadges = ({ incident }) => html`

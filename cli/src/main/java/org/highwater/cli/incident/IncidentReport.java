@@ -111,6 +111,9 @@ record IncidentReport(JsonNode incident, Output output, boolean markdown) {
   }
 
   private static String interval(JsonNode amount) {
+    if (!amount.hasNonNull("upper")) {
+      return "at least " + figure(amount, "lower");
+    }
     return amount.path("lower").equals(amount.path("upper"))
         ? "exact"
         : figure(amount, "lower") + " to " + figure(amount, "upper");

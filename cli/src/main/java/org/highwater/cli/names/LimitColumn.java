@@ -1,5 +1,6 @@
 package org.highwater.cli.names;
 
+import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,9 +18,17 @@ final class LimitColumn {
   private static final Pattern RATE = Pattern.compile("(?i)[0-9][0-9.,'\\h]*" + UNIT);
   private static final Pattern USUAL_HEADING = Pattern.compile("(?i)limit|threshold");
 
-  /** As in {@code Limit (Gbps)} and {@code limit_gbps}. */
-  private static final Pattern HEADING_UNIT =
-      Pattern.compile("(?i)\\h*[(\\[](.*)[)\\]]$|(?<![a-z])(" + UNIT + ")$");
+  /** As in {@code Limit (Gbps)}. It is no part of the column's name. */
+  private static final Pattern BRACKETED = Pattern.compile("\\h*[(\\[](.*)[)\\]]$");
+
+  /** Also splits {@code LimitGbps}. */
+  private static final Pattern WORD_BREAK = Pattern.compile("[^A-Za-z/]+|(?<=[a-z]{2})(?=[A-Z])");
+
+  /** Any word that may be a unit. With one that is not known, bare numbers are refused. */
+  private static final Pattern UNIT_LIKE =
+      Pattern.compile("(?i).*(bps|pps|bits?|/s|/sec)|[kmgt](i?b|bytes?)?|(kilo|mega|giga|tera).*");
+
+  private static final Pattern BITS_A_SECOND = Pattern.compile("^(?i:([kmgt]))(?:b/s|(?i:bits?(?:/s)?))$");
 
   private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
   private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
@@ -40,10 +49,16 @@ final class LimitColumn {
     this.headings = headings;
     this.column = column;
     String heading = headings.cell(column);
-    Matcher stated = HEADING_UNIT.matcher(heading);
-    boolean hasUnit = stated.find();
-    boolean inBrackets = hasUnit && stated.group(1) != null;
-    unit = hasUnit ? stated.group(inBrackets ? 1 : 2) : "";
+    Matcher stated = BRACKETED.matcher(heading);
+    boolean inBrackets = stated.find();
+    String written =
+        inBrackets
+            ? stated.group(1)
+            : WORD_BREAK
+                .splitAsStream(heading)
+                .filter(UNIT_LIKE.asMatchPredicate())
+                .collect(Collectors.joining(" "));
+    unit = BITS_A_SECOND.matcher(written).replaceFirst("$1bps");
     name =
         (inBrackets ? heading.substring(0, stated.start()) : heading)
             .toLowerCase(Locale.ROOT)

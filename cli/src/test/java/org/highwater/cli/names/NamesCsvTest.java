@@ -82,6 +82,8 @@ class NamesCsvTest {
     prefix;label;limit~10.0.0.0/8;a;1.250 Gbps       | line 2: the mark in 1.250 may be
     prefix,label,limit~10.0.0.0/8,a,1,250            | line 2: it has more cells
     prefix,label,limit~10.0.0.0/8,a,2 GB             | line 2: "2 GB" is not
+    prefix,label,Limit GB/s~10.0.0.0/8,a,2           | line 2: "2 GB/s" is not
+    prefix,label,Gigabit limit~10.0.0.0/8,a,2        | line 2: "2 Gigabit" is not
     prefix,label,limit (GB)~10.0.0.0/8,a,2           | line 2: "2 GB" is not
     prefix,label,limit~10.0.0.0/8,a,1~11.0.0.0/8,a,2 | line 3: a has the limit 1 further up
     10.0.0.0/8,a,2 Gbps                              | column 3 needs a heading
@@ -91,6 +93,13 @@ class NamesCsvTest {
   void whatIsAmbiguousNamesItsCause(String lines, String message) {
     assertThatThrownBy(() -> open(lines.replace('~', '\n')).limits(note -> {}))
         .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Limit Gb/s", "Gbps limit", "Limit (Gbps)*", "Limit (Gbps) 2027", "limit_gbit", "LimitGbps", "limit_gbps"})
+  void aUnitIsFoundAnywhereInAHeading(String heading) throws IOException {
+    assertThat(open("prefix,label," + heading + "\n10.0.0.0/8,acme,40\n").limits(note -> {}).values())
+        .containsExactly(Map.of("acme", "40 Gbps"));
   }
 
   private Map<String, String> read(String text) throws IOException {

@@ -42,6 +42,16 @@ record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
         .values();
   }
 
+  /** Whether the query's total is that of the target, and not just of the keys listed inside it. */
+  boolean isMeasuredWholeBy(long query) {
+    return direct.stream()
+        .anyMatch(
+            one ->
+                one.queryNumber() == query
+                    && one.target().equals(target)
+                    && one.query().key().size() == target.fields().size());
+  }
+
   /** Its traffic in the other's unit, by the query that sees most of it. */
   Optional<Sighting> sizeBeside(Sighting other) {
     return totals().stream()

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.incident;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,5 +34,17 @@ final class PrefixTree {
                 LinkedHashMap::new,
                 Collectors.toList()))
         .values();
+  }
+
+  /** Every other address of both families: the siblings of the prefix and of its ancestors. */
+  static List<Prefix> allBut(Prefix prefix) {
+    List<Prefix> others = new ArrayList<>(List.of(new Prefix(!prefix.v6(), 0, 0, 0)));
+    for (int length = 1; length <= prefix.length(); length++) {
+      int bit = (prefix.v6() ? 128 : 32) - length;
+      long high = prefix.high() ^ (bit >= 64 ? 1L << (bit - 64) : 0);
+      long low = prefix.low() ^ (bit < 64 ? 1L << bit : 0);
+      others.add(new Prefix(prefix.v6(), high, low, length));
+    }
+    return others;
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.incident;
 
+import org.highwater.core.route.KeyTraffic;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -45,9 +46,12 @@ record Target(List<String> fields, List<String> values, @Nullable Prefix prefix)
   }
 
   static Target of(String field, Prefix prefix) {
-    boolean isHost = prefix.length() == (prefix.v6() ? 128 : 32);
     return new Target(
-        List.of(field), List.of(isHost ? prefix.addressText() : prefix.toString()), prefix);
+        List.of(field), List.of(isHost(prefix) ? prefix.addressText() : prefix.toString()), prefix);
+  }
+
+  private static boolean isHost(Prefix prefix) {
+    return prefix.length() == (prefix.v6() ? 128 : 32);
   }
 
   private static String fieldOf(KeyPart part) {
@@ -79,11 +83,23 @@ record Target(List<String> fields, List<String> values, @Nullable Prefix prefix)
   Filter narrow(Filter filter) {
     ObjectNode json = FilterJson.write(filter);
     for (int i = 0; i < fields.size(); i++) {
-      ArrayNode allowed = json.putArray(fields.get(i));
-      if (prefix != null || list().isPresent()) {
-        allowed.add(values.get(i));
+      String field = fields.get(i);
+      if (prefix != null && !isHost(prefix) && json.path(field).path(0).asText().startsWith("@")) {
+        // A list must be its field's only value, so every other address is ruled out instead.
+        ArrayNode others = json.withObjectProperty("not").withArrayProperty(field);
+        PrefixTree.allBut(prefix).forEach(other -> others.add(other.toString()));
+      } else if (prefix != null) {
+        ArrayNode allowed = json.putArray(field);
+        KeyTraffic.countedIn(prefix, isDestination() ? filter.dstIp() : filter.srcIp())
+            .forEach(part -> allowed.add(part.toString()));
+        if (allowed.isEmpty()) {
+          // An edit has taken the target out of the filter.
+          allowed.add(values.get(i));
+        }
+      } else if (list().isPresent()) {
+        json.putArray(field).add(values.get(i));
       } else {
-        allowed.add(Long.parseLong(values.get(i)));
+        json.putArray(field).add(Long.parseLong(values.get(i)));
       }
     }
     return FilterJson.parse(json, DeviceNames.NONE);

@@ -1108,7 +1108,7 @@ components:
       properties:
         value: {type: number}
         lower: {type: number}
-        upper: {type: number}
+        upper: {type: [number, "null"], description: Null for a peak that counts only the listed keys inside a wider target.}
         unit: {enum: [bps, pps, distinct]}
         at: {type: string, format: date-time, description: The start of its epoch.}
         key: {type: array, description: "This and the next two: in a breakdown.", items: {type: string}}

@@ -45,6 +45,14 @@ class IncidentTrackerTest {
   private long epoch = 1_000;
   private Map<String, RouteReport> routes = Map.of();
 
+  @ParameterizedTest
+  @CsvSource({"dst_ip, true", "dst_ip/29, false"})
+  void aPeakOfKeysInsideTheTargetClaimsNoUpperBound(String key, boolean partial) {
+    keys = List.of(key);
+    run(2, new Flood("198.18.16.0/29", 8_000));
+    assertThat(only().getSeries(0).getPeak().getPartial()).isEqualTo(partial);
+  }
+
   @Test
   void everyAlertThatAsksForRoutesIsKeptThoughFewHaveAny() {
     keys = List.of("dst_ip");

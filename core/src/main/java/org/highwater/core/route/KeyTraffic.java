@@ -79,7 +79,7 @@ public final class KeyTraffic {
       if (part.isLabel()) {
         field.add(values.get(i));
       } else if (part.field().isAddress()) {
-        countedIn(Prefixes.parse(values.get(i)).orElseThrow(), part.field())
+        countedIn(Prefixes.parse(values.get(i)).orElseThrow(), query.filter().prefixes(part.field()))
             .forEach(prefix -> field.add(prefix.toString()));
       } else {
         field.add(Long.parseLong(values.get(i)));
@@ -120,9 +120,8 @@ public final class KeyTraffic {
     return prefix != null && second != null && !prefix.covers(second) && !second.covers(prefix);
   }
 
-  /** The parts of a key's prefix that pass the filter. */
-  private List<Prefix> countedIn(Prefix key, Field field) {
-    List<Prefix> passing = field == Field.SRC_IP ? query.filter().srcIp() : query.filter().dstIp();
+  /** The parts of a key's prefix that pass a filter with these prefixes. */
+  public static List<Prefix> countedIn(Prefix key, List<Prefix> passing) {
     return passing.isEmpty() || passing.stream().anyMatch(prefix -> prefix.covers(key))
         ? List.of(key)
         : passing.stream().filter(key::covers).toList();

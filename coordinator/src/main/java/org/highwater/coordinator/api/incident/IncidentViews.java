@@ -202,7 +202,7 @@ final class IncidentViews {
     return Json.object()
         .put("value", rate(measure, amount.getEstimate()))
         .put("lower", rate(measure, amount.getLower()))
-        .put("upper", rate(measure, amount.getUpper()))
+        .put("upper", amount.getPartial() ? null : Double.valueOf(rate(measure, amount.getUpper())))
         .put("unit", unitOf(measure))
         .put("at", time(Epochs.startMs(amount.getEpoch())));
   }
