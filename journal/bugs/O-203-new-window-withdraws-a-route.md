@@ -12,7 +12,7 @@ Both queries stood only for the `--for`, while the new window had to fill toward
 
 ## Fix
 
-While an old rule has an alert firing, the command waits for the window too. An interrupted run leaves both standing.
+While an old rule has an alert firing, the command waits for the window too. A new share may also wait 100 s for a switch that does not contribute, so the command waits as long unless the new rule has as many alerts. An interrupted run leaves both standing.
 
 ## Test
 
@@ -20,4 +20,4 @@ While an old rule has an alert firing, the command waits for the window too. An 
 
 ## Cost
 
-In mid-flood, the command can take five minutes longer.
+In mid-flood, the command can take up to seven minutes longer.

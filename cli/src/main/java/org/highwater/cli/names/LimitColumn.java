@@ -1,12 +1,12 @@
 package org.highwater.cli.names;
 
-import java.util.stream.Collectors;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.highwater.cli.names.Spreadsheet.Row;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.query.ListColumn;
@@ -28,7 +28,8 @@ final class LimitColumn {
   private static final Pattern UNIT_LIKE =
       Pattern.compile("(?i).*(bps|pps|bits?|/s|/sec)|[kmgt](i?b|bytes?)?|(kilo|mega|giga|tera).*");
 
-  private static final Pattern BITS_A_SECOND = Pattern.compile("^(?i:([kmgt]))(?:b/s|(?i:bits?(?:/s)?))$");
+  private static final Pattern BITS_A_SECOND =
+      Pattern.compile("^(?i:([kmgt]))(?:b/s|(?i:bits?(?:/s)?))$");
 
   private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
   private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");

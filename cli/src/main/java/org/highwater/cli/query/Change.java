@@ -140,12 +140,15 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
       raisedEpoch = Math.max(raisedEpoch, Math.max(fullEpoch, nextEpoch) + forEpochs);
     }
     // The old rules' alerts are resolved only after the new rules can have raised them. A key may
-    // not reach its threshold until the new window is full.
+    // not reach its threshold until the new window is full, and a share awaits every switch once.
+    long provedEpoch =
+        raisedEpoch + (wanted.threshold().isShare() ? Epochs.MAX_REVISABLE_EPOCHS + 1 : 0);
     long epoch = watchedEpoch;
     do {
       awaitEpoch(client, epoch);
-    } while (++epoch <= raisedEpoch
-        && staleRules(client).stream().anyMatch(rule -> rule.path("firing").asInt() > 0));
+    } while (++epoch <= provedEpoch
+        && firingOn(client, staleIds())
+            > (epoch <= raisedEpoch ? 0 : firingOn(client, List.of(id))));
     // Another owner may have added a rule meanwhile.
     rulesToMove(client, owner);
   }
@@ -188,14 +191,22 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
     }
   }
 
+  private static int firingOn(HighwaterClient client, List<String> queries) {
+    return rulesOn(client, queries).stream().mapToInt(rule -> rule.path("firing").asInt()).sum();
+  }
+
   private List<JsonNode> staleRules(HighwaterClient client) {
-    return stale.isEmpty()
+    return rulesOn(client, staleIds());
+  }
+
+  private static List<JsonNode> rulesOn(HighwaterClient client, List<String> queries) {
+    return queries.isEmpty()
         ? List.of()
         : client
             .call(Request.get("/v1/alerts/rules"))
             .path("rules")
             .valueStream()
-            .filter(rule -> staleIds().contains(rule.path("query").asText()))
+            .filter(rule -> queries.contains(rule.path("query").asText()))
             .filter(rule -> rule.path("state").asText().equals("standing"))
             .toList();
   }

@@ -96,9 +96,19 @@ class NamesCsvTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Limit Gb/s", "Gbps limit", "Limit (Gbps)*", "Limit (Gbps) 2027", "limit_gbit", "LimitGbps", "limit_gbps"})
+  @ValueSource(
+      strings = {
+        "Limit Gb/s",
+        "Gbps limit",
+        "Limit (Gbps)*",
+        "Limit (Gbps) 2027",
+        "limit_gbit",
+        "LimitGbps",
+        "limit_gbps"
+      })
   void aUnitIsFoundAnywhereInAHeading(String heading) throws IOException {
-    assertThat(open("prefix,label," + heading + "\n10.0.0.0/8,acme,40\n").limits(note -> {}).values())
+    assertThat(
+            open("prefix,label," + heading + "\n10.0.0.0/8,acme,40\n").limits(note -> {}).values())
         .containsExactly(Map.of("acme", "40 Gbps"));
   }
 

@@ -119,11 +119,15 @@ class RefusedChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 1", "1, 60"})
-  void aFiringRuleStaysUntilItsSuccessorsWindowIsFull(int firing, int epochs) throws IOException {
+  @CsvSource({"100, 0, 1", "100, 1, 60", "30%, 1, 81"})
+  void aFiringRuleStaysUntilItsSuccessorsWindowIsFull(String threshold, int firing, int epochs)
+      throws IOException {
     describeRule("'for_epochs': 1, 'firing': " + firing);
     replies.put("GET /v1/status", "{'time_ms': 9000000}");
-    assertThat(apply("SELECT dst_ip HAVING bytes > 100 OVER 5m WITHIN 10% NAMED 'floods'", false))
+    assertThat(
+            apply(
+                "SELECT dst_ip HAVING bytes > " + threshold + " OVER 5m WITHIN 10% NAMED 'floods'",
+                false))
         .isZero();
     assertThat(awaitedEpochs).hasValue(epochs);
     assertThat(bodies.get("POST /v1/alerts/rules")).contains("\"succeeds\":\"a-1\"");

@@ -73,7 +73,11 @@ final class LiveIncident {
           kind.name(),
           totals.stream()
               .filter(one -> one.query().measure().kind() == kind)
-              .map(one -> one.amountIn(epoch).toBuilder().setPartial(!attack.isMeasuredWholeBy(one.queryNumber())).build())
+              .map(
+                  one ->
+                      one.amountIn(epoch).toBuilder()
+                          .setPartial(!attack.isMeasuredWholeBy(one.queryNumber()))
+                          .build())
               .max(Comparator.comparingDouble(Amount::getLower))
               .orElseThrow());
       record.setExcess((float) Math.max(record.getExcess(), total.estimate() / total.threshold()));

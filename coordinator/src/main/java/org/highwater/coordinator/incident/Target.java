@@ -1,6 +1,5 @@
 package org.highwater.coordinator.incident;
 
-import org.highwater.core.route.KeyTraffic;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.route.KeyTraffic;
 import org.jspecify.annotations.Nullable;
 
 /**

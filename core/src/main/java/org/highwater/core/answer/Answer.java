@@ -269,7 +269,9 @@ public record Answer(
         saved);
   }
 
-  /** From its first epoch to its last: fewer than its query's window while that is still filling. */
+  /**
+   * From its first epoch to its last: fewer than its query's window while that is still filling.
+   */
   public int spannedEpochs() {
     return (int) (epoch - windowStartEpoch + 1);
   }

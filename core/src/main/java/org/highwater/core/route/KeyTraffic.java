@@ -79,7 +79,8 @@ public final class KeyTraffic {
       if (part.isLabel()) {
         field.add(values.get(i));
       } else if (part.field().isAddress()) {
-        countedIn(Prefixes.parse(values.get(i)).orElseThrow(), query.filter().prefixes(part.field()))
+        countedIn(
+                Prefixes.parse(values.get(i)).orElseThrow(), query.filter().prefixes(part.field()))
             .forEach(prefix -> field.add(prefix.toString()));
       } else {
         field.add(Long.parseLong(values.get(i)));

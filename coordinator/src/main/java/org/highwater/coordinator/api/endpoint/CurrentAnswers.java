@@ -140,7 +140,8 @@ final class CurrentAnswers {
     long delayMs = revision.publishedAtMs() - Epochs.closeMs(revision.epoch());
     long sinceMs = Epochs.closeMs(epoch) - revision.publishedAtMs();
     // A router's delay varies, as with the wait for its options. A second's delay is no router's.
-    long patienceMs = delayMs > Epochs.LENGTH_MS ? Epochs.LATE_EXPORT_MS : delayMs + Epochs.LENGTH_MS;
+    long patienceMs =
+        delayMs > Epochs.LENGTH_MS ? Epochs.LATE_EXPORT_MS : delayMs + Epochs.LENGTH_MS;
     return revision.revision() > 0 && sinceMs > 0 && sinceMs <= patienceMs;
   }
 
