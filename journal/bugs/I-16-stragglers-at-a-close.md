@@ -42,4 +42,4 @@ In [the switch's own capture](../own-capture.md), an epoch ends only when every 
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. Its test in `PipeLimitsTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. Demanding `export_delay_ms` of every foreign pipe would stop those that work, and nothing shows what to state, so it was not built. The test in `PipeLimitsTest` is marked.

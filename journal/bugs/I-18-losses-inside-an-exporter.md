@@ -68,4 +68,4 @@ With that inspection gone, a local softflowd that was paused for 2.5 s gave `ok`
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. Skipped frames have no bound, so the only fix is to keep every softflowd and pmacct `missing` until the operator promises that there are none. That would take out all healthy probes, and was not built. The test in `MiscountingExportersTest` is marked.

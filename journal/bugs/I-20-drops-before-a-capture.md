@@ -63,4 +63,4 @@ One drop at the card costs its epoch, the one before if that is not yet sealed, 
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. `PipeLimitsTest` and `LiveCaptureRulesTest` each have a marked test.
+That a count cannot be known does not make it exact. A driver's delay could be measured from its count of received frames. Waiting for it would keep such a card out of every first answer, and no such card was at hand, so that was not tried. `PipeLimitsTest` and `LiveCaptureRulesTest` each have a marked test.

@@ -54,4 +54,4 @@ Putting every record without ports into the bound was considered again. A flood 
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. Ports that a known exporter did not reach are now in the bound ([K-40](K-40-one-odd-flow.md)). Doing so for every record with port 0 would let a flood of fragments degrade all queries on ports at sound routers, and would not help where fragments carry their first one's ports. Two tests in `MiscountingExportersTest` are marked.

@@ -1,6 +1,6 @@
 # I-28. sFlow samples from egress were counted a second time
 
-**Open.** Without counters, sFlow that samples both ways can count a packet twice.
+**Open.** Without counters, sFlow that samples both ways counts a packet twice if its samples name only their own port, or if all traffic between two bundles flows one way.
 
 ## How it showed
 
@@ -81,4 +81,7 @@ The marked test passes, and `aSamplerThatItsOwnCountersContradictIsNotTakenForAM
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. A sample from egress without an input is now in the bound, if its device forwards. Its test in `SflowTwinHistoriesTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. A sample from egress without an input is now in the bound, if its device forwards. Without counters, so is one that leaves by its input port, and a bundle's member that samples both directions keeps the switch `missing`.
+So a router with one port must poll its counters. `SflowTwinHistoriesTest` shows these.
+
+Its two marked tests send the same bytes as `aHostsOwnPacketsCountBothWays` and `twoMembersOfABundleEachCountTheirOwnPackets`, which are healthy and must contribute.

@@ -50,4 +50,5 @@ Its bytes are those of a router whose setting is stale, so no setting helps. Hav
 
 ## Why it is open again
 
-That a count cannot be known does not make it exact. Several templates of one family that name no sampler now need `sampling_rate`. Its test in `MiscountingExportersTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. Several templates for one protocol that name no sampler now need `sampling_rate`, which takes the first case from a hundredfold count to `missing` on real processes.
+Monitors that share a template look like one. Demanding the promise of every router that names no sampler would take out healthy ones, such as that of I-116. The test in `MiscountingExportersTest` is marked.

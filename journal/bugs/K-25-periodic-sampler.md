@@ -12,7 +12,7 @@ Algorithm 1 is taken as random.
 
 ## Fix
 
-None was tried.
+None was built. The only certain bound lets any key have all the packets between two samples, which degrades every answer. Keeping such routers out would drop a vendor's default setting, which must contribute.
 
 ## Test
 

@@ -18,7 +18,7 @@ Whole seconds leave up to a fifth of an epoch's traffic in doubt at each close. 
 
 ## Test
 
-`VendorRecordsTest.anExporterMayCountItsTemplatesInItsSequence` and `probesWithOneSourceIdAndNeighbouringNumbersAreToldApart`. `aRouterWithWholeSecondsContributes` is marked.
+`VendorRecordsTest.anExporterMayCountItsTemplatesInItsSequence` and `probesWithOneSourceIdAndNeighbouringNumbersAreToldApart`. The cases of those two and of ARP pass on real processes. `aRouterWithWholeSecondsContributes` and `LongTimeoutsTest.withOptionsOnceAMinuteARouterIsInEveryEpoch` are marked. The last sends what the faulty router of K-24 does.
 
 ## Cost
 

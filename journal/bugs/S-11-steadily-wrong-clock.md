@@ -1,6 +1,6 @@
 # S-11. A live switch with a steadily wrong clock put traffic in the wrong epochs
 
-**Fixed.** A live switch contributes only if its clock is near enough to both ends of what it knows of the voters' time.
+**Open.** A live switch whose clock is within a round trip of the allowed 250 ms can be `missing`.
 
 ## How it showed
 
@@ -32,7 +32,7 @@ Real switches whose clocks were 290 ms ahead or behind were `missing` from every
 
 A live switch with such a clock is `missing` even where its input has right times of its own. So is one whose clock is just within 250 ms, if its two ways differ by over twice its margin for 30 s. `Downstream` has two new fields, and a live switch's status has one, of about 8 bytes each.
 
-## Closed
+## What remains
 
 No fix exists that keeps every clock within 250 ms contributing, but one exists that gives no wrong answer: test both ends of the interval, and not its middle.
-A clock within one round trip of the limit can now be `missing`. `ClockStepTest.unevenWaysHideNoWrongClock` passes.
+A clock within one round trip of the limit can now be `missing`. `ClockStepTest.unevenWaysHideNoWrongClock` passes, and `overThatRoundTripAnyClockWithinTheLimitContributes` is marked.

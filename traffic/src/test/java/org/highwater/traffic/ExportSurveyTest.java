@@ -130,4 +130,13 @@ class ExportSurveyTest extends ScriptedRouter {
     send(1_000, Sflow.datagram(0));
     assertThat(advice().yaml()).contains("datagrams_damaged").doesNotContain("streams:");
   }
+
+  @Test
+  void aProbesLongPacketsAreNamed() {
+    run(10, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 1_500)));
+    assertThat(advice().yaml()).doesNotContain("max_packet_bytes");
+
+    export(1, SOFTFLOWDS, asSoftflowd(0, 2_948));
+    assertThat(advice().yaml()).contains("TO FIX: records_oversized", "max_packet_bytes: 9216");
+  }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,9 @@ class RandomRoutersTest extends ScriptedRouter {
   private static final int EPOCHS = 30;
   private static final int FAULT_MS = 20_050;
 
+  /** Later seeds sample at random, and may use NetFlow v9. */
+  private static final int STEADY_SEEDS = 16;
+
   private enum Fault {
     NONE,
     LOST_DATAGRAM,
@@ -30,7 +34,10 @@ class RandomRoutersTest extends ScriptedRouter {
   private final Map<Long, List<Fields>> due = new HashMap<>();
   private final long[] metered = new long[EPOCHS + 40];
 
-  /** A record's part of an epoch may be rounded, and have a packet more or less at each end. */
+  /**
+   * A record's part of an epoch may be rounded, and have a packet more or less at each end. Random
+   * samples may be five standard deviations off.
+   */
   private final long[] slack = new long[metered.length];
 
   /** Steady flows to one address, many of which begin together. */
@@ -54,8 +61,42 @@ class RandomRoutersTest extends ScriptedRouter {
     }
   }
 
+  /** A flood of sparse flows passes a random sampler and a cache. The count is of all packets. */
+  private void sample(SplittableRandom random, int activeMs, int idleMs, int rate) {
+    long[] packets = new long[metered.length];
+    for (int port = 1; port <= 1_000; port++) {
+      long startMs = 30_000L * random.nextInt(1, 4);
+      List<Long> cached = new ArrayList<>();
+      for (long ms = startMs + random.nextInt(50); ms < startMs + 45_000; ms += 50) {
+        packets[(int) Epochs.at(ms)]++;
+        if (random.nextInt(rate) == 0) {
+          if (!cached.isEmpty() && ms >= expiryMs(cached, activeMs, idleMs)) {
+            expire(cached, port, expiryMs(cached, activeMs, idleMs));
+          }
+          cached.add(ms);
+        }
+      }
+      if (!cached.isEmpty()) {
+        expire(cached, port, expiryMs(cached, activeMs, idleMs));
+      }
+    }
+    Arrays.setAll(metered, epoch -> packets[epoch] / rate);
+    Arrays.setAll(slack, epoch -> (long) (5 * Math.sqrt((double) metered[epoch])));
+  }
+
+  private static long expiryMs(List<Long> cached, int activeMs, int idleMs) {
+    return Math.min(cached.getFirst() + activeMs, cached.getLast() + idleMs);
+  }
+
+  private void expire(List<Long> cached, int port, long leftMs) {
+    due.computeIfAbsent(leftMs / 100 * 100 + 150, unused -> new ArrayList<>())
+        .add(
+            packets(VICTIM, cached.size()).from(cached.getFirst(), cached.getLast()).with(7, port));
+    cached.clear();
+  }
+
   static IntStream seeds() {
-    return IntStream.rangeClosed(1, 16);
+    return IntStream.rangeClosed(1, STEADY_SEEDS + 12);
   }
 
   @ParameterizedTest
@@ -64,9 +105,14 @@ class RandomRoutersTest extends ScriptedRouter {
     SplittableRandom random = new SplittableRandom(seed);
     int activeSeconds = List.of(10, 15, 30, 60).get(random.nextInt(4));
     int idleSeconds = List.of(5, 15).get(random.nextInt(2));
-    int rate = random.nextBoolean() ? 1 : 100;
+    int rate = (random.nextBoolean() && seed <= STEADY_SEEDS) ? 1 : 100;
     Fault fault = Fault.values()[seed % Fault.values().length];
-    meter(random, 1_000 * activeSeconds, 1_000 * idleSeconds, random.nextBoolean());
+    if (seed <= STEADY_SEEDS) {
+      meter(random, 1_000 * activeSeconds, 1_000 * idleSeconds, random.nextBoolean());
+    } else {
+      netflow = random.nextBoolean();
+      sample(random, 1_000 * activeSeconds, 1_000 * idleSeconds, rate);
+    }
     streams = 1;
     samplingRate = 0;
     timeoutStated = false;

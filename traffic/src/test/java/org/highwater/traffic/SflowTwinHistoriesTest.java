@@ -271,9 +271,6 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-28: without counters, a packet that turns round counts twice",
-      withExceptions = AssertionError.class)
   void aPacketThatLeavesByItsInputPortIsNotCountedTwice() {
     Route round = new Route(1, 1, 1, 1);
     assertCountedOnceOrMissing("1", round, round);
@@ -295,6 +292,24 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   void aPacketWhoseOtherPortIsNeverKnownIsNotCountedTwice() {
     assertCountedOnceOrMissing(
         "", new Route(1, 2, 1, NO_INTERFACE), new Route(1, 2, NO_INTERFACE, 2));
+  }
+
+  @Test
+  void membersThatSampleBothWaysShowItOnceTrafficFlowsBothWays() {
+    run(
+        "",
+        1,
+        8,
+        ms -> {
+          for (Route route :
+              List.of(new Route(1, 2, 1_000, 2_000), new Route(2, 1, 2_000, 1_000))) {
+            sampleEntering(route);
+            sampleLeaving(route);
+          }
+        });
+
+    assertThat(missing(8)).hasSize(8);
+    assertThat(collector.problem(4)).startsWith("records_unknown_direction");
   }
 
   @Test

@@ -110,7 +110,7 @@ public final class LossLog {
               + " its options every 60 s or sooner, or promise the rate as sampling_rate";
       case RECORDS_UNKNOWN_DIRECTION ->
           "traffic may have been seen leaving, and would count twice; sample or export one-way flows on"
-              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out";
+              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out. An sFlow agent should also poll its counters";
       case LISTENER_CLOCK_STEPS -> "this host's clock was stepped; have it slewed instead";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
       case EXPORTER_DECLARED_LOSSES ->

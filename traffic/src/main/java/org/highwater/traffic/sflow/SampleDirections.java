@@ -66,6 +66,9 @@ public final class SampleDirections {
 
     /** The input that its last sample from ingress named, which may be its bundle. */
     long entersAs;
+
+    /** The output that this sample named. */
+    long leavesAs;
   }
 
   private final EdgeInterfaces edges;
@@ -120,10 +123,14 @@ public final class SampleDirections {
     if (!edges.isAll() && !wasSeenEntering(sample)) {
       return Direction.PERHAPS_ENTERING;
     }
+    if (takesBothWays(sample) && !balances.arePolled()) {
+      return Direction.PERHAPS_ENTERING;
+    }
     Port port = port(input);
     port.ingressRate = sample.rate();
     port.ingressCredit = 1;
     port(sample.sampler()).entersAs = input;
+    port(sample.sampler()).leavesAs = sample.output();
     forwards |= sample.inputPort() != 0 && sample.output() != NO_INTERFACE;
     if (isIndex(sample.sampler()) && sample.sampler() != input) {
       port.takenForBundle = true;
@@ -139,7 +146,9 @@ public final class SampleDirections {
       port.takenForBundle = false;
       return Direction.PERHAPS_ENTERING;
     }
-    boolean mayRepeat = port.samplesEgress || (input == NO_INTERFACE && forwards);
+    // Without counters, nothing would show that a packet which turns round is sampled twice.
+    boolean mayRepeat =
+        port.samplesEgress || (input == NO_INTERFACE ? forwards : !balances.arePolled());
     return sample.wasTakenAtItsOutput() && mayRepeat ? Direction.TURNING : Direction.ENTERING;
   }
 
@@ -154,6 +163,17 @@ public final class SampleDirections {
         && !wasSeenLeaving(sample)
         && !sample.leftBySeveralPorts()
         && !toItsBundle;
+  }
+
+  /** Whether a bundle's member has now sampled a packet that went the other way than its last. */
+  private boolean takesBothWays(FlowSample sample) {
+    Port sampler = port(sample.sampler());
+    return isIndex(sample.sampler())
+        && sample.inputPort() != 0
+        && sample.outputPort() != 0
+        && sample.input() != sample.output()
+        && sampler.entersAs == sample.output()
+        && sampler.leavesAs == sample.input();
   }
 
   private boolean samplesItsIngress(long index) {

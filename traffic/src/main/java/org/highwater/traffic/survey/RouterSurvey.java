@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.highwater.core.flow.Hashing;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.collector.ActiveTimeoutDetector;
 import org.highwater.traffic.collector.Collector;
@@ -41,6 +42,11 @@ final class RouterSurvey {
 
   /** Whether a flow's later record has had the start of an earlier one. */
   boolean repeatsFlowStart;
+
+  boolean isSoftflowd;
+
+  /** Whether a record's packets have been of over the standard size. */
+  boolean carriesJumbos;
 
   private final Protocol protocol;
   private final Counters counters = new Counters();
@@ -143,6 +149,9 @@ final class RouterSurvey {
         return;
       }
       packet(one, flow.samplingRate());
+      carriesJumbos |=
+          one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES
+              && !one.isFromLoopback(0);
       long endMs = one.timeMs[0] < 0 ? nowMs : one.timeMs[0];
       long durationMs = Math.max(0, flow.durationMs());
       if (one.timeMs[0] < 0) {
@@ -180,6 +189,11 @@ final class RouterSurvey {
           || exportMs + Collector.MAX_HEADER_AGE_MS < nowMs) {
         note(Counter.EXPORTER_CLOCK_WRONG);
       }
+    }
+
+    @Override
+    public void fromSoftflowd() {
+      isSoftflowd = true;
     }
 
     @Override
