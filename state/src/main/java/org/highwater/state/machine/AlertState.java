@@ -29,6 +29,7 @@ import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedAlerts;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.message.Token;
+import org.highwater.state.model.FormerWebhooks;
 import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */

@@ -1,4 +1,4 @@
-package org.highwater.state.machine;
+package org.highwater.state.model;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -10,21 +10,21 @@ import org.highwater.state.message.SentAlert;
  * The webhooks that were replaced while they held alerts as firing. Each is kept until it has heard
  * the end of those. The log's thread changes them, and any thread may read.
  */
-final class FormerWebhooks {
+public final class FormerWebhooks {
   /** Bounds the state if a script changes a URL over and over. The first to hear are kept. */
   private static final int MAX_PER_DESTINATION = 8;
 
   private volatile List<FormerWebhook> all;
 
-  FormerWebhooks(List<FormerWebhook> saved) {
+  public FormerWebhooks(List<FormerWebhook> saved) {
     all = List.copyOf(saved);
   }
 
-  List<FormerWebhook> all() {
+  public List<FormerWebhook> all() {
     return all;
   }
 
-  void add(FormerWebhook former) {
+  public void add(FormerWebhook former) {
     String name = former.getDestination().getName();
     long others = all.stream().filter(one -> one.getDestination().getName().equals(name)).count();
     if (former.getFiringCount() > 0 && others < MAX_PER_DESTINATION) {
@@ -34,7 +34,7 @@ final class FormerWebhooks {
     }
   }
 
-  void settle(FormerWebhook told) {
+  public void settle(FormerWebhook told) {
     String url = told.getDestination().getUrl();
     Set<SentAlert> ended = Set.copyOf(told.getFiringList());
     all =
@@ -51,7 +51,7 @@ final class FormerWebhooks {
         .build();
   }
 
-  void removeAllOf(String destination) {
+  public void removeAllOf(String destination) {
     all =
         all().stream().filter(one -> !one.getDestination().getName().equals(destination)).toList();
   }
