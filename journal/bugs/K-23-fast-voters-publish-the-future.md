@@ -1,6 +1,6 @@
 # K-23. Fast voters publish future epochs
 
-**Open.** If the voters restart with fast clocks and hear few or no switches, future epochs get `no_data` as their first answer, and new queries are refused once the clocks are right.
+**Open.** If all voters restart with clocks that are under two minutes fast and hear no switch, or hear only switches that are as fast, future epochs get their first answers too soon, without the other switches.
 
 ## How it showed
 
@@ -10,6 +10,11 @@ Found by reading, and reproduced on real processes by a model that tested recove
 
 `ClusterTime.update` waits 5 s for switches, and then takes the slowest voter as the second witness.
 
-## A fix to try
+## What is fixed
 
-Close nothing far beyond the log's last time until most enrolled switches agree. No fix was attempted, and no test in the project shows this yet.
+With no switch heard, nothing is published while the first unanswered epoch is over two minutes old. `WrongClocksTest.votersThatAllStartFast…` shows it, and two tests beside it have right clocks. The cost is that `no_data` answers wait for a switch after a long stop.
+
+## What remains
+
+Voters cannot tell fast clocks from a stop of that length, or a few fast switches from the few that are left. Waiting for most switches would leave the healthy ones unanswered after every power cut that takes the coordinators and half of the fleet. That was reasoned, and not built.
+`norBeforeTheyHearMoreThanOneThatIsFastToo` is marked as expected to fail.

@@ -1,6 +1,6 @@
 # K-38. The hash secret outlives a certificate
 
-**Open.** A certificate that expires or is refused by `tls.revoked` changes no hash secret, and an expired one keeps its open connections.
+**Fixed.** An expiry or `tls.revoked` changes the hash secret, and an expiry ends connections.
 
 ## How it showed
 
@@ -8,12 +8,17 @@ Known from a reading of the code and the journal. A model that tested the operat
 
 ## Cause
 
-By a reading: only a revocation in the log rotates the secret, and expiry closes no connection.
+Only a revocation in the log rotated the secret, and expiry closed no connection.
 
 ## Fix
 
-None has been tried. Proposed: rotate the secret in both cases, and close connections at expiry.
+A coordinator commits the revocations in its file. It also commits when its own and its switches' certificates expire, if that is within the two days for which their holders know the secrets. The first tick after that time is an exposure.
+Watching connections at the moment of expiry would miss a holder who hangs up just before. `TlsConnection` closes when the peer's certificate expires.
 
 ## Test
 
-None in the project yet.
+`SecretRotationTest.anExpiryIsOneExposureOnceItsTimeHasCome` and `LinksTest.soDoesAnExpiry`.
+
+## Cost
+
+Taking a serial number out of a coordinator's `tls.revoked` no longer undoes it. A connection that is older than a renewal is made again when the old certificate expires, and the secret changes then too.

@@ -1,6 +1,6 @@
 # O-107. A removal can revoke nothing, without a word
 
-**Open.** After a restore, `members remove` of a member that has not run since succeeds, but leaves its certificate valid.
+**Fixed.** A restore keeps the members' certificates.
 
 ## How it showed
 
@@ -8,12 +8,12 @@ Found by a model that tested the operator's tools, and had not written them. It 
 
 ## Cause
 
-By a reading: `MembershipState.restore` drops the backup's certificates, and only a running member notes its own.
+After a restore, `members remove` left the certificate valid, since `MembershipState.restore` dropped the backup's certificates, and only a running member notes its own.
 
 ## Fix
 
-None has been tried. Proposed: restore them, and say so when a removal finds none.
+They are restored without their addresses, so a trial restore on other machines revokes nothing of the cluster that still runs. A removal that knows no certificate says so, as `certificate_unknown` in the reply and in words in the command.
 
-## Test
+## Test and cost
 
-None in the project yet.
+`SuccessionTest.aRestoreKeepsTheCertificatesThatARemovalRevokes`. It costs nothing.

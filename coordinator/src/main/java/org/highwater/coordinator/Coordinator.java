@@ -1,5 +1,8 @@
 package org.highwater.coordinator;
 
+import org.highwater.core.time.Epochs;
+import java.util.stream.Stream;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -210,6 +213,14 @@ public final class Coordinator implements AutoCloseable {
             MAINTENANCE_MS,
             () -> maintain(periodicCommands, certificate.get(), confirmer, state, log));
     parts.push(() -> repeating.cancel(false));
+    Supplier<Instant> ownExpiry =
+        config.tls().following(() -> NodeCertificate.read(config.tls().certificate()).expires());
+    Runnable noteExpiries =
+        () ->
+            periodicCommands.expect(
+                Stream.concat(Stream.of(ownExpiry.get()), reports.switchCertificates().expiries()));
+    var noting = PeriodicTask.start(timer, Epochs.LENGTH_MS, noteExpiries);
+    parts.push(() -> noting.cancel(false));
   }
 
   /** A top N fires no more alerts early than its answer could. */

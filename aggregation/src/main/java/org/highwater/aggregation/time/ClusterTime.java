@@ -1,5 +1,6 @@
 package org.highwater.aggregation.time;
 
+import org.highwater.core.time.Epochs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -44,6 +45,9 @@ public final class ClusterTime {
   /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
   private static final int SWITCH_WINDOW_MS = 30_000;
 
+  /** The longest stop that the voters' word alone proves. It allows for a reboot. Chosen by hand. */
+  private static final int UNWITNESSED_STOP_MS = 120_000;
+
   /** How many switches have vouched for the switches' time, and to whom. */
   private enum Basis {
     /** Fewer than half, or none. */
@@ -85,6 +89,9 @@ public final class ClusterTime {
   /** Whether most voters' own clocks have agreed with the switches', since this node started. */
   private boolean wasConfirmed;
 
+  private boolean lacksSwitches;
+  private boolean isHoldingEpochs;
+
   private volatile long offsetMs;
   private volatile long votersOffsetMs;
   private volatile long disagreementMs;
@@ -111,6 +118,20 @@ public final class ClusterTime {
   /** Whether both witnesses have passed {@link #nowMs}, so that epochs may close by it. */
   public boolean isWitnessed() {
     return isWitnessed;
+  }
+
+  /**
+   * Whether epochs may close, if that is the first without an answer. Voters that all start with
+   * fast clocks cannot tell that from a long stop, so they wait for a switch. Until then the
+   * answers would have no data anyway.
+   */
+  public boolean mayCloseFrom(long epoch) {
+    boolean holds = lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS;
+    if (holds && !isHoldingEpochs) {
+      LOG.warn("Answers from epoch {} on wait for a switch to confirm the time", epoch);
+    }
+    isHoldingEpochs = holds;
+    return !holds;
   }
 
   /** Whether the second witness is the switches, and not the slowest voter. Safe for any thread. */
@@ -234,6 +255,7 @@ public final class ClusterTime {
         areVotersAhead ? witness : byVoters,
         areVotersAhead ? byVoters - witness : -switchesAheadMs);
     hasHeardSwitches = switchesPassed.isKnown();
+    lacksSwitches = !hasHeardSwitches && !catalog.enrolled().isEmpty();
     if (hasHeardSwitches
         || hasPeerWaited
         || catalog.enrolled().isEmpty()

@@ -126,7 +126,13 @@ public final class MembersCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) {
-      return print(client.call(Request.delete(path(name))), output);
+      JsonNode reply = client.call(Request.delete(path(name)));
+      if (reply.path("certificate_unknown").asBoolean()) {
+        output.note(
+            "This cluster never saw the certificate of %s, so it is still valid. Run 'cert revoke' on it."
+                .formatted(name));
+      }
+      return print(reply, output);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.highwater.consensus.storage;
 
+import java.util.zip.CRC32C;
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -43,16 +45,29 @@ public final class RevokedSerials {
     this.onChange = onChange;
     try {
       if (Files.exists(file)) {
-        learn(
-            Files.readAllLines(file, ISO_8859_1).stream()
-                .filter(line -> line.matches("\\p{XDigit}+"))
-                .map(line -> new BigInteger(line, 16))
-                .toList());
+        learn(Files.readAllLines(file, ISO_8859_1).stream().flatMap(this::serialIn).toList());
       }
     } catch (IOException e) {
       LOG.error("{} is unreadable, and will be made again from the log: {}", file, e.toString());
     }
     saved = known;
+  }
+
+  /** An earlier release wrote no checksum. */
+  private Stream<BigInteger> serialIn(String line) {
+    String hex = line.replaceFirst(",.*", "");
+    if (hex.matches("\\p{XDigit}+") && (line.equals(hex) || line.equals(lineOf(hex)))) {
+      return Stream.of(new BigInteger(hex, 16));
+    }
+    LOG.error("A line of {} is damaged. The log and the other coordinators make up for it", file);
+    return Stream.empty();
+  }
+
+  /** No flipped bit turns the comma into a digit. */
+  private static String lineOf(String hex) {
+    CRC32C crc = new CRC32C();
+    crc.update(hex.getBytes(ISO_8859_1));
+    return hex + "," + Long.toHexString(crc.getValue());
   }
 
   public boolean contains(BigInteger serial) {
@@ -80,7 +95,7 @@ public final class RevokedSerials {
       Set<BigInteger> now = all();
       if (!now.equals(saved)) {
         String lines =
-            now.stream().sorted().map(one -> one.toString(16) + "\n").collect(Collectors.joining());
+            now.stream().sorted().map(one -> lineOf(one.toString(16)) + "\n").collect(Collectors.joining());
         DurableFiles.write(file, lines.getBytes(ISO_8859_1));
         saved = now;
         warned = false;

@@ -1,5 +1,7 @@
 package org.highwater.consensus.transport;
 
+import java.time.Duration;
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -111,6 +113,19 @@ class LinksTest {
       assertThat(answers(links, "server")).isFalse();
     }
     assertTurnedAway(client, address);
+  }
+
+  /** K-38. */
+  @Test
+  @Tag("slow")
+  void soDoesAnExpiry() throws Exception {
+    Credentials client =
+        authority.validFor(Duration.ofSeconds(15)).issueCoordinator("client", List.of(), directory);
+    try (Links links = connect(client, address)) {
+      until(() -> answers(links, "server"));
+      Instant expiry = NodeCertificate.read(client.certificate()).expires();
+      until(() -> Clock.SYSTEM.unixMs() > expiry.toEpochMilli() && !answers(links, "server"));
+    }
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.highwater.coordinator.maintenance;
 
+import java.util.List;
+import java.time.temporal.ChronoUnit;
+import java.time.Instant;
+import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -100,15 +104,33 @@ public final class PeriodicCommands implements Runnable {
     pending = log.append(command.build().toByteArray(), TIMEOUT);
   }
 
-  /** Saves the revocations that this node heard of in an earlier cluster, and the state lacks. */
+  /** Saves the revocations that the state lacks: those known from an earlier cluster, and those in this node's file. The hash secret then changes. */
   public void carry(Set<BigInteger> known) {
     Set<BigInteger> saved = state.revoked();
     CarryRevocations.Builder lost = CarryRevocations.newBuilder();
-    known.stream()
+    Stream.concat(known.stream(), config.revokedSerials().stream())
         .filter(one -> !saved.contains(one))
         .forEach(one -> lost.addSerials(one.toString(16)));
     if (lost.getSerialsCount() > 0) {
       sendWithoutTime(Command.newBuilder().setCarryRevocations(lost));
+    }
+  }
+
+  /** Has the hash secret change once these certificates expire, if they could know it by then. Safe for any thread. A lost command is sent again by the next call. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void expect(Stream<Instant> expiries) {
+    long horizonMs = fleet.clusterTimeMs() + SecretRotation.KNOWN_AHEAD_MS;
+    List<Long> news =
+        expiries
+            // Certificates that were issued together share one change.
+            .map(expiry -> expiry.truncatedTo(ChronoUnit.MINUTES).plusSeconds(60).toEpochMilli())
+            .filter(ms -> ms > fleet.clusterTimeMs() && ms <= horizonMs)
+            .filter(ms -> !state.queries().rotation.expectsExpiry(ms))
+            .distinct()
+            .toList();
+    if (!news.isEmpty() && log.inTouch() && state.isInService() && !state.isSealed()) {
+      CarryRevocations.Builder told = CarryRevocations.newBuilder().addAllExpiriesMs(news);
+      log.append(Command.newBuilder().setCarryRevocations(told).build().toByteArray(), TIMEOUT);
     }
   }
 

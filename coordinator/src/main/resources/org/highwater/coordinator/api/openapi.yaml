@@ -1009,7 +1009,9 @@ components:
           schema:
             type: object
             required: [coordinators]
-            properties: {coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}}
+            properties:
+              coordinators: {type: array, items: {$ref: "#/components/schemas/Coordinator"}}
+              certificate_unknown: {type: boolean, description: "After a removal: no certificate of that member was known, so none was revoked."}
     Upgrade:
       description: The nodes by their builds.
       content:

@@ -34,6 +34,9 @@ import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
 public final class AlertState {
+  /** Five minutes, for switches to return after a restore and routers to export. Chosen by hand. */
+  private static final int EPOCHS_TO_RESTART = 60;
+
 
   /** Bounds the state and the deliveries that one operator can cause. Chosen by hand. */
   private static final int MAX_RULES_PER_OPERATOR = 100;
@@ -153,6 +156,14 @@ public final class AlertState {
     return decisions.getOrDefault(rule.getNumber(), List.of());
   }
 
+  /** For a backup. An approval is left out, since it may have been taken back before the restore. */
+  List<RouteDecision> withdrawals() {
+    return decisions.values().stream()
+        .flatMap(List::stream)
+        .filter(one -> !one.getApproved())
+        .toList();
+  }
+
   /** The alert's own, or else the one that it inherits. */
   public Optional<RouteDecision> decisionOn(AlertRule rule, AlertTrack track) {
     return decisionsOf(rule).stream()
@@ -182,7 +193,7 @@ public final class AlertState {
 
   private static boolean isAbout(RouteDecision decision, AlertTrack track) {
     return decision.getKey().equals(track.getKey())
-        && decision.getSinceEpoch() == track.getSinceEpoch();
+        && (decision.getSinceEpoch() == track.getSinceEpoch() || track.getSinceEpoch() < decision.getRestartsByEpoch());
   }
 
   private boolean isFiring(AlertRule rule, RouteDecision decision) {
@@ -377,7 +388,7 @@ public final class AlertState {
       noteSent(rule, List.of());
       decisions.computeIfPresent(
           rule.getNumber(),
-          (number, all) -> all.stream().filter(one -> isFiring(rule, one)).toList());
+          (number, all) -> all.stream().filter(one -> isFiring(rule, one) || news.getNextEpoch() < one.getRestartsByEpoch()).toList());
       adoptDecisions(rule);
     }
   }
@@ -461,6 +472,11 @@ public final class AlertState {
         .forEach(
             rule ->
                 rules.put(rule.getNumber(), rule.toBuilder().setFirstEpoch(firstEpoch).build()));
+    decisions.putAll(
+        backup.getDecisionsList().stream()
+            .filter(one -> rules.containsKey(one.getRule()))
+            .map(one -> one.toBuilder().setRestartsByEpoch(firstEpoch + EPOCHS_TO_RESTART).build())
+            .collect(Collectors.groupingBy(RouteDecision::getRule)));
     // No answer of this cluster raised them, so they go before its first.
     noteSent(
         backup.getSentList().stream().map(one -> one.toBuilder().setPosition(1).build()).toList());

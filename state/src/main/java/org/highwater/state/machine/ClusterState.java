@@ -180,6 +180,10 @@ public final class ClusterState implements ReplicatedState {
         && !parts.cluster.certificates().contains(certificate);
   }
 
+  public boolean knowsCertificateOf(String member) {
+    return !parts.cluster.certificatesOf(member).isEmpty();
+  }
+
   public QueryState queries() {
     return parts.queries;
   }
@@ -358,6 +362,7 @@ public final class ClusterState implements ReplicatedState {
           parts.correctTime(command.getTimestampMs());
         }
         parts.tick(command.getTimestampMs(), command.getTick());
+        parts.queries.rotation.passExpiries(command.getTimestampMs());
         keysOnDisk = command.getTick().getKeysOnDisk();
         refreshCatalog();
       }
@@ -387,6 +392,7 @@ public final class ClusterState implements ReplicatedState {
       case CARRY_REVOCATIONS -> {
         CarryRevocations carried = command.getCarryRevocations();
         parts.tokens.revokeAgain(carried.getTokensList(), command.getTimestampMs());
+        parts.queries.rotation.expectExpiries(carried.getExpiriesMsList());
         if (carried.getSerialsCount() > 0) {
           parts.cluster.revoke(carried.getSerialsList());
           parts.queries.rotation.expose();

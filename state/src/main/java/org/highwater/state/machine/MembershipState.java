@@ -69,6 +69,16 @@ public final class MembershipState {
     revoke(saved.getRevokedSerialsList());
   }
 
+  /**
+   * Lets a removal revoke what a member used before a restore. The addresses are left out, so that
+   * a restore on other machines does not revoke the certificates of a cluster that still runs.
+   */
+  void restoreCertificates(SavedCluster saved) {
+    Stream<MemberCertificate> earlier =
+        saved.getCertificatesList().stream().map(one -> one.toBuilder().clearLog().build());
+    certificates = Stream.concat(certificates.stream(), earlier).distinct().toList();
+  }
+
   /** Restores a backup, except where this cluster has enrolled, retired or named a switch. */
   void restoreBeneathOwnChanges(SavedCluster saved) {
     Map<Integer, String> ownNames = deviceNames;
@@ -216,7 +226,7 @@ public final class MembershipState {
         || revokedSerials.contains(new BigInteger(used.getSerial(), 16))) {
       return false;
     }
-    List<MemberCertificate> earlier = certificatesOf(used.getName());
+    List<MemberCertificate> earlier = certificatesOf(used.getName()).stream().filter(one -> !one.getLog().isEmpty()).toList();
     boolean isReplaced =
         !earlier.isEmpty()
             && earlier.stream()
@@ -231,7 +241,7 @@ public final class MembershipState {
     return isReplaced;
   }
 
-  private List<MemberCertificate> certificatesOf(String name) {
+  List<MemberCertificate> certificatesOf(String name) {
     return certificates.stream().filter(one -> one.getName().equals(name)).toList();
   }
 

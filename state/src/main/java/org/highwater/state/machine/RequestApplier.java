@@ -524,6 +524,9 @@ final class RequestApplier {
     } else {
       parts.cluster.restore(backup.getCluster());
     }
+    if (command.hasRestore() && command.getCaller().getRules() >= 6) {
+      parts.cluster.restoreCertificates(backup.getCluster());
+    }
     parts.tokens.restore(backup.getTokensList());
     parts.alerts.restore(backup.getAlerts(), firstEpoch);
     parts.incidents.restore(incidents);

@@ -1,5 +1,7 @@
 package org.highwater.state.machine;
 
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.NavigableSet;
 import java.util.List;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.time.Epochs;
@@ -12,7 +14,7 @@ import org.highwater.state.message.SavedSecret;
  * knows it can choose traffic that is never sampled (docs/security.md). The next secret is
  * announced a day ahead, as soon as the last has taken effect, so a switch that is cut off still
  * agrees with the others. Each minute has its own secret, which is derived from the day's. When a
- * node that knows the schedule is revoked or removed, which is an <em>exposure</em>, a new secret
+ * node that knows the schedule is revoked or removed, or its certificate expires, which is an <em>exposure</em>, a new secret
  * takes effect at the first epoch that every switch can hear of, as a new query does.
  *
  * <p>That secret comes in a command of its own, after the revocation: a revoked coordinator still
@@ -23,6 +25,10 @@ public final class SecretRotation {
   /** A day. Chosen by hand: longer than nearly any cut or outage. */
   private static final int EPOCHS_PER_SECRET = 86_400_000 / Epochs.LENGTH_MS;
 
+  /** The present and the announced secrets are all spent within this time. */
+  public static final long KNOWN_AHEAD_MS = 2L * EPOCHS_PER_SECRET * Epochs.LENGTH_MS;
+
+  private final NavigableSet<Long> expiriesMs = new ConcurrentSkipListSet<>();
   private volatile HashSecrets secrets;
   private volatile long exposures;
   private volatile long exposuresAnswered;
@@ -36,6 +42,7 @@ public final class SecretRotation {
                         one.getVersion(), one.getFirstEpoch(), one.getValue(), one.getInherited()))
             .toList();
     secrets = schedule.isEmpty() ? HashSecrets.of(saved.getSecret()) : new HashSecrets(schedule);
+    expiriesMs.addAll(saved.getExpiriesMsList());
     exposures = saved.getExposures();
     exposuresAnswered = saved.getExposuresAnswered();
   }
@@ -51,6 +58,21 @@ public final class SecretRotation {
   /** Notes that someone who is no longer trusted may know every secret so far. */
   void expose() {
     exposures++;
+  }
+
+  /** Notes exposures to come. */
+  void expectExpiries(List<Long> timesMs) {
+    expiriesMs.addAll(timesMs);
+  }
+
+  public boolean expectsExpiry(long timeMs) {
+    return expiriesMs.contains(timeMs);
+  }
+
+  void passExpiries(long nowMs) {
+    if (expiriesMs.removeIf(timeMs -> timeMs <= nowMs)) {
+      expose();
+    }
   }
 
   /** Whether an exposure has yet to be followed by a new secret. */
@@ -94,7 +116,7 @@ public final class SecretRotation {
   }
 
   SavedQueries.Builder addTo(SavedQueries.Builder saved) {
-    saved.setExposures(exposures).setExposuresAnswered(exposuresAnswered);
+    saved.setExposures(exposures).setExposuresAnswered(exposuresAnswered).addAllExpiriesMs(expiriesMs);
     for (HashSecrets.Secret secret : secrets.schedule()) {
       saved.addSecrets(
           SavedSecret.newBuilder()

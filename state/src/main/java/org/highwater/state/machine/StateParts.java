@@ -281,7 +281,7 @@ final class StateParts {
             alerts.save().toBuilder()
                 .clearProgress()
                 .clearSent()
-                .clearDecisions()
+                .clearDecisions().addAllDecisions(alerts.withdrawals())
                 .clearFormerWebhooks())
         .setCluster(cluster.save().toBuilder().clearEnrolledBeforeUse().clearRetiredBeforeUse())
         .setQueries(

@@ -46,6 +46,7 @@ final class Succession {
   void fromBackup(Backup backup) {
     parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
     parts.cluster.restore(backup.getCluster());
+    parts.cluster.restoreCertificates(backup.getCluster());
     parts.lifecycle =
         Lifecycle.newBuilder()
             .setAwaitsBegin(true)

@@ -1,5 +1,6 @@
 package org.highwater.state.machine;
 
+import org.highwater.state.message.CarryRevocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -56,6 +57,22 @@ class SecretRotationTest {
     assertThat(secrets().inForce(FIRST_EPOCH).value()).isEqualTo(1);
     assertThat(secrets().inForce(FIRST_EPOCH + 1).value()).isEqualTo(4);
     assertThat(replica.state.backup().getQueries().getSecretsList()).isEmpty();
+  }
+
+  /** K-38. */
+  @Test
+  void anExpiryIsOneExposureOnceItsTimeHasCome() throws IOException {
+    replica.apply(
+        Command.newBuilder()
+            .setCarryRevocations(CarryRevocations.newBuilder().addExpiriesMs(replica.nowMs + 12_000)));
+    replica.run(2);
+    assertThat(replica.state.queries().rotation.exposures()).isZero();
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+
+    replica.run(3);
+
+    assertThat(replica.state.queries().rotation.exposures()).isOne();
   }
 
   @Test

@@ -1,5 +1,12 @@
 package org.highwater.state.machine;
 
+import org.highwater.state.message.Backup;
+import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.RouteDecision;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertDestination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -173,6 +180,65 @@ class SuccessionTest {
     note("b", "b1", "moved:1");
 
     assertThat(replica.state.catalog().revokedSerials()).containsOnly(BigInteger.valueOf(0xb1));
+  }
+
+  /** O-107. */
+  @Test
+  void aRestoreKeepsTheCertificatesThatARemovalRevokes() throws IOException {
+    note("a", "a1", "a:1");
+    note("b", "b1", "b:1");
+    restoreABackup();
+    put(A);
+    put(B);
+    note("a", "a2", "elsewhere:1");
+
+    replica.request(Command.newBuilder().setRemoveMember("b"));
+
+    assertThat(replica.state.revoked()).containsOnly(BigInteger.valueOf(0xb1));
+  }
+
+  @Test
+  void aWithdrawalHoldsForTheAlertThatStartsAnewAfterARestore() throws IOException {
+    replica.request(
+        Command.newBuilder().setPutDestination(AlertDestination.newBuilder().setName("bgp")));
+    AlertRule.Builder asked =
+        AlertRule.newBuilder().setQuery(replica.submit().number()).setDestination("bgp");
+    AlertRule rule = replica.request(Command.newBuilder().setAddAlertRule(asked)).getAlertRule();
+    RouteDecision.Builder withdrawal =
+        RouteDecision.newBuilder()
+            .setRule(rule.getNumber())
+            .setKey("victim")
+            .setSinceEpoch(fire(rule, "victim").getSinceEpoch());
+    replica.request(Command.newBuilder().setDecideRoute(withdrawal));
+
+    restoreABackup();
+
+    AlertState alerts = replica.state.alerts();
+    assertThat(alerts.decisionOn(rule, fire(rule, "another"))).isEmpty();
+    assertThat(alerts.decisionOn(rule, fire(rule, "victim")).map(RouteDecision::getApproved))
+        .contains(false);
+    replica.nowMs += 600_000;
+    assertThat(alerts.decisionOn(rule, fire(rule, "victim"))).as("of a later attack").isEmpty();
+    assertThat(alerts.decisionsOf(rule)).isEmpty();
+  }
+
+  private AlertTrack fire(AlertRule rule, String key) {
+    long epoch = Epochs.at(replica.nowMs);
+    AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(epoch).build();
+    AlertProgress.Builder progress =
+        AlertProgress.newBuilder().setRule(rule.getNumber()).setNextEpoch(epoch + 5).addTracks(track);
+    replica.apply(
+        Command.newBuilder().setAlertsDelivered(AlertsDelivered.newBuilder().addProgress(progress)));
+    return track;
+  }
+
+  private void restoreABackup() throws IOException {
+    Backup backup = replica.state.backup();
+    replica.close();
+    replica = new Replica(directory.resolve("restored")).formed(8);
+    replica.nowMs += 3_600_000;
+    assertThat(replica.request(Command.newBuilder().setRestore(backup)).getCode())
+        .isEqualTo(Outcome.Code.DONE);
   }
 
   private void assertTakesNothing() {

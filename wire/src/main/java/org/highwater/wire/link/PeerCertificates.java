@@ -1,5 +1,7 @@
 package org.highwater.wire.link;
 
+import java.util.stream.Stream;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.PublicKey;
@@ -27,10 +29,13 @@ public final class PeerCertificates {
     return open.values().stream().distinct().toList();
   }
 
+  public Stream<Instant> expiries() {
+    return open.values().stream().map(certificate -> certificate.getNotAfter().toInstant());
+  }
+
   /** In Unix seconds; infinity if nothing is connected. */
   public double earliestExpiry() {
-    return open.values().stream()
-        .mapToDouble(certificate -> certificate.getNotAfter().toInstant().getEpochSecond())
+    return expiries().mapToDouble(Instant::getEpochSecond)
         .min()
         .orElse(Double.POSITIVE_INFINITY);
   }

@@ -1,5 +1,8 @@
 package org.highwater.wire.link;
 
+import org.highwater.core.time.Clock;
+import java.util.concurrent.TimeUnit;
+import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -349,9 +352,17 @@ public final class TlsConnection extends SimpleChannelInboundHandler<ByteBuf>
       SslHandler tls = context.pipeline().get(SslHandler.class);
       Identity peer = Identity.of(tls.engine().getSession());
       wireVersion = WireVersion.require(tls, peer);
+      closeAtExpiry((X509Certificate) tls.engine().getSession().getPeerCertificates()[0]);
       established.complete(null);
       deliver(() -> listener.opened(this, peer));
     }
+  }
+
+  /** A peer that has renewed its certificate meanwhile connects again with the new one. */
+  private void closeAtExpiry(X509Certificate peer) {
+    long leftMs = peer.getNotAfter().toInstant().toEpochMilli() - Clock.SYSTEM.unixMs();
+    var closing = channel.eventLoop().schedule(this::close, leftMs, TimeUnit.MILLISECONDS);
+    channel.closeFuture().addListener(done -> closing.cancel(false));
   }
 
   @Override

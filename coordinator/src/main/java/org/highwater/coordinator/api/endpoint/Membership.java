@@ -98,8 +98,13 @@ final class Membership {
 
   Reply remove(Call call) {
     requireSameVoters(name(call), false);
+    String name = name(call);
+    boolean isUnknown =
+        backend.state().catalog().members().stream().anyMatch(one -> one.name().equals(name))
+            && !backend.state().knowsCertificateOf(name);
+    ObjectNode json = members(after(call, Command.newBuilder().setRemoveMember(name)));
     return onceSecretIsReplaced(
-        coordinators(after(call, Command.newBuilder().setRemoveMember(name(call)))));
+        Reply.json(isUnknown ? json.put("certificate_unknown", true) : json));
   }
 
   Reply seal(Call call) {
@@ -176,9 +181,13 @@ final class Membership {
   }
 
   private static Reply coordinators(Catalog catalog) {
+    return Reply.json(members(catalog));
+  }
+
+  private static ObjectNode members(Catalog catalog) {
     ObjectNode json = Json.object();
     json.putArray("coordinators").addAll(catalog.members().stream().map(Membership::view).toList());
-    return Reply.json(json);
+    return json;
   }
 
   private static Reply serials(Catalog catalog) {

@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.highwater.core.time.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -143,6 +145,53 @@ class WrongClocksTest {
     mostVoters.get(0).stepClock(wrongMs);
     assertRightTimeFor(70_000);
     assertThat(cluster.coordinators.get(0).knowsTime()).isTrue();
+  }
+
+  /** K-23. */
+  @Test
+  void votersThatAllStartFastPublishNothingBeforeTheyHearASwitch() {
+    stopAllAndStartTheVoters(0, 1_000, WRONG_MS);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-23: after a full stop, one fast switch vouches for fast voters",
+      withExceptions = AssertionError.class)
+  void norBeforeTheyHearMoreThanOneThatIsFastToo() {
+    stopAllAndStartTheVoters(1, 1_000, WRONG_MS);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
+  @Test
+  void afterALongStopOneSwitchIsEnoughToPublishEveryEpoch() {
+    stopAllAndStartTheVoters(0, 200_000, 0);
+    cluster.switches.getFirst().start();
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertThat(lastPublishedEpoch()).isGreaterThanOrEqualTo(Epochs.at(timeline.nowMs()) - 2);
+  }
+
+  @Test
+  void afterAShortOneItTakesNone() {
+    stopAllAndStartTheVoters(0, 30_000, 0);
+    assertThat(lastPublishedEpoch()).isGreaterThanOrEqualTo(Epochs.at(timeline.nowMs()) - 2);
+  }
+
+  private void stopAllAndStartTheVoters(int switchesLeft, int stopMs, int fastMs) {
+    start(3);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(timeline.nowMs() + 10_000);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+    cluster.switches.stream().skip(switchesLeft).forEach(host -> cluster.network.crash(host, false));
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+    timeline.runUntil(timeline.nowMs() + stopMs);
+    step(cluster.switches.subList(0, switchesLeft), fastMs);
+    step(cluster.coordinatorHosts(), fastMs);
+    cluster.coordinatorHosts().forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+  }
+
+  private long lastPublishedEpoch() {
+    return cluster.seen.answers.keySet().stream().mapToLong(Observations.Slot::epoch).max().orElseThrow();
   }
 
   private void assertRightTimeFor(int forMs) {
