@@ -12,4 +12,4 @@ Every snapshot now has a table for windows, which `0f1b7579` does not know.
 
 ## Fix, test and cost
 
-That upgrade is no longer offered as a rolling one: see [W-201](W-201-old-switch-ignores-new-filters.md). The old build still cannot open the new files, so going back loses what was saved since the copy. `EarlierReleasesIT` opens the data directories and a backup of `0f1b7579`.
+That upgrade is no longer offered as a rolling one: see [W-201](W-201-old-switch-ignores-new-filters.md). The files now name format 4, which the old build refuses in plain words (`LogDiskTest.aLogOfFormat3IsRenumbered…`). Going back loses what was saved since the copy. `EarlierReleasesIT` opens the data directories and a backup of `0f1b7579`.

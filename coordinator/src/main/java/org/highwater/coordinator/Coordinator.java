@@ -1,8 +1,5 @@
 package org.highwater.coordinator;
 
-import org.highwater.core.time.Epochs;
-import java.util.stream.Stream;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.FunctionCounter;
@@ -20,6 +17,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -29,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.report.ReportPath;
@@ -48,6 +47,7 @@ import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.MemberCertificate;

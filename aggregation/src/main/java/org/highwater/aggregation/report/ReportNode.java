@@ -246,7 +246,9 @@ public final class ReportNode {
       if (!watermark.isClosing(time.nowMs())) {
         windows.tick(catalog.plan(), workers, now);
       }
-      if (now >= closesFromMs && log.takesAnswers() && time.mayCloseFrom(watermark.firstOpenEpoch())) {
+      if (now >= closesFromMs
+          && log.takesAnswers()
+          && time.mayCloseFrom(watermark.firstOpenEpoch())) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
         lastResort.tick(catalog, canPublish);

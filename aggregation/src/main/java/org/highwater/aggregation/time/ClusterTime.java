@@ -1,6 +1,5 @@
 package org.highwater.aggregation.time;
 
-import org.highwater.core.time.Epochs;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.stream.LongStream;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.ClockReadings;
 import org.highwater.wire.message.PeerHeartbeat;
@@ -45,7 +45,9 @@ public final class ClusterTime {
   /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
   private static final int SWITCH_WINDOW_MS = 30_000;
 
-  /** The longest stop that the voters' word alone proves. It allows for a reboot. Chosen by hand. */
+  /**
+   * The longest stop that the voters' word alone proves. It allows for a reboot. Chosen by hand.
+   */
   private static final int UNWITNESSED_STOP_MS = 120_000;
 
   /** How many switches have vouched for the switches' time, and to whom. */

@@ -4,6 +4,7 @@ import java.util.Set;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.SeatTable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a coordinator says of itself in a poll.
@@ -21,7 +22,11 @@ public record NodeStatus(
     LogPosition saved,
     boolean remembers,
     Set<String> heard,
-    boolean forming) {
+    boolean forming,
+    @Nullable Salvage salvage) {
+
+  /** How far a forced start could read a disk that is damaged, and so counts as empty. */
+  public record Salvage(ClusterIdentity cluster, LogPosition last) {}
 
   /** A start goes through all of these, unless it resumes a run that had caught up. */
   public enum Stage {

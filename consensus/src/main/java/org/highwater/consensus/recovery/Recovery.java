@@ -33,6 +33,11 @@ public final class Recovery {
     /** Reads and checks every file. */
     DiskContents inspect();
 
+    /** Of a disk in which {@link #inspect} found no log. */
+    default Optional<NodeStatus.Salvage> salvageable() throws IOException {
+      return Optional.empty();
+    }
+
     /** Of a disk that holds a log. */
     SeatTable seatTable() throws IOException;
 
@@ -61,6 +66,8 @@ public final class Recovery {
    * What was last written to the disk. Null while the files there are not this node's to change.
    */
   private volatile @Nullable SeatTable onDisk;
+
+  private volatile NodeStatus.@Nullable Salvage salvage;
 
   // These two are kept in the mark, whose Holder describes them.
   private Run caughtUpRun = Run.NONE;
@@ -103,7 +110,9 @@ public final class Recovery {
    */
   public void inspect() throws IOException {
     // Without the lock, since it reads every file.
-    onInspected(disk.inspect());
+    DiskContents found = disk.inspect();
+    salvage = found.holdsLog() ? null : disk.salvageable().orElse(null);
+    onInspected(found);
   }
 
   private synchronized void onInspected(DiskContents found) throws IOException {
@@ -188,7 +197,8 @@ public final class Recovery {
         mark.committed().max(applied),
         remembers(),
         seats.heard(),
-        forming);
+        forming,
+        onDisk == null ? salvage : null);
   }
 
   private SeatTable sync() throws IOException {

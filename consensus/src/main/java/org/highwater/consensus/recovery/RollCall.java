@@ -135,12 +135,25 @@ final class RollCall {
   private String newestOfAll() {
     NodeStatus newest =
         answers.stream()
-            .filter(this::isMember)
             .max(
-                Comparator.comparing((NodeStatus one) -> one.log().last())
+                Comparator.comparing(this::readableEnd)
+                    .thenComparing(one -> one.log().holdsLog())
                     .thenComparing(NodeStatus::name, Comparator.reverseOrder()))
             .orElseThrow();
-    return newest.name() + ", up to " + newest.log().last();
+    return "%s, up to %s%s"
+        .formatted(
+            newest.name(),
+            readableEnd(newest),
+            newest.log().holdsLog() ? "" : ", though its disk is damaged");
+  }
+
+  /** Of the part of this cluster's log that a forced start on that node would keep. */
+  private LogPosition readableEnd(NodeStatus one) {
+    NodeStatus.Salvage salvage = one.salvage();
+    if (salvage != null && salvage.cluster().equals(cluster)) {
+      return salvage.last();
+    }
+    return isMember(one) ? one.log().last() : LogPosition.NONE;
   }
 
   /** For the operator: those that answer, and yet count for nothing. */

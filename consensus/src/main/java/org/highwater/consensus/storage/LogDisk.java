@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +32,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.ProtoUtils;
 import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.Recovery;
 import org.highwater.consensus.recovery.Trail;
@@ -185,6 +187,14 @@ public final class LogDisk implements Recovery.Disk {
     return inspect(true);
   }
 
+  @Override
+  public Optional<NodeStatus.Salvage> salvageable() throws IOException {
+    DiskContents found = salvage();
+    return found.holdsLog()
+        ? Optional.of(new NodeStatus.Salvage(seatTable().cluster(), found.last()))
+        : Optional.empty();
+  }
+
   /** Ratis's file of the members has no checksum, but the voters are the seats for good. */
   private static void requireSeated(RaftMembers members, ClusterIdentity cluster)
       throws IOException {
@@ -327,6 +337,7 @@ public final class LogDisk implements Recovery.Disk {
    * converts nothing, if that log was stopped amid a change.
    */
   public void upgrade(String name) throws IOException {
+    format.renumber();
     DiskContents found = format.isPrevious() ? inspectEntries(false) : DiskContents.EMPTY;
     if (found.holdsLog()) {
       format.requireSettled(found.members());

@@ -31,7 +31,10 @@ final class LogFormat {
   private static final Logger LOG = LoggerFactory.getLogger(LogFormat.class);
 
   /** Rises whenever an earlier release could not safely use this one's files. */
-  private static final int CURRENT = 3;
+  private static final int CURRENT = 4;
+
+  /** It has the same files, but its release cannot read all that this one writes in them. */
+  private static final int SAME_LAYOUT = 3;
 
   /** Its voters could change, and a number told its histories apart. */
   private static final int PREVIOUS = 2;
@@ -61,12 +64,12 @@ final class LogFormat {
   }
 
   void write(ClusterIdentity cluster) throws IOException {
-    TwinLines.write(file, "format " + CURRENT + " history " + cluster.id());
+    writeLine(cluster.id());
   }
 
   /** Throws unless the log is of the current format, and of that cluster. */
   void requireCurrent(ClusterIdentity cluster) throws IOException {
-    if (format() != CURRENT || number() != cluster.id()) {
+    if (format() < SAME_LAYOUT || format() > CURRENT || number() != cluster.id()) {
       throw new IOException(file + " is not that of " + cluster);
     }
   }
@@ -78,12 +81,23 @@ final class LogFormat {
    */
   void requireKnown() throws IOException {
     int format = format();
-    if (format != CURRENT && format != PREVIOUS) {
+    if (format < PREVIOUS || format > CURRENT) {
       throw new IOException(
-          ("%s holds a log of format %s, and this release reads only formats %s and %s. The log was not changed."
+          ("%s holds a log of format %s, and this release reads only formats %s to %s. The log was not changed."
                   + " Run \"highwater backup save\" with the release that wrote it, and restore that into a new cluster: see \"Upgrade to another format\" in the runbook")
               .formatted(root, format, PREVIOUS, CURRENT));
     }
+  }
+
+  /** Has the release that wrote a log of the same layout refuse it from now on. */
+  void renumber() throws IOException {
+    if (format() == SAME_LAYOUT) {
+      writeLine(number());
+    }
+  }
+
+  private void writeLine(long history) throws IOException {
+    TwinLines.write(file, "format " + CURRENT + " history " + history);
   }
 
   boolean isPrevious() {

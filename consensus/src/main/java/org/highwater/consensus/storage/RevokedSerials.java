@@ -1,7 +1,5 @@
 package org.highwater.consensus.storage;
 
-import java.util.zip.CRC32C;
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -14,6 +12,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.highwater.wire.disk.DurableFiles;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,7 +95,10 @@ public final class RevokedSerials {
       Set<BigInteger> now = all();
       if (!now.equals(saved)) {
         String lines =
-            now.stream().sorted().map(one -> lineOf(one.toString(16)) + "\n").collect(Collectors.joining());
+            now.stream()
+                .sorted()
+                .map(one -> lineOf(one.toString(16)) + "\n")
+                .collect(Collectors.joining());
         DurableFiles.write(file, lines.getBytes(ISO_8859_1));
         saved = now;
         warned = false;

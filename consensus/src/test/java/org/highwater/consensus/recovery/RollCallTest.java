@@ -94,6 +94,17 @@ class RollCallTest {
     assertWaits(newest, decide(a, starting("b", 7), starting("c", 7), x));
   }
 
+  /** O-301. */
+  @Test
+  void orADamagedDisk() {
+    NodeStatus a = starting("a", 7);
+    assertWaits(
+        "on b, up to entry 8 of term 8, though its disk is damaged",
+        decide(a, empty("b", false, new NodeStatus.Salvage(THREE, entry(8)))));
+    assertWaits(
+        "on a, up to", decide(a, empty("b", false, new NodeStatus.Salvage(FIVE, entry(8)))));
+  }
+
   @Test
   void aDiskOfAnotherClusterCountsForNothing() {
     NodeStatus a = starting("a", 2);
@@ -164,10 +175,15 @@ class RollCallTest {
         entry(saved),
         false,
         Set.of(),
-        false);
+        false,
+        null);
   }
 
   private static NodeStatus empty(String name, boolean forming) {
+    return empty(name, forming, null);
+  }
+
+  private static NodeStatus empty(String name, boolean forming, NodeStatus.Salvage salvage) {
     return new NodeStatus(
         SeatTable.blank(ClusterIdentity.NONE, name),
         Stage.ASKING,
@@ -175,7 +191,8 @@ class RollCallTest {
         LogPosition.NONE,
         false,
         Set.of(),
-        forming);
+        forming,
+        salvage);
   }
 
   /** Each entry has a term of its own. */

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.highwater.consensus.recovery.DiskContents;
@@ -82,7 +84,7 @@ class LogDiskTest {
     assertThat(historyFile)
         .content()
         .as("in words that the previous release refuses")
-        .matches("(format 3 history \\d+\n){2}");
+        .matches("(format 4 history \\d+\n){2}");
     assertThat(book).doesNotExist();
   }
 
@@ -224,6 +226,39 @@ class LogDiskTest {
           .as("%d bytes", written)
           .isEqualTo(new LogPosition(1, Math.max(1, (written - HEADER_BYTES) / ENTRY_BYTES)));
     }
+  }
+
+  @Test
+  void ratisMayCutOffOnlyWhatAnInspectionFoundTorn() throws IOException {
+    Path segment = writeOpenSegment(3);
+    byte[] sound = Files.readAllBytes(segment);
+    disk.inspect();
+    Files.write(segment, Arrays.copyOf(Arrays.copyOf(sound, sound.length - 6), 4_096));
+    RuntimeException opened = new IllegalStateException("Ratis has the files");
+    Supplier<RaftLog> ratis =
+        () -> {
+          throw opened;
+        };
+    assertThatThrownBy(() -> disk.open(ratis)).isInstanceOf(IOException.class);
+
+    disk.inspect();
+
+    assertThatThrownBy(() -> disk.open(ratis)).isSameAs(opened);
+  }
+
+  /** W-205. */
+  @Test
+  void aLogOfFormat3IsRenumberedSoThatItsReleaseRefusesIt() throws IOException {
+    DiskContents before = disk.inspect();
+    Path history = disk.root().resolve("history");
+    String lines = Files.readString(history);
+    Files.writeString(history, lines.replace("format 4", "format 3"));
+
+    disk.lock().close();
+    disk.upgrade("a");
+
+    assertThat(history).content().isEqualTo(lines).startsWith("format 4 ");
+    assertThat(disk.inspect()).isEqualTo(before);
   }
 
   @Test

@@ -1,14 +1,14 @@
 package org.highwater.coordinator.maintenance;
 
-import java.util.List;
-import java.time.temporal.ChronoUnit;
-import java.time.Instant;
-import java.util.stream.Stream;
 import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.budget.EnvelopeIncrease;
@@ -104,7 +104,10 @@ public final class PeriodicCommands implements Runnable {
     pending = log.append(command.build().toByteArray(), TIMEOUT);
   }
 
-  /** Saves the revocations that the state lacks: those known from an earlier cluster, and those in this node's file. The hash secret then changes. */
+  /**
+   * Saves the revocations that the state lacks: those known from an earlier cluster, and those in
+   * this node's file. The hash secret then changes.
+   */
   public void carry(Set<BigInteger> known) {
     Set<BigInteger> saved = state.revoked();
     CarryRevocations.Builder lost = CarryRevocations.newBuilder();
@@ -116,7 +119,10 @@ public final class PeriodicCommands implements Runnable {
     }
   }
 
-  /** Has the hash secret change once these certificates expire, if they could know it by then. Safe for any thread. A lost command is sent again by the next call. */
+  /**
+   * Has the hash secret change once these certificates expire, if they could know it by then. Safe
+   * for any thread. A lost command is sent again by the next call.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   public void expect(Stream<Instant> expiries) {
     long horizonMs = fleet.clusterTimeMs() + SecretRotation.KNOWN_AHEAD_MS;

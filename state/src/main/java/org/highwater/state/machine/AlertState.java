@@ -37,7 +37,6 @@ public final class AlertState {
   /** Five minutes, for switches to return after a restore and routers to export. Chosen by hand. */
   private static final int EPOCHS_TO_RESTART = 60;
 
-
   /** Bounds the state and the deliveries that one operator can cause. Chosen by hand. */
   private static final int MAX_RULES_PER_OPERATOR = 100;
 
@@ -156,7 +155,9 @@ public final class AlertState {
     return decisions.getOrDefault(rule.getNumber(), List.of());
   }
 
-  /** For a backup. An approval is left out, since it may have been taken back before the restore. */
+  /**
+   * For a backup. An approval is left out, since it may have been taken back before the restore.
+   */
   List<RouteDecision> withdrawals() {
     return decisions.values().stream()
         .flatMap(List::stream)
@@ -193,7 +194,8 @@ public final class AlertState {
 
   private static boolean isAbout(RouteDecision decision, AlertTrack track) {
     return decision.getKey().equals(track.getKey())
-        && (decision.getSinceEpoch() == track.getSinceEpoch() || track.getSinceEpoch() < decision.getRestartsByEpoch());
+        && (decision.getSinceEpoch() == track.getSinceEpoch()
+            || track.getSinceEpoch() < decision.getRestartsByEpoch());
   }
 
   private boolean isFiring(AlertRule rule, RouteDecision decision) {
@@ -388,7 +390,11 @@ public final class AlertState {
       noteSent(rule, List.of());
       decisions.computeIfPresent(
           rule.getNumber(),
-          (number, all) -> all.stream().filter(one -> isFiring(rule, one) || news.getNextEpoch() < one.getRestartsByEpoch()).toList());
+          (number, all) ->
+              all.stream()
+                  .filter(
+                      one -> isFiring(rule, one) || news.getNextEpoch() < one.getRestartsByEpoch())
+                  .toList());
       adoptDecisions(rule);
     }
   }

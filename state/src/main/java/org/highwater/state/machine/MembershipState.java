@@ -226,7 +226,8 @@ public final class MembershipState {
         || revokedSerials.contains(new BigInteger(used.getSerial(), 16))) {
       return false;
     }
-    List<MemberCertificate> earlier = certificatesOf(used.getName()).stream().filter(one -> !one.getLog().isEmpty()).toList();
+    List<MemberCertificate> earlier =
+        certificatesOf(used.getName()).stream().filter(one -> !one.getLog().isEmpty()).toList();
     boolean isReplaced =
         !earlier.isEmpty()
             && earlier.stream()

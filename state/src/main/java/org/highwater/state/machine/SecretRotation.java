@@ -1,8 +1,8 @@
 package org.highwater.state.machine;
 
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.NavigableSet;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.RotateSecret;
@@ -14,8 +14,9 @@ import org.highwater.state.message.SavedSecret;
  * knows it can choose traffic that is never sampled (docs/security.md). The next secret is
  * announced a day ahead, as soon as the last has taken effect, so a switch that is cut off still
  * agrees with the others. Each minute has its own secret, which is derived from the day's. When a
- * node that knows the schedule is revoked or removed, or its certificate expires, which is an <em>exposure</em>, a new secret
- * takes effect at the first epoch that every switch can hear of, as a new query does.
+ * node that knows the schedule is revoked or removed, or its certificate expires, which is an
+ * <em>exposure</em>, a new secret takes effect at the first epoch that every switch can hear of, as
+ * a new query does.
  *
  * <p>That secret comes in a command of its own, after the revocation: a revoked coordinator still
  * receives the entry that revokes it. Any thread may call the public methods.
@@ -116,7 +117,10 @@ public final class SecretRotation {
   }
 
   SavedQueries.Builder addTo(SavedQueries.Builder saved) {
-    saved.setExposures(exposures).setExposuresAnswered(exposuresAnswered).addAllExpiriesMs(expiriesMs);
+    saved
+        .setExposures(exposures)
+        .setExposuresAnswered(exposuresAnswered)
+        .addAllExpiriesMs(expiriesMs);
     for (HashSecrets.Secret secret : secrets.schedule()) {
       saved.addSecrets(
           SavedSecret.newBuilder()

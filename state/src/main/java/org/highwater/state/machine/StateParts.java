@@ -281,7 +281,8 @@ final class StateParts {
             alerts.save().toBuilder()
                 .clearProgress()
                 .clearSent()
-                .clearDecisions().addAllDecisions(alerts.withdrawals())
+                .clearDecisions()
+                .addAllDecisions(alerts.withdrawals())
                 .clearFormerWebhooks())
         .setCluster(cluster.save().toBuilder().clearEnrolledBeforeUse().clearRetiredBeforeUse())
         .setQueries(

@@ -1,12 +1,12 @@
 package org.highwater.state.machine;
 
-import org.highwater.state.message.CarryRevocations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.RotateSecret;
 import org.junit.jupiter.api.AfterEach;
@@ -64,7 +64,8 @@ class SecretRotationTest {
   void anExpiryIsOneExposureOnceItsTimeHasCome() throws IOException {
     replica.apply(
         Command.newBuilder()
-            .setCarryRevocations(CarryRevocations.newBuilder().addExpiriesMs(replica.nowMs + 12_000)));
+            .setCarryRevocations(
+                CarryRevocations.newBuilder().addExpiriesMs(replica.nowMs + 12_000)));
     replica.run(2);
     assertThat(replica.state.queries().rotation.exposures()).isZero();
     replica.state.saveTo(directory.resolve("snapshot"));

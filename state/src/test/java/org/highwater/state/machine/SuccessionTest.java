@@ -1,12 +1,5 @@
 package org.highwater.state.machine;
 
-import org.highwater.state.message.Backup;
-import org.highwater.state.message.AlertsDelivered;
-import org.highwater.state.message.AlertProgress;
-import org.highwater.state.message.AlertTrack;
-import org.highwater.state.message.RouteDecision;
-import org.highwater.state.message.AlertRule;
-import org.highwater.state.message.AlertDestination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,11 +10,18 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.message.AlertDestination;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Role;
+import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.Snapshot;
 import org.highwater.state.message.Token;
 import org.junit.jupiter.api.AfterEach;
@@ -226,9 +226,13 @@ class SuccessionTest {
     long epoch = Epochs.at(replica.nowMs);
     AlertTrack track = AlertTrack.newBuilder().setKey(key).setSinceEpoch(epoch).build();
     AlertProgress.Builder progress =
-        AlertProgress.newBuilder().setRule(rule.getNumber()).setNextEpoch(epoch + 5).addTracks(track);
+        AlertProgress.newBuilder()
+            .setRule(rule.getNumber())
+            .setNextEpoch(epoch + 5)
+            .addTracks(track);
     replica.apply(
-        Command.newBuilder().setAlertsDelivered(AlertsDelivered.newBuilder().addProgress(progress)));
+        Command.newBuilder()
+            .setAlertsDelivered(AlertsDelivered.newBuilder().addProgress(progress)));
     return track;
   }
 

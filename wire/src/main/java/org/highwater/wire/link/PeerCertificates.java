@@ -1,15 +1,15 @@
 package org.highwater.wire.link;
 
-import java.util.stream.Stream;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.config.PemFiles;
 
@@ -35,9 +35,7 @@ public final class PeerCertificates {
 
   /** In Unix seconds; infinity if nothing is connected. */
   public double earliestExpiry() {
-    return expiries().mapToDouble(Instant::getEpochSecond)
-        .min()
-        .orElse(Double.POSITIVE_INFINITY);
+    return expiries().mapToDouble(Instant::getEpochSecond).min().orElse(Double.POSITIVE_INFINITY);
   }
 
   /** Sends each renewal to the switch that has its key, and returns how many were sent. */

@@ -1,8 +1,5 @@
 package org.highwater.wire.link;
 
-import org.highwater.core.time.Clock;
-import java.util.concurrent.TimeUnit;
-import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.bootstrap.Bootstrap;
@@ -26,14 +23,17 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import javax.net.ssl.SSLException;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.config.Addresses;

@@ -1,17 +1,17 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.highwater.core.time.Epochs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cluster's time while many clocks are wrong at once. */
 @Tag("slow")
@@ -181,7 +181,9 @@ class WrongClocksTest {
     start(3);
     new Operator(cluster, new SplittableRandom(1)).workUntil(timeline.nowMs() + 10_000);
     timeline.runUntil(timeline.nowMs() + 30_000);
-    cluster.switches.stream().skip(switchesLeft).forEach(host -> cluster.network.crash(host, false));
+    cluster.switches.stream()
+        .skip(switchesLeft)
+        .forEach(host -> cluster.network.crash(host, false));
     cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
     timeline.runUntil(timeline.nowMs() + stopMs);
     step(cluster.switches.subList(0, switchesLeft), fastMs);
@@ -191,7 +193,10 @@ class WrongClocksTest {
   }
 
   private long lastPublishedEpoch() {
-    return cluster.seen.answers.keySet().stream().mapToLong(Observations.Slot::epoch).max().orElseThrow();
+    return cluster.seen.answers.keySet().stream()
+        .mapToLong(Observations.Slot::epoch)
+        .max()
+        .orElseThrow();
   }
 
   private void assertRightTimeFor(int forMs) {
