@@ -1,6 +1,6 @@
 # I-307. sFlow in batches of over 1.25 s was counted in the wrong epoch
 
-**Fixed.** A regular batch that spans a close is in both bounds, for any period under an epoch.
+**Open.** sFlow from an agent that holds samples for over 1.25 s is counted in the wrong epoch until five equal intervals have shown its period.
 
 ## How it showed
 
@@ -12,12 +12,12 @@ sFlow lets an agent hold a sample for a second, so `BatchTimer` took longer peri
 
 ## Fix
 
-A longer period counts too, if each batch comes within 100 ms. Bursts that last longer stay exact.
+A longer period counts too, if each batch comes within a tenth of it. Bursts that last longer stay exact.
 
 ## Test
 
-`SflowBatchesTest.soIsOneOfAnAgentThatHoldsSamplesForSeconds`.
+`SflowBatchesTest.soIsOneOfAnAgentThatHoldsSamplesForSeconds`. `soAreItsFirstOnes` is marked.
 
 ## Cost
 
-Such an agent degrades answers. Its period shows only after five intervals.
+Such an agent degrades answers, and admission refuses it fine queries. With a period of over 3 s it is also `missing` from some epochs.

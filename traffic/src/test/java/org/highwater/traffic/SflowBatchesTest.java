@@ -49,6 +49,18 @@ class SflowBatchesTest extends DrivenSflowCollector {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "I-307: slow batches are counted when they arrive until their period has shown",
+      withExceptions = AssertionError.class)
+  void soAreItsFirstOnes() {
+    sendSteadyTraffic(1, 5, ms -> ms % 3_000 == 100);
+
+    if (collector.isComplete(1)) {
+      assertInBound(1, 500);
+    }
+  }
+
+  @Test
   void largeBatchesOfASamplerWidenItsBoundAndKeepItIn() {
     sendSteadyTraffic(10, 200, ms -> ms % 900 == 100);
     assertThat(missing(10)).isEmpty();

@@ -23,8 +23,8 @@ final class BatchTimer {
    */
   private static final int LONGEST_HOLD_MS = 1_000 + TimeBudget.CLOCK_ERROR_MS;
 
-  /** pmacct sends a batch within 50 ms. */
-  private static final int SENDING_MS = 100;
+  /** A batch is sent within this part of its period. pmacct takes a twentieth. */
+ private static final double SENDING_PART = 0.1;
 
   /** pmacct's timer was measured to keep within 8 ms. */
   private static final int JITTER_MS = 20;
@@ -79,7 +79,7 @@ final class BatchTimer {
   private void beginBatch(long nowMs) {
     long intervalMs = nowMs - batchMs;
     long expectedMs = nextDueMs();
-    boolean cameAtOnce = lastSampleMs - batchMs <= SENDING_MS;
+    boolean cameAtOnce = lastSampleMs - batchMs <= SENDING_PART * intervalMs;
     // A timer that finds no sample sends nothing, and one that was held up may keep its new phase.
     boolean late =
         nowMs < periodKnownUntilMs
@@ -103,10 +103,12 @@ final class BatchTimer {
     equalIntervals = Math.abs(intervalMs - lastIntervalMs) <= JITTER_MS ? equalIntervals + 1 : 0;
     lastIntervalMs = intervalMs;
     if (equalIntervals >= FEWEST_PERIODS) {
+      if (intervalMs <= LONGEST_HOLD_MS || (cameAtOnce && intervalMs < Epochs.LENGTH_MS)) {
+        periodKnownUntilMs = nowMs + REMEMBERED_MS;
+      } else if (Math.abs(intervalMs - periodMs) > JITTER_MS) {
+        periodKnownUntilMs = Long.MIN_VALUE;
+      }
       periodMs = intervalMs;
-      boolean mayBeTimer =
-          periodMs <= LONGEST_HOLD_MS || (cameAtOnce && periodMs < Epochs.LENGTH_MS);
-      periodKnownUntilMs = mayBeTimer ? nowMs + REMEMBERED_MS : Long.MIN_VALUE;
     }
   }
 
