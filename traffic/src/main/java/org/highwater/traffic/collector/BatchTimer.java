@@ -24,7 +24,7 @@ final class BatchTimer {
   private static final int LONGEST_HOLD_MS = 1_000 + TimeBudget.CLOCK_ERROR_MS;
 
   /** A batch is sent within this part of its period. pmacct takes a twentieth. */
- private static final double SENDING_PART = 0.1;
+  private static final double SENDING_PART = 0.1;
 
   /** pmacct's timer was measured to keep within 8 ms. */
   private static final int JITTER_MS = 20;

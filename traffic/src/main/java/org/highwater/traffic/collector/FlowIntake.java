@@ -18,6 +18,7 @@ import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.highwater.traffic.ipfix.ScaledCountDetector;
 import org.highwater.traffic.live.EdgePorts;
+import org.highwater.traffic.live.FlowBytes;
 import org.highwater.traffic.live.FlowSpread;
 import org.highwater.traffic.live.UnknownFieldTracker;
 import org.jspecify.annotations.Nullable;
@@ -396,7 +397,10 @@ final class FlowIntake extends StreamIntake {
     int rate = rateOf(flow.samplingRate());
     long packets = one.packets[0] * rate;
     router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
-    FlowBytes shown = FlowBytes.of(one, flow, router);
+    int longestBytes =
+        router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
+    FlowBytes shown =
+        FlowBytes.of(one, longestBytes, flow.hasShortByteCount(), router.countsPadding);
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
     if (Epochs.at(startMs) == Epochs.at(endMs)) {

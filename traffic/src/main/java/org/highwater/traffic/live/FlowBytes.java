@@ -1,8 +1,7 @@
-package org.highwater.traffic.collector;
+package org.highwater.traffic.live;
 
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.export.ExportedFlow;
 
 /**
  * What a flow record shows of its IP packets' bytes.
@@ -10,20 +9,22 @@ import org.highwater.traffic.export.ExportedFlow;
  * @param least they had so many for certain, which are counted
  * @param doubtful they may have had so many more, which are in the bound
  */
-record FlowBytes(long least, long doubtful) {
+public record FlowBytes(long least, long doubtful) {
   /** Ethernet pads a shorter packet to this. */
   private static final int PADDED_BYTES = 46;
 
   private static final long WRAP_BYTES = 1L << 32;
 
-  static FlowBytes of(RecordBatch one, ExportedFlow flow, Router router) {
-    CollectorSettings settings = router.settings;
-    int longestBytes =
-        router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
+  /**
+   * @param longestBytes of one packet
+   * @param mayWrap whether the count of bytes has only 32 bits
+   */
+  public static FlowBytes of(
+      RecordBatch one, int longestBytes, boolean mayWrap, boolean countsPadding) {
     long roomBytes = Math.max(0, one.packets[0] * longestBytes - one.bytes[0]);
-    long wrappedBytes = flow.hasShortByteCount() ? roomBytes / WRAP_BYTES * WRAP_BYTES : 0;
+    long wrappedBytes = mayWrap ? roomBytes / WRAP_BYTES * WRAP_BYTES : 0;
     long paddingBytes = 0;
-    if (router.countsPadding && !one.isFromLoopback(0)) {
+    if (countsPadding && !one.isFromLoopback(0)) {
       int shortestBytes = shortestBytes(one.header[0]);
       long paddedPackets = Math.min(one.packets[0], roomBytes / (longestBytes - PADDED_BYTES));
       long payloadBytes = one.bytes[0] - one.packets[0] * shortestBytes;
