@@ -12,7 +12,7 @@ Such a leader takes a snapshot each epoch, and holds none.
 
 ## Fix
 
-It gives up the lead if the other voters within reach are a majority, and all have more room. Two short disks are not helped.
+It gives up the lead if every other voter within reach whose log is current has more room, and there is one. Two short disks are not helped. [PF-307](PF-307-short-leader-beside-one-voter.md) corrected the first form of this rule.
 
 ## Test
 

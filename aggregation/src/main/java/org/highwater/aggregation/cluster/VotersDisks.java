@@ -35,9 +35,9 @@ public final class VotersDisks {
   }
 
   /**
-   * Whether every other voter within reach has more room than this one, and they are a majority.
-   * One of them should then lead, since a leader that is short of room keeps no snapshot for a
-   * follower's copy.
+   * Whether some other voter could lead, and each that could has more room than this one. One of
+   * them should then lead, since a leader that is short of room keeps no snapshot for a follower's
+   * copy.
    */
   public boolean othersHaveMoreRoom() {
     return othersHaveMoreRoom;
@@ -58,12 +58,15 @@ public final class VotersDisks {
     byMember.put(peer, STAGES.get(heartbeat.getDiskRoom()));
   }
 
-  void count(List<Member> members, Predicate<String> isReached) {
+  void count(List<Member> members, Predicate<String> isReached, Predicate<String> hasCurrentLog) {
     List<String> voters = members.stream().filter(Member::voter).map(Member::name).toList();
     List<String> others =
-        voters.stream().filter(isReached).filter(voter -> !voter.equals(name)).toList();
+        voters.stream()
+            .filter(isReached.and(hasCurrentLog))
+            .filter(voter -> !voter.equals(name))
+            .toList();
     othersHaveMoreRoom =
-        others.size() > voters.size() / 2
+        !others.isEmpty()
             && others.stream().allMatch(voter -> roomOf(voter).compareTo(roomOf(name)) < 0);
     DiskRoom next =
         voters.stream()
