@@ -1073,7 +1073,7 @@ def check(directory):
             fresh("METRICS_LATEST", named[name], epoch, c, (c["sent"] - 3200) // 5000 - 1)  # A scrape may be 8 s behind.
             if f and c["at"] < done - 1000:
                 a = answers.get((named[name], epoch, int(f["answer_revision"][0])))
-                seconds = STANDING[name].get("window_seconds", 5)
+                seconds = 5 * (epoch - a.get("window_start_epoch", epoch) + 1) if a else 5  # A window that is filling covers less.
                 scale = {"bytes": 8 / seconds, "packets": 1 / seconds}.get(str(STANDING[name]["measure"]), 1)
                 true = sorted(k["estimate"] * scale for k in a["keys"][:100]) if a else None
                 same = a and len(true) == len(f["key"]) and all(abs(x - y) <= 1e-6 * x for x, y in zip(true, sorted(f["key"])))
