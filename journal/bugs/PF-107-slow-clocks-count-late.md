@@ -16,4 +16,4 @@ None has been tried. Proposed: believe a reading at once when a short round trip
 
 ## Test
 
-None in the project yet.
+`WrongClocksTest.slowClocksAtAllSwitchesCountWithinTwoEpochs` is marked as expected to fail. The same case passes when it is given 65 s.

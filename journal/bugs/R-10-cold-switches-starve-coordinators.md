@@ -50,7 +50,7 @@ No fix was tried. Next, give up a revision that later reports have overtaken.
 
 ## Test
 
-`ShortOfProcessorsTest` and `PatienceIT` fail without the earlier cutoff and the log's patience, and pass with them. `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsKeepTheDeadline` now passes; it allows 3.6 s.
+`ShortOfProcessorsTest` and `PatienceIT` fail without the earlier cutoff and the log's patience, and pass with them. `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsAreAtMost600MsLate` now passes; it allows 3.6 s.
 `KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime`, `ShortOfProcessorsTest.aLeaderThatIsLostAmidStallsCostsNoDeadline` and its `verySlowMergesReviseASecondPausedSwitchInTime` are marked as expected to fail. The simulation does not model the cost of taking in a report, so no test shows the fourth cause or the priorities.
 `ShortOfProcessorsTest.mergesThatCannotBeOnTimeLeaveTheProcessorsToTheLastResort` has the fifth, `MembershipViewTest` and `WorkersTest` the sixth, and `HeldBackDecodingTest` and `ShortageTest` the seventh.
 

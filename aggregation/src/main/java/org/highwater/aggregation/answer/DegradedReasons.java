@@ -65,11 +65,15 @@ public final class DegradedReasons {
 
   private static String ofSum(PlannedQuery planned, ErrorSummary declared) {
     String unit = planned.query().measure().kind().name().toLowerCase(Locale.ROOT);
-
+    String fall =
+        planned.query().threshold().isShare()
+            ? ", or a fast link's traffic fell to under a twentieth"
+            : "";
     String cause =
         declared.mass() > envelopeOf(planned)
             ? "the envelope was exceeded"
-            : "a switch's budget was exceeded, or much of the traffic was at missing switches";
+            : "a switch's budget was exceeded, or much of the traffic was at missing switches"
+                + fall;
     return format(
         "%s: %d matching %s against an envelope of %.0f; local thresholds dropped up to %.0f %s of a key%s",
         cause,

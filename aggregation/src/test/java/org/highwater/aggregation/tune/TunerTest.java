@@ -27,6 +27,7 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two coordinators, a sum and two distinct counts. Honest switches each have 1,024 of all. */
 class TunerTest {
@@ -96,6 +97,20 @@ class TunerTest {
     assertThat(levels).containsOnlyKeys(LARGE);
     assertThat(8 * PairSampling.keptPart(levels.get(LARGE)) + 1).isBetween(6.0, 6.7);
     assertThat(levels(halfway())).isEqualTo(levels);
+  }
+
+  /** The first half made 9 parts of 13, which leaves 4. */
+  @Test
+  @ExpectedToFail(
+      value = "K-65: the cut takes no account of the reports that an epoch has already made",
+      withExceptions = AssertionError.class)
+  void theRestOfAnEpochGetsOnlyTheRoomThatIsLeft() {
+    home.setMergeCapacity(13 * HONEST * EACH);
+    tellAll(device -> pairs(8 * EACH, EACH));
+    home.hearSwitch(1, beyond(SMALL, 0));
+    home.hearSwitch(2, beyond(SMALL, 0));
+
+    assertThat(8 * PairSampling.keptPart(levels(halfway()).get(LARGE)) + 1).isBetween(3.7, 4.2);
   }
 
   @Test

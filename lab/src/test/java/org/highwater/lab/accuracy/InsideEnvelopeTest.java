@@ -242,6 +242,17 @@ class InsideEnvelopeTest {
     assertThat(listed).allMatch(key -> key.lower() <= 250 && key.upper() >= 750);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Q-9: too few samples cannot tell a share, whatever a switch does",
+      withExceptions = AssertionError.class)
+  void aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked() {
+    inputRate = 1_000;
+    admit(1, id -> samples(50_000), Stream.of("SELECT src_ip HAVING SUM(packets) > 5% WITHIN 40%"));
+
+    assertThat(degradedInside(id -> samples(1_000), 1)).isEmpty();
+  }
+
   private List<Row> samples(int count) {
     long header = Header.of(false, 1, 2, 17, 0);
     return rows(

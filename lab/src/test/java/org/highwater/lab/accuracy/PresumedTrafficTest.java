@@ -24,8 +24,10 @@ import org.highwater.language.QueryText;
 import org.highwater.traffic.InputQuality;
 import org.highwater.wire.message.Tuning;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fast links begin an epoch by the last one's traffic, and then get less. */
 @Tag("slow")
@@ -60,17 +62,35 @@ class PresumedTrafficTest {
   })
   void everyAnswerIsTrueAndIsOkDownToATwentieth(
       String what, double first, double second, boolean promised) {
+    List<Answer> answers = afterAFullEpoch(first, second);
+
+    assertThat(answers).hasSize(2).allSatisfy(this::assertTrue);
+    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK || !promised);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-57: a fast link samples for a twentieth of the last epoch's traffic",
+      withExceptions = AssertionError.class)
+  void aLinkThatFallsQuietIsAnsweredAsAsked() {
+    assertThat(afterAFullEpoch(0.0002, 0.0002)).map(Answer::status).containsOnly(Answer.Status.OK);
+  }
+
+  @Test
+  void anAnswerThatAFallDegradedNamesTheFall() {
+    assertThat(afterAFullEpoch(0.0002, 0.0002))
+        .hasSize(2)
+        .allSatisfy(answer -> assertThat(answer.reason()).contains("fell to under a twentieth"));
+  }
+
+  private List<Answer> afterAFullEpoch(double... loads) {
     for (int id = 0; id < SWITCHES; id++) {
       int device = id;
       meters.add(
           new Meter(id, (epoch, frame, last) -> merge.add(device, frame), random.split(), false));
     }
     run(Pipeline.EPOCH, 1, 1);
-
-    List<Answer> answers = run(Pipeline.EPOCH + 1, first, second);
-
-    assertThat(answers).hasSize(2).allSatisfy(this::assertTrue);
-    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK || !promised);
+    return run(Pipeline.EPOCH + 1, loads);
   }
 
   private void assertTrue(Answer answer) {

@@ -4,8 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.highwater.agent.SwitchHost;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.PreparedBatch;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.sample.BatchSampler;
+import org.highwater.agent.sample.SampledBatch;
+import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.traffic.InputQuality;
+import org.highwater.traffic.RecordSource;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -13,13 +26,68 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
 class LinkPlansTest {
+  private static final Workload FULL_LINKS = Workload.parse("dense,seed=77,switches=2");
+
+  /** The most of a full link that a capture's rings hold. */
+  private static final int RINGS_MS = 27;
+
+  private static Plan admitted;
+
+  @BeforeAll
+  static void admitTheMix(@TempDir Path cache) throws IOException {
+    admitted = new LinkPlans(FULL_LINKS, cache).admitted();
+  }
+
   @Test
   @ExpectedToFail(
       value = "K-49: full links do not have the budgets for the whole standard mix",
       withExceptions = AssertionError.class)
-  void fullLinksCarryTheWholeMix(@TempDir Path cache) throws IOException {
-    LinkPlans plans = new LinkPlans(Workload.parse("dense,seed=77,switches=2"), cache);
+  void fullLinksCarryTheWholeMix() {
+    assertThat(admitted.queries().size()).isEqualTo(StandardMix.QUERIES);
+  }
 
-    assertThat(plans.admitted().queries().size()).isEqualTo(StandardMix.QUERIES);
+  /** The processor is virtual, so the test does not depend on real time. */
+  @Test
+  @ExpectedToFail(
+      value = "K-46: admission prices an epoch's mean work, and not that of its start",
+      withExceptions = AssertionError.class)
+  void whatWasAdmittedIsCountedBeforeTheRingsOverflow() {
+    SplittableRandom random = new SplittableRandom(1);
+    Meter meter = new Meter((epoch, frame, last) -> {}, random.split(), false);
+    BatchSampler sampler = new BatchSampler(random.split());
+    PreparedBatch prepared = new PreparedBatch();
+    RecordBatch batch = new RecordBatch();
+    for (long epoch = 0; epoch < 2; epoch++) {
+      meter.open(epoch, admitted, new PlanCompiler().compile(admitted, epoch));
+      double busyUntilMs = 0;
+      double backlogMs = 0;
+      int observedMs = 0;
+      try (RecordSource source = FULL_LINKS.source(0, epoch, epoch)) {
+        for (source.read(batch); batch.size > 0; source.read(batch)) {
+          int elapsedMs = (int) (batch.timeMs[batch.size - 1] - Epochs.startMs(epoch));
+          meter.prepare(batch, sampler, prepared);
+          long nanos = pricedNanos(batch.size, prepared.selection);
+          meter.measure(batch, 0, batch.size, prepared);
+          meter.spend(nanos, elapsedMs);
+          busyUntilMs = Math.max(busyUntilMs, elapsedMs) + nanos / 1e6;
+          backlogMs = Math.max(backlogMs, busyUntilMs - elapsedMs);
+          if (elapsedMs >= observedMs + 25) {
+            observedMs = elapsedMs;
+            meter.observe(elapsedMs, 0);
+          }
+        }
+      }
+      meter.seal(InputQuality.EXACT);
+      assertThat(backlogMs).as("the longest backlog of epoch %d", epoch).isLessThan(RINGS_MS);
+    }
+  }
+
+  /** A batch's time with every helper, at admission's prices. Labels and reports are left out. */
+  private static long pricedNanos(int records, SampledBatch sampled) {
+    double serial = 7.0 * records + 13.0 * sampled.sumCount + 10.0 * sampled.pairCount;
+    double shared = 32.0 * records + 40.0 * sampled.sumCount + 4.0 * sampled.pairCount;
+    double costOfSharing = 2.4;
+    return (long)
+        (costOfSharing * Math.max(serial, (serial + shared) / (1 + SwitchHost.MAX_HELPERS)));
   }
 }

@@ -340,6 +340,18 @@ class ShortOfProcessorsTest {
     }
   }
 
+  /** Seed 7 passes this above, and about a third of the others fail. */
+  @Test
+  @ExpectedToFail(
+      value = "K-64: a leader that freezes amid stalls costs no deadline only in some seeds",
+      withExceptions = AssertionError.class)
+  void aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed() {
+    for (long seed = 1; seed <= 100; seed++) {
+      loseTheLeaderAmidStalls(seed, false);
+      assertThat(waitMs(FIRST + 3)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+    }
+  }
+
   /** Returns when it was lost. */
   private long loseTheLeaderAmidStalls(long seed, boolean killed) {
     timeline = new Timeline(null);
@@ -395,6 +407,9 @@ class ShortOfProcessorsTest {
   }
 
   private List<Revision> firstAnswers(long epoch) {
+    assertThat(cluster.seen.queries.keySet())
+        .as("every query has an answer for epoch %d", epoch)
+        .noneMatch(query -> cluster.seen.revisions(query, epoch).isEmpty());
     return cluster.seen.queries.keySet().stream()
         .map(query -> cluster.seen.revisions(query, epoch).get(0))
         .toList();

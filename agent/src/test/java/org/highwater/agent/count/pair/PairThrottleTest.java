@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The counts are too many and too even for any to be packed in bands, so no pack is discarded. */
 class PairThrottleTest {
@@ -132,6 +133,28 @@ class PairThrottleTest {
     backlogAtClose(ms -> 1.03);
 
     assertThat(levels).containsOnly(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-65: counts beyond their envelope leave most of the room after the close unused",
+      withExceptions = AssertionError.class)
+  void allSpareRoomAfterTheCloseIsUsedBeyondTheEnvelope() {
+    envelopeBytes = 1;
+    closingBytes = 10_000;
+    backlogAtClose(ms -> 1.1);
+
+    assertThat(levels).containsOnly(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-65: a count beyond its envelope is thinned further than the uplink needs",
+      withExceptions = AssertionError.class)
+  void aSurgeAfterABacklogIsHalvedAtMostThreeTimes() {
+    backlogAtClose((ms, slot) -> slot == 0 ? 60 : 0.8, 2_000_000);
+
+    assertThat(levels[0]).isBetween(1, 3 * PairSampling.LEVELS_PER_HALVING);
   }
 
   private final class Counts implements PairThrottle.Slots {

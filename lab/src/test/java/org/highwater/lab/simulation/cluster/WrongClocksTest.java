@@ -199,6 +199,27 @@ class WrongClocksTest {
         .orElseThrow();
   }
 
+  @Test
+  void slowClocksAtAllSwitchesCountAfterAMinute() {
+    assertSlowSwitchesCountWithin(65_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-107: a slow clock is taken for a queued status for 30 to 60 s",
+      withExceptions = AssertionError.class)
+  void slowClocksAtAllSwitchesCountWithinTwoEpochs() {
+    assertSlowSwitchesCountWithin(10_000);
+  }
+
+  private void assertSlowSwitchesCountWithin(int ms) {
+    start(3);
+    step(cluster.switches, -10_000);
+    timeline.runUntil(timeline.nowMs() + ms);
+
+    assertThat(cluster.coordinators).noneMatch(CoordinatorProcess::knowsTime);
+  }
+
   private void assertRightTimeFor(int forMs) {
     for (int ms = 0; ms < forMs; ms += 4) {
       timeline.runUntil(timeline.nowMs() + 4);

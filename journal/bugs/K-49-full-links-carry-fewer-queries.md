@@ -1,0 +1,19 @@
+# K-49. Full links carry far fewer than 500 queries
+
+**Open.** On full 100 Gbps links, admission refuses much of the standard mix of 500 queries.
+
+## How it showed
+
+Found by a model that reviewed the journal and the docs, and had not written the code. Two full links of `dense` admit 318 of the 500. [The docs](../../docs/performance.md) have other fleets.
+
+## Cause
+
+The mix needs more of a full link's switch than its budgets hold. In a small fleet each link has a large part of the traffic, so its sampling thresholds are low, and one thread changes every counter.
+
+## Fix
+
+None has been tried. Proposed: divide counting among threads by key, as for [K-46](K-46-live-full-link-falls-behind.md), and make counters cheaper.
+
+## Test
+
+`LinkPlansTest.fullLinksCarryTheWholeMix` is marked as expected to fail.
