@@ -86,6 +86,11 @@ public final class Uplink implements Connection.Listener {
   /** Whether its last move was from a home that works. */
   private boolean returned;
 
+  /** Of this incarnation. It keeps them for coordinators that restart, and so forget. */
+  private long beganMs;
+
+  private boolean hasRival;
+
   public Uplink(
       int id,
       List<String> coordinators,
@@ -103,6 +108,7 @@ public final class Uplink implements Connection.Listener {
     routes = new Routes(id, coordinators);
     startedMs = clock.monotonicMs();
     polledMs = startedMs;
+    beganMs = startedMs;
     turn = random.nextDouble();
   }
 
@@ -408,7 +414,8 @@ public final class Uplink implements Connection.Listener {
   }
 
   private void sendStatus(Route route, boolean probe, long now) {
-    SwitchStatus status = statusFor(route).setProbe(probe).build();
+    SwitchStatus.Builder draft = statusFor(route).setProbe(probe);
+    SwitchStatus status = (route.heard ? draft : draft.setRunningMs(now - beganMs).setHasRival(hasRival)).build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);
@@ -454,6 +461,7 @@ public final class Uplink implements Connection.Listener {
     long now = clock.monotonicMs();
     Downstream downstream = heeded(route, Messages.parseControl(message, Downstream.parser()), now);
     route.hear(downstream, now);
+    hasRival = downstream.getHasRival() || (hasRival && route != home);
     routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
     if (route == home) {
       sender.hear(home, downstream, now);
@@ -491,6 +499,8 @@ public final class Uplink implements Connection.Listener {
   /** Forgets its frames and connects anew, for a new incarnation. The pacer's budget carries on. */
   public void restart() {
     close();
+    beganMs = clock.monotonicMs();
+    hasRival = false;
     sender = new Sender(clock, pacer, events);
   }
 

@@ -197,7 +197,7 @@ final class DownstreamSender {
     news.setCongested(mesh.isOverloaded() || mesh.link().isFull());
     session.toldExcluded = mesh.excludedAddresses();
     news.addAllExcluded(session.toldServing ? session.toldExcluded : List.of());
-    news.setHasRoom(mesh.hasRoomForSwitches());
+    news.setHasRoom(mesh.hasRoomForSwitches()).setHasRival(session.hasRival);
     news.setStoring(!session.toldServing && isStoring(session));
     news.setCatchingUp(news.getStoring() && !unjudged.areJudged());
     news.setServing(session.toldServing).setAcknowledged(session.framesReceived);

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -17,6 +18,9 @@ import org.highwater.wire.tls.Identity;
  * <p>A restart never looks like that, since an incarnation reports only epochs that began after its
  * start. All incarnations of a switch connect to the same holders, so each one's home hears the
  * others.
+ *
+ * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused, so
+ * it is taken for dead once it has been silent for as long as a late report is awaited.
  */
 final class Incarnations {
   static final String PROBLEM =
@@ -29,8 +33,16 @@ final class Incarnations {
   private static final class Run {
     final Identity identity;
     final long incarnation;
-    final long firstHeardMs;
+    final long beganMs;
     long lastHeardMs;
+
+    /** When it was last heard, by {@link #listenedMs}. */
+    long silentSinceMs;
+
+    /** By that clock: a rival that only the switch has told of may be alive until then. */
+    long rumouredUntilMs;
+
+    boolean isRival;
 
     /** By its own clock, which does not count the time that a dead one's last words travelled. */
     long lastSpokeUnixMs;
@@ -40,16 +52,16 @@ final class Incarnations {
 
     boolean connectedLast = true;
 
-    Run(Identity identity, long incarnation, long now) {
+    Run(Identity identity, long incarnation, long beganMs) {
       this.identity = identity;
       this.incarnation = incarnation;
-      firstHeardMs = now;
+      this.beganMs = beganMs;
     }
 
     boolean ranIn(long epoch, long clusterAheadMs) {
       long fromMs = Epochs.startMs(epoch) + TimeBudget.CLOCK_ERROR_MS;
       // A dead process can have left one connection on its way. More prove it alive, by any clock.
-      return firstHeardMs + clusterAheadMs < Epochs.closeMs(epoch)
+      return beganMs + clusterAheadMs < Epochs.closeMs(epoch)
           && lastHeardMs + clusterAheadMs > fromMs
           && (lastSpokeUnixMs > fromMs || comebacks > 1);
     }
@@ -58,18 +70,28 @@ final class Incarnations {
   /** The one that was heard last is at the end. */
   private final Int2ObjectMap<List<Run>> byDevice = new Int2ObjectOpenHashMap<>();
 
+  private final LongSupplier listenedMs;
+
+  /**
+   * @param listenedMs a clock that stands still in an outage, when silence says nothing
+   */
+  Incarnations(LongSupplier listenedMs) {
+    this.listenedMs = listenedMs;
+  }
+
   /**
    * @param connects whether it is the first status of a connection
    */
   void hear(Identity from, SwitchStatus status, boolean connects, long now) {
     List<Run> runs = byDevice.computeIfAbsent(from.switchId(), _ -> new ArrayList<>(1));
-    Run run = take(runs, from, status.getIncarnation(), now);
+    Run run = take(runs, from, status, now);
     if (connects) {
       run.comebacks += run.connectedLast ? 0 : 1;
       run.connectedLast = true;
       runs.forEach(other -> other.connectedLast = false);
     }
     run.lastHeardMs = now;
+    run.silentSinceMs = listenedMs.getAsLong();
     run.lastSpokeUnixMs = status.getUnixMs();
     runs.add(run);
     if (runs.size() > KEPT) {
@@ -77,13 +99,17 @@ final class Incarnations {
     }
   }
 
-  private static Run take(List<Run> runs, Identity from, long incarnation, long now) {
+  private Run take(List<Run> runs, Identity from, SwitchStatus status, long now) {
+    long incarnation = status.getIncarnation();
     for (int i = runs.size() - 1; i >= 0; i--) {
       if (runs.get(i).incarnation == incarnation) {
         return runs.remove(i);
       }
     }
-    return new Run(from, incarnation, now);
+    Run run = new Run(from, incarnation, now - Math.clamp(status.getRunningMs(), 0, Integer.MAX_VALUE));
+    run.isRival = status.getHasRival();
+    run.rumouredUntilMs = run.isRival ? listenedMs.getAsLong() + Epochs.LATE_REPORT_MS : 0;
+    return run;
   }
 
   /**
@@ -92,8 +118,24 @@ final class Incarnations {
    * @param clusterAheadMs the cluster's time less this node's monotonic clock
    */
   boolean hadAnother(int device, long incarnation, long epoch, long clusterAheadMs) {
-    for (Run run : byDevice.getOrDefault(device, List.of())) {
+    List<Run> runs = byDevice.getOrDefault(device, List.of());
+    for (Run run : runs) {
       if (run.incarnation != incarnation && run.ranIn(epoch, clusterAheadMs)) {
+        runs.forEach(each -> each.isRival |= each == run || each.incarnation == incarnation);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether another incarnation of the switch is a rival, and is not yet taken for dead. */
+  boolean hasRival(int device, long incarnation) {
+    for (Run run : byDevice.getOrDefault(device, List.of())) {
+      long untilMs =
+          run.incarnation == incarnation
+              ? run.rumouredUntilMs
+              : run.silentSinceMs + Epochs.LATE_REPORT_MS;
+      if (run.isRival && listenedMs.getAsLong() < untilMs) {
         return true;
       }
     }

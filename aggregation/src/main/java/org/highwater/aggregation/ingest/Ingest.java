@@ -81,7 +81,8 @@ public final class Ingest implements Connection.Listener {
   private final Map<Integer, SwitchSession> byDevice = new HashMap<>();
 
   private final SessionTable table = new SessionTable();
-  private final Incarnations incarnations = new Incarnations();
+  private final Incarnations incarnations;
+  private final HeldSeals heldSeals = new HeldSeals();
 
   /** Those that have sent {@link #ACKNOWLEDGE_BYTES} since they were last told. */
   private final List<SwitchSession> toAcknowledge = new ArrayList<>();
@@ -110,6 +111,7 @@ public final class Ingest implements Connection.Listener {
     this.recentStats = recentStats;
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
+    incarnations = new Incarnations(mesh::totalSteadyMs);
     PlanSender plan = new PlanSender();
     schedule = new DownstreamSchedule(mesh, plan);
     downstream =
@@ -199,6 +201,7 @@ public final class Ingest implements Connection.Listener {
       refuseUnwelcome();
     }
     long now = clock.monotonicMs();
+    heldSeals.removeIf(this::release);
     credits.grant(table.sessions(), merging, cutoffMs, mesh.time().nowMs(), now);
     table.lookAtDue(
         schedule.takeChanges(now) ? Long.MAX_VALUE : now, session -> lookAt(session, now));
@@ -282,7 +285,7 @@ public final class Ingest implements Connection.Listener {
    * From this epoch on, the first that one of its switches has yet to deliver, or Long.MAX_VALUE.
    */
   public long oldestUndeliveredEpoch(long firstEpoch) {
-    return table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs());
+    return Math.min(table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()), heldSeals.oldestEpoch(firstEpoch));
   }
 
   public PlanDelivery delivery() {
@@ -403,17 +406,21 @@ public final class Ingest implements Connection.Listener {
     }
     long incarnation = session.status.getIncarnation();
     EpochTrailer seal = head.seal();
-    if (seal != null && !seal.isPartial() && ranTwice(session, head.epoch())) {
-      duplicates.increment();
-      // The frame itself is changed, so that its copies and files leave the switch out too.
-      frame = Frame.resealed(frame, _ -> EpochTrailer.PARTIAL);
+    boolean isHeld = false;
+    if (seal != null && !seal.isPartial()) {
+      if (ranTwice(session.device, incarnation, head.epoch())) {
+        frame = leftOut(frame);
+      } else if (incarnations.hasRival(session.device, incarnation)) {
+        isHeld = heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
+        frame = isHeld ? frame : leftOut(frame);
+      }
     }
-    if (unjudged.areJudged()) {
+    if (!isHeld && unjudged.areJudged()) {
       EpochReports.Outcome outcome =
           store.add(
               session.device, incarnation, session.identity.serial().longValue(), frame, true);
       session.lostFrames |= outcome == EpochReports.Outcome.NO_ROOM && store.isLow();
-    } else if (!unjudged.add(session.identity, incarnation, head, frame)) {
+    } else if (!isHeld && !unjudged.add(session.identity, incarnation, head, frame)) {
       // Acknowledgements count frames, so none may follow one that was not kept.
       refusals(metrics, "no_room").increment();
       session.connection.close();
@@ -428,11 +435,27 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
-  private boolean ranTwice(SwitchSession session, long epoch) {
-    long clusterAheadMs = mesh.time().nowMs() - clock.monotonicMs();
-    return session.status != null
-        && incarnations.hadAnother(
-            session.device, session.status.getIncarnation(), epoch, clusterAheadMs);
+  private boolean ranTwice(int device, long incarnation, long epoch) {
+    return incarnations.hadAnother(
+        device, incarnation, epoch, mesh.time().nowMs() - clock.monotonicMs());
+  }
+
+  /** The frame itself is changed, so that its copies and files leave the switch out too. */
+  private byte[] leftOut(byte[] lastFrame) {
+    duplicates.increment();
+    return Frame.resealed(lastFrame, _ -> EpochTrailer.PARTIAL);
+  }
+
+  /** Stores it, and returns true, once its rival has spoken again or is taken for dead. */
+  private boolean release(HeldSeals.Seal held) {
+    int device = held.from().switchId();
+    boolean ranTwice = ranTwice(device, held.incarnation(), held.epoch());
+    if (!unjudged.areJudged() || (!ranTwice && incarnations.hasRival(device, held.incarnation()))) {
+      return false;
+    }
+    byte[] frame = ranTwice ? leftOut(held.frame()) : held.frame();
+    store.add(device, held.incarnation(), held.from().serial().longValue(), frame, true);
+    return true;
   }
 
   private static boolean isSamplingAllowed(SwitchSession session, @Nullable EpochTrailer seal) {
@@ -488,7 +511,7 @@ public final class Ingest implements Connection.Listener {
       }
 
       StatsMessage.Builder stats = withAllowedSampling(session, message.getStats());
-      if (ranTwice(session, stats.getEpoch())) {
+      if (session.status != null && ranTwice(session.device, session.status.getIncarnation(), stats.getEpoch())) {
         stats.setProblem(Incarnations.PROBLEM);
       }
       recentStats.accept(
@@ -521,6 +544,7 @@ public final class Ingest implements Connection.Listener {
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
     session.status = status;
+    session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && !status.getReturning() && due != null) {
       due.adopt(session.device);

@@ -66,6 +66,9 @@ final class SwitchSession {
   long credit;
   long creditUsedMs = Long.MIN_VALUE;
 
+  /** As of its last status. */
+  boolean hasRival;
+
   boolean toldPaced;
   boolean toldServing;
   EarlyTuning toldEarlyTuning = EarlyTuning.getDefaultInstance();

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.report;
 
+import java.util.function.UnaryOperator;
+import org.highwater.wire.message.SwitchStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -70,14 +72,56 @@ class DuplicateSwitchTest {
         .containsOnly(true);
   }
 
+  @Test
+  void itIsMissingIfTheOtherIsFirstHeardAfterTheCloseButBeganBefore() {
+    cluster.run(1_000);
+    connect(1, status -> status.setRunningMs(60_000));
+
+    assertThat(isInAnswersAfterReportOf(connect(2, 0))).containsOnly(false);
+  }
+
+  @Test
+  void andIfARivalThatWasSilentSpeaksAgain() {
+    assertThat(isInAnswersAfterReportOf(connect(2, status -> status.setHasRival(true))))
+        .containsOnly(false);
+    connect(1, status -> status.setRunningMs(60_000));
+    cluster.run(40_000);
+
+    assertThat(cluster.answers).noneMatch(answer -> answer.contributors().contains(1));
+  }
+
+  /** Both ran in the epoch before, and only the second has spoken in this one. */
+  @Test
+  void aRivalThatPausesIsNotTakenForDead() {
+    connect(1, status -> status.setRunningMs(60_000).setUnixMs(status.getUnixMs() - 6_000));
+    Link second = connect(2, 0);
+    StatsMessage.Builder stats = StatsMessage.newBuilder().setEpoch(FuzzTargets.EPOCH - 1);
+    second.receive(
+        Messages.control(Upstream.newBuilder().setStats(stats.setSamplingRate(1)).build()));
+
+    assertThat(isInAnswersAfterReportOf(second)).containsOnly(false);
+  }
+
+  @Test
+  void theReportIsOnlyLateIfTheRivalStaysSilent() {
+    assertThat(isInAnswersAfterReportOf(connect(2, status -> status.setHasRival(true))))
+        .containsOnly(false);
+    cluster.run(30_000);
+
+    assertThat(cluster.answers.getLast().contributors().contains(1)).isTrue();
+  }
+
   private Link connect(long incarnation, int datedAgoMs) {
+    return connect(incarnation, status -> status.setUnixMs(status.getUnixMs() - datedAgoMs));
+  }
+
+  private Link connect(long incarnation, UnaryOperator<SwitchStatus.Builder> change) {
     Link link =
         cluster
         .new Link(cluster.nodes.get("b").switches(), Identity.Role.SWITCH, "switch-1", _ -> {});
     Upstream.Builder first =
         Messages.parseControl(cluster.status(true, incarnation), Upstream.parser()).toBuilder();
-    first.setStatus(
-        first.getStatus().toBuilder().setUnixMs(first.getStatus().getUnixMs() - datedAgoMs));
+    first.setStatus(change.apply(first.getStatus().toBuilder()));
     link.receive(Messages.control(first.build()));
     return link;
   }

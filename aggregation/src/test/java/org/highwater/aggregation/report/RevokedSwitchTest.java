@@ -25,7 +25,7 @@ class RevokedSwitchTest {
 
   @Test
   void itsFramesAreInNoAnswerOfAnEpochThatClosesAfterTheRevocation() {
-    sealWithFalseSlack();
+    sealWithFalseSlack(1);
     revoke();
 
     cluster.finish();
@@ -68,10 +68,6 @@ class RevokedSwitchTest {
     cluster.finish();
 
     assertThat(cluster.answers).allMatch(answer -> answer.status() == Answer.Status.OK);
-  }
-
-  private void sealWithFalseSlack() {
-    sealWithFalseSlack(2);
   }
 
   private void sealWithFalseSlack(long incarnation) {

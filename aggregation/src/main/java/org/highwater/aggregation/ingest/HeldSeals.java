@@ -1,0 +1,44 @@
+package org.highwater.aggregation.ingest;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.highwater.core.plan.Budgets;
+import org.highwater.wire.tls.Identity;
+
+/**
+ * The last frames of reports that may count only if another process of their switch, which has gone
+ * silent, turns out to be dead. Each switch has at most a send buffer of them.
+ */
+final class HeldSeals {
+  /** What one costs beside its frame, and so the bound on their number. */
+  private static final int OVERHEAD_BYTES = 1_000;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Seal(Identity from, long incarnation, long epoch, byte[] frame) {}
+
+  private final Map<Integer, List<Seal>> byDevice = new TreeMap<>();
+
+  /** Returns false if its switch has no more room. */
+  boolean add(Seal seal) {
+    List<Seal> held = byDevice.computeIfAbsent(seal.from().switchId(), _ -> new ArrayList<>());
+    int bytes = held.stream().mapToInt(each -> each.frame().length + OVERHEAD_BYTES).sum();
+    return bytes < Budgets.SEND_BUFFER_BYTES && held.add(seal);
+  }
+
+  void removeIf(Predicate<Seal> isDealtWith) {
+    byDevice.values().forEach(held -> held.removeIf(isDealtWith));
+    byDevice.values().removeIf(List::isEmpty);
+  }
+
+  /** From this epoch on; Long.MAX_VALUE if there is none. */
+  long oldestEpoch(long firstEpoch) {
+    return byDevice.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(Seal::epoch)
+        .filter(epoch -> epoch >= firstEpoch)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+}
