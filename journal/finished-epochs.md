@@ -20,6 +20,10 @@ None of these was built or measured.
 - **Claims without a limit.** One faulty switch would stop every epoch from finishing.
 - **A fact for each epoch, not a watermark.** One waiting report would then not hold later epochs. But retention, retired queries and panes all go by a watermark.
 
+## The invariant
+
+`NoReportGivenUp` asks that each switch is in some revision of each epoch, with no excuse for the length of an outage, a cut with a coordinator, a drain or a short disk. It still excuses the loss of every copy, which is [K-11](bugs/K-11-late-reports-miss-their-revision.md). Its runs have no edits and no seals.
+
 ## Cost
 
 - With a dead switch, reports are held for 42 s, not 40.

@@ -42,11 +42,11 @@ What is left has five parts.
 - **A start is forced, or a backup restored.** This now makes [another cluster](../new-clusters.md), which owes no revision of the old one's answers. It closes every earlier epoch to revisions, so reports and exports that were still due never come in. That broke `EXPORTS` in [one epoch of 22](../runs/review-of-saved-reports.md).
   No fix is possible for an epoch that the lost history may have revised: the new one cannot tell whether a client has read a revision of that number, and a second would differ from it.
 
-A restart forgets that the window was held, so it should begin where the log says. The run with 4,000 switches has not been repeated.
+The first three of those fixes have since been replaced by [one fact in the log](../finished-epochs.md). The run with 4,000 switches has not been repeated.
 
 ## Test
 
-`OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` failed before, and passes. So do its cases for six minutes, and for a report that is 29 s late. `EpochWatermarkTest` has the window's rules.
+`OutagesTest.aLateReportIsRevisedThoughTheMajorityIsThenAwayForAMinute` failed before, and passes. So do its cases for six minutes, and for a report that is 29 s late. `UnfinishedEpochsTest` has the window's rules.
 
 `aLateReportIsRevisedThoughAContributorAndAllItsHoldersWereKilled` and `aLateReportThatIsSplitBetweenTwoHomesIsRevised` fail without the last two fixes, and pass. `ReportFilesTest` has damaged files and a disk without room.
 `SavedReportsTest` and `OutagesTest.alsoIfTheHolderReturnsWithAWrongClock` cover the second reader's findings, and [the review](../runs/review-of-saved-reports.md) has the runs with disk faults.

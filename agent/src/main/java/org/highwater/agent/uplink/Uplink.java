@@ -415,7 +415,8 @@ public final class Uplink implements Connection.Listener {
 
   private void sendStatus(Route route, boolean probe, long now) {
     SwitchStatus.Builder draft = statusFor(route).setProbe(probe);
-    SwitchStatus status = (route.heard ? draft : draft.setRunningMs(now - beganMs).setHasRival(hasRival)).build();
+    SwitchStatus status =
+        (route.heard ? draft : draft.setRunningMs(now - beganMs).setHasRival(hasRival)).build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
     if (pacer.takeForControl(Pacer.wireBytes(bytes.length), now)) {
       sender.write(route, bytes);

@@ -1,10 +1,10 @@
 package org.highwater.aggregation.ingest;
 
-import java.util.function.LongSupplier;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -19,8 +19,8 @@ import org.highwater.wire.tls.Identity;
  * start. All incarnations of a switch connect to the same holders, so each one's home hears the
  * others.
  *
- * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused, so
- * it is taken for dead once it has been silent for as long as a late report is awaited.
+ * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
+ * so it is taken for dead once it has been silent for as long as a late report is awaited.
  */
 final class Incarnations {
   static final String PROBLEM =
@@ -106,7 +106,8 @@ final class Incarnations {
         return runs.remove(i);
       }
     }
-    Run run = new Run(from, incarnation, now - Math.clamp(status.getRunningMs(), 0, Integer.MAX_VALUE));
+    Run run =
+        new Run(from, incarnation, now - Math.clamp(status.getRunningMs(), 0, Integer.MAX_VALUE));
     run.isRival = status.getHasRival();
     run.rumouredUntilMs = run.isRival ? listenedMs.getAsLong() + Epochs.LATE_REPORT_MS : 0;
     return run;

@@ -285,7 +285,9 @@ public final class Ingest implements Connection.Listener {
    * From this epoch on, the first that one of its switches has yet to deliver, or Long.MAX_VALUE.
    */
   public long oldestUndeliveredEpoch(long firstEpoch) {
-    return Math.min(table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()), heldSeals.oldestEpoch(firstEpoch));
+    return Math.min(
+        table.oldestUndeliveredEpoch(firstEpoch, clock.monotonicMs()),
+        heldSeals.oldestEpoch(firstEpoch));
   }
 
   public PlanDelivery delivery() {
@@ -411,7 +413,8 @@ public final class Ingest implements Connection.Listener {
       if (ranTwice(session.device, incarnation, head.epoch())) {
         frame = leftOut(frame);
       } else if (incarnations.hasRival(session.device, incarnation)) {
-        isHeld = heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
+        isHeld =
+            heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
         frame = isHeld ? frame : leftOut(frame);
       }
     }
@@ -511,7 +514,8 @@ public final class Ingest implements Connection.Listener {
       }
 
       StatsMessage.Builder stats = withAllowedSampling(session, message.getStats());
-      if (session.status != null && ranTwice(session.device, session.status.getIncarnation(), stats.getEpoch())) {
+      if (session.status != null
+          && ranTwice(session.device, session.status.getIncarnation(), stats.getEpoch())) {
         stats.setProblem(Incarnations.PROBLEM);
       }
       recentStats.accept(

@@ -1,16 +1,16 @@
 package org.highwater.aggregation.report;
 
-import java.util.function.UnaryOperator;
-import org.highwater.wire.message.SwitchStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.highwater.aggregation.report.ReportNodeFixture.Link;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.message.StatsMessage;
+import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;

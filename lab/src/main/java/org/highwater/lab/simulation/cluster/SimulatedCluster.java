@@ -13,9 +13,11 @@ import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Link;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.SavedCluster;
+import org.highwater.state.message.SavedMember;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.tls.Identity;
 
@@ -103,6 +105,28 @@ public final class SimulatedCluster {
 
   public List<Host> coordinatorHosts() {
     return coordinators.stream().map(each -> each.host).toList();
+  }
+
+  /** Takes it out of the report path for so long, or until the log next has a leader. */
+  public void drain(Host coordinator, long forMs) {
+    SavedMember member = coordinators.get(coordinatorHosts().indexOf(coordinator)).member();
+    if (consensus.leader() != null) {
+      putMember(member.toBuilder().setTakesNoReports(true).build());
+      timeline.after(forMs, () -> putMember(member));
+    }
+  }
+
+  private void putMember(SavedMember member) {
+    if (consensus.leader() == null) {
+      timeline.after(100, () -> putMember(member));
+      return;
+    }
+    Caller.Builder caller =
+        Caller.newBuilder()
+            .setRequest(member.getName() + timeline.nowMs())
+            .setToken(seen.tokenId());
+    Command.Builder command = Command.newBuilder().setPutMember(member).setCaller(caller);
+    consensus.commit(command.setTimestampMs(timeline.nowMs()).build().toByteArray());
   }
 
   public DeviceSet enrolled() {

@@ -59,7 +59,11 @@ public enum FaultKind {
   /** Its switches' frames arrive, but nothing that it sends to any switch does. */
   LOST_ACKNOWLEDGEMENTS(true),
   LOSSY_SWITCH(true),
-  STARVE_SWITCH(true);
+  STARVE_SWITCH(true),
+
+  /** These two are in no scenario by default. */
+  DRAIN_TWO_COORDINATORS(false),
+  SHORT_DISKS(false);
 
   /** The kinds that a scenario draws from, unless others are asked for. */
   public static List<FaultKind> of(Scenario scenario) {

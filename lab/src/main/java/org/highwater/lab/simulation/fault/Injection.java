@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.highwater.core.catalog.DiskRoom;
 import org.highwater.lab.simulation.cluster.CoordinatorProcess;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.world.Host;
@@ -109,6 +110,18 @@ final class Injection {
       case SKEW_SWITCH -> skew(device);
       case LOSSY_COORDINATOR -> loseSegments(one);
       case LOSSY_SWITCH -> loseSegments(List.of(device));
+      case DRAIN_TWO_COORDINATORS -> {
+        two.forEach(host -> cluster.drain(host, lastingMs));
+        yield impairing(List.of());
+      }
+      case SHORT_DISKS -> {
+        DiskRoom room = random.nextBoolean() ? DiskRoom.NO_REVISIONS : DiskRoom.NO_ANSWERS;
+        for (CoordinatorProcess each : cluster.coordinators) {
+          each.diskRoom = room;
+          cluster.timeline.after(lastingMs, () -> each.diskRoom = DiskRoom.AMPLE);
+        }
+        yield impairing(List.of());
+      }
       case NARROW_LINK -> narrowLink(coordinator);
       case LOST_ACKNOWLEDGEMENTS -> {
         cut(one, cluster.switches, lastingMs);

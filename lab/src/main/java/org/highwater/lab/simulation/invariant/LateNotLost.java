@@ -16,7 +16,7 @@ import org.highwater.lab.simulation.world.Host;
  */
 final class LateNotLost implements Invariant {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
-  private static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
+  static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
 
   private static final int REVISED_WITHIN_MS = 10_000;
 
@@ -68,7 +68,7 @@ final class LateNotLost implements Invariant {
   }
 
   /** Whether the switch may have reached no coordinator for longer than its budget can bridge. */
-  private static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
+  static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
     List<Fault> stopping =
         faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
     boolean allStopped = Faults.failures(stopping) >= run.cluster.coordinators.size();
@@ -80,7 +80,7 @@ final class LateNotLost implements Invariant {
   }
 
   /** A restart costs more epochs if it then cannot get a plan, or if its clock is wrong. */
-  private static boolean wasKilled(Evidence run, Host device, long startMs, List<Fault> faults) {
+  static boolean wasKilled(Evidence run, Host device, long startMs, List<Fault> faults) {
     for (Fault kill : run.faults.all()) {
       if (kill.kind().kills() && kill.impaired().contains(device) && kill.startMs() < startMs) {
         List<Fault> atRestart =
@@ -97,7 +97,7 @@ final class LateNotLost implements Invariant {
   }
 
   /** One that was itself cut off cannot go back for a query that it hears of later. */
-  private static boolean wasUninformed(Evidence run, Evidence.Expected expected, Host device) {
+  static boolean wasUninformed(Evidence run, Evidence.Expected expected, Host device) {
     Observations.Asked asked = expected.asked();
     long startMs = Epochs.startMs(expected.epoch());
     return Faults.impair(

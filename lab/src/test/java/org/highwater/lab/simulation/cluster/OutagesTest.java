@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
@@ -16,6 +17,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -271,6 +273,43 @@ class OutagesTest {
   @ParameterizedTest
   @ValueSource(ints = {4, 40})
   void aSwitchThatIsCutOffWhileAQueryIsRenamedIsInItsRevisions(int epochs) {
+    assertThat(missingAfterAnEditInACut(epochs, query -> query.withName("other"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-304: a report by a looser plan is not counted, however small its error",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle() {
+    assertThat(missingAfterAnEditInACut(4, query -> query.withThreshold(0.099))).isEmpty();
+  }
+
+  @Test
+  void aBusySwitchLosesNoEpochInACutThatItsSendBufferBridges() {
+    assertThat(missingAfterABusySwitchIsCutOffFor(6_000)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-55: a full uplink's reports fill the send buffer in ten seconds",
+      withExceptions = AssertionError.class)
+  void norInALongerOne() {
+    assertThat(missingAfterABusySwitchIsCutOffFor(25_000)).isEmpty();
+  }
+
+  private List<String> missingAfterABusySwitchIsCutOffFor(int cutMs) {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    List<Host> away = cluster.switches.subList(0, 1);
+    cut(away, cluster.coordinatorHosts(), 1);
+    timeline.runUntil(timeline.nowMs() + cutMs);
+    cut(away, cluster.coordinatorHosts(), -1);
+    timeline.runUntil(timeline.nowMs() + 90_000);
+    return missingFrom(EPOCH + 1, EPOCH + 8);
+  }
+
+  private List<String> missingAfterAnEditInACut(int epochs, UnaryOperator<Query> edit) {
     start(Scenario.STANDARD);
     submit("src_ip");
     timeline.runUntil(Epochs.startMs(EPOCH));
@@ -280,7 +319,7 @@ class OutagesTest {
     PlannedQuery base = cluster.seen.plan().queries().getFirst();
     commit(
         AdmissionCodec.editKeepingReservation(
-                base, base.query().withName("other"), cluster.seen.plan().version())
+                base, edit.apply(base.query()), cluster.seen.plan().version())
             .setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
     long last = EPOCH + epochs;
     timeline.runUntil(Epochs.closeMs(last));
@@ -289,7 +328,7 @@ class OutagesTest {
     timeline.runUntil(timeline.nowMs() + 30_000);
 
     assertThat(cluster.seen.plan().activeIn(last).getFirst().queryVersion()).isEqualTo(2);
-    assertThat(missingFrom(last - 2, last)).isEmpty();
+    return missingFrom(last - 2, last);
   }
 
   @ParameterizedTest

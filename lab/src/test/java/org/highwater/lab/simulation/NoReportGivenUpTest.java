@@ -1,0 +1,57 @@
+package org.highwater.lab.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.highwater.lab.simulation.cluster.Operator;
+import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.cluster.SimulatedCluster;
+import org.highwater.lab.simulation.fault.FaultKind;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Findings;
+import org.highwater.lab.simulation.invariant.NoReportGivenUp;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Seeded runs of the faults that make reports wait. {@code -Dseeds=1000} runs more of them. */
+@Tag("slow")
+class NoReportGivenUpTest {
+  private static final List<FaultKind> KINDS =
+      List.of(
+          FaultKind.KILL_TWO_COORDINATORS,
+          FaultKind.PAUSE_TWO_COORDINATORS,
+          FaultKind.KILL_ALL_COORDINATORS,
+          FaultKind.NO_MAJORITY,
+          FaultKind.CUT_MINORITY,
+          FaultKind.CUT_SWITCH,
+          FaultKind.PAUSE_SWITCH,
+          FaultKind.KILL_SWITCH,
+          FaultKind.DRAIN_TWO_COORDINATORS,
+          FaultKind.SHORT_DISKS);
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyReportThatStillExistsIsRevised(long seed) {
+    Timeline timeline = new Timeline(null);
+    SplittableRandom random = new SplittableRandom(seed);
+    SimulatedCluster cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
+    Faults faults = new Faults(cluster, KINDS, random.split());
+    new Operator(cluster, random.split()).workUntil(faults.endMs());
+    timeline.runUntil(faults.endMs() + 45_000);
+
+    Findings findings = new Findings();
+    new NoReportGivenUp().check(new Evidence(cluster, faults), findings);
+
+    assertThat(findings.checks()).isPositive();
+    assertThat(findings.violations()).as("%s", faults.all()).isEmpty();
+  }
+}
