@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.signon;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.KeySourceException;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jwt.JWT;
@@ -158,13 +159,24 @@ final class Provider {
           "the provider gave no ID token that is signed with its key");
     }
     try {
-      return new IDTokenValidator(
+      IDTokenClaimsSet claims = new IDTokenValidator(
               provider.getIssuer(),
               client,
               signed.getHeader().getAlgorithm(),
               provider.getJWKSetURI().toURL(),
               new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, tls))
           .validate(signed, nonce);
+      // The library checks this only in a token with several audiences.
+      Object party = claims.getClaim("azp");
+      if (party != null && !party.equals(client.getValue())) {
+        throw new BadJOSEException("it was issued to another client (azp)");
+      }
+      if (claims.getStringClaim("sub").isBlank()) {
+        throw new BadJOSEException("it names nobody (sub)");
+      }
+      return claims;
+    } catch (KeySourceException e) {
+      throw new IOException(e.getMessage(), e);
     } catch (BadJOSEException | JOSEException e) {
       throw new Problem(
           Problem.Kind.UNAUTHENTICATED, "the provider's ID token is not valid: " + e.getMessage());
@@ -194,7 +206,12 @@ final class Provider {
   }
 
   private HTTPResponse send(HTTPRequest request) throws IOException {
-    return configured(request).send();
+    HTTPResponse response = configured(request).send();
+    // Neither says anything about the person.
+    if (response.getStatusCode() >= 500 || response.getStatusCode() == 429) {
+      throw new IOException("it replied HTTP " + response.getStatusCode());
+    }
+    return response;
   }
 
   private HTTPRequest configured(HTTPRequest request) {

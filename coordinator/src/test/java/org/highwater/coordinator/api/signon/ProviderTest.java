@@ -1,0 +1,120 @@
+package org.highwater.coordinator.api.signon;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.oauth2.sdk.device.DeviceCode;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.coordinator.api.call.Problem;
+import org.highwater.coordinator.config.SignOnConfig;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Against a provider on loopback that says what a sound one never would. */
+class ProviderTest {
+  private record Served(int status, String json) {}
+
+  private final Map<String, Served> served = new ConcurrentHashMap<>();
+  private HttpServer server;
+  private String issuer;
+  private ECKey key;
+
+  @BeforeEach
+  void start() throws IOException, JOSEException {
+    key = new ECKeyGenerator(Curve.P_256).generate();
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    issuer = "http://127.0.0.1:" + server.getAddress().getPort();
+    served.put("/keys", new Served(200, new JWKSet(key).toString()));
+    served.put(
+        "/.well-known/openid-configuration",
+        new Served(
+            200,
+            """
+            {"issuer": "URL", "authorization_endpoint": "URL/auth", "token_endpoint": "URL/token",
+             "jwks_uri": "URL/keys", "subject_types_supported": ["public"]}
+            """.replace("URL", issuer)));
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            Served reply = served.getOrDefault(exchange.getRequestURI().getPath(), new Served(404, "{}"));
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(reply.status(), 0);
+            exchange.getResponseBody().write(reply.json().getBytes(UTF_8));
+          }
+        });
+    server.start();
+    issueTokenWith("preferred_username", "ana");
+  }
+
+  @AfterEach
+  void stop() {
+    server.stop(0);
+  }
+
+  @Test
+  void aTokenForThisClientNamesThePerson() throws Exception {
+    assertThat(signOn()).isEqualTo("ana");
+    issueTokenWith("azp", "highwater");
+    assertThat(signOn()).isEqualTo("u-1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sub, ''", "sub, ' '", "azp, wiki"})
+  void aTokenOfNobodyOrOfAnotherClientIsRefused(String claim, String value) throws JOSEException {
+    issueTokenWith(claim, value);
+    assertThatThrownBy(this::signOn).isInstanceOf(Problem.class).hasMessageContaining("not valid");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/token, 503", "/token, 429", "/keys, 503"})
+  void aProvidersOutageIsNoRefusal(String path, int status) {
+    served.put(path, new Served(status, "{}"));
+    assertThatThrownBy(this::signOn).isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aBadCodeIsRefused() {
+    served.put("/token", new Served(400, "{\"error\": \"invalid_grant\"}"));
+    assertThatThrownBy(this::signOn).isInstanceOf(Problem.class).hasMessageContaining("refused");
+  }
+
+  private void issueTokenWith(String claim, String value) throws JOSEException {
+    long now = Instant.now().getEpochSecond();
+    SignedJWT token =
+        new SignedJWT(
+            new JWSHeader(JWSAlgorithm.ES256),
+            new JWTClaimsSet.Builder().issuer(issuer).audience("highwater").subject("u-1").claim("iat", now).claim("exp", now + 600).claim(claim, value).build());
+    token.sign(new ECDSASigner(key));
+    served.put("/token", new Served(200, "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}".formatted(token.serialize())));
+  }
+
+  private String signOn() throws Exception {
+    SignOnConfig config = new SignOnConfig(URI.create(issuer), "highwater", null, null, "profile", "groups", Duration.ofHours(1), List.of());
+    return new Provider(config).redeem(new DeviceCode("code")).orElseThrow().name();
+  }
+}
