@@ -12,8 +12,8 @@ By a reading: secrets in a path are recognized only by their look.
 
 ## Fix
 
-None has been tried. Proposed: let the administrator mark a URL as secret.
+None has been tried. Proposed: let the administrator mark a URL as secret. A lower least length would only move the limit, and hiding every path would make each backup with a webhook need unlocking.
 
 ## Test
 
-None in the project yet.
+`DestinationSecretsTest.aShortSecretIsNotShown` is expected to fail.

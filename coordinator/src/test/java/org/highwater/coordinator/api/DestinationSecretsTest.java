@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
@@ -44,6 +45,12 @@ class DestinationSecretsTest extends TwoNodes {
         .isEqualTo("true");
     assertThat(put("http://noc.invalid/other", ", \"keep_bearer_token\": true").text("field"))
         .isEqualTo("url");
+  }
+
+  @Test
+  @ExpectedToFail("K-52: a secret in a path is recognized only by its length")
+  void aShortSecretIsNotShown() {
+    assertThat(put("https://noc.invalid/hook/Zk3vQ9xT7mB2wLp", "").text("url")).doesNotContain("Zk3v");
   }
 
   private Node.Response put(String url, String more) {
