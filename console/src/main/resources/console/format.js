@@ -31,7 +31,7 @@ export const packetRate = (packetsAnEpoch) => scaled((1000 * packetsAnEpoch) / E
 
 /**
  * How to show a query's values. `amount` shows one: as a rate over the whole window, unless it is a distinct count.
- * That rate is `factor` times the value, and `span` is the window's length.
+ * That rate is `factor` times the value, and `span` is the window's length. An answer's values take `unitsIn`.
  */
 export function unitsOf({ measure, window_seconds: seconds = EPOCH_MS / 1000 }) {
   const span = seconds % 60 ? `${seconds} s` : `${seconds / 60} min`;
@@ -40,6 +40,15 @@ export function unitsOf({ measure, window_seconds: seconds = EPOCH_MS / 1000 }) 
   if (measure === 'packets') return rate(1 / seconds, 'pps');
   return { name: `distinct ${measure.distinct.join(', ')}`, amount: (value) => (value < 1e5 ? whole(value) : scaled(value)), factor: 1, span };
 }
+
+/** As `unitsOf`, for a window that covers so many seconds yet. `threshold` shows a threshold: an absolute one is for the whole window. */
+export function unitsOver(query, seconds) {
+  const covered = unitsOf({ ...query, window_seconds: seconds });
+  return { ...covered, threshold: (query.threshold.share ? covered : unitsOf(query)).amount };
+}
+
+export const coveredSeconds = ({ epoch, window_start_epoch: start = epoch }) => ((epoch - start + 1) * EPOCH_MS) / 1000;
+export const unitsIn = (answer, query) => unitsOver(query, coveredSeconds(answer));
 
 /** A listed key states its own threshold only if that is by label. */
 export const thresholdOf = (listed, answer) => listed.threshold ?? answer.threshold;

@@ -1,5 +1,5 @@
 // Requests, which go to one coordinator until it fails and then to the next.
-import { session, signOut } from './session.js';
+import { dropRefused, session } from './session.js';
 
 const READ_TIMEOUT_MS = 5000;
 const CHANGE_TIMEOUT_MS = 12_000;
@@ -43,7 +43,7 @@ export async function ask(origin, path, { headers, ...options }) {
   const problem = new Problem({ status: response.status, detail: response.statusText, ...(await response.json().catch(() => ({}))) });
   if ([401, 421].includes(response.status) && session.get().token === token) {
     cluster = null;
-    signOut(problem.detail);
+    dropRefused(problem.detail);
   }
   throw problem;
 }

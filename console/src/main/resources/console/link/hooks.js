@@ -16,13 +16,15 @@ export function useRead(path, everyMs) {
     const { signal } = controller;
     (async () => {
       while (path && !signal.aborted) {
+        let waitMs = everyMs;
         try {
           if (!everyMs || !document.hidden) setResult({ data: await get(path, signal) });
           if (!everyMs) return;
         } catch (error) {
           if (!signal.aborted) setResult((last) => ({ data: last.data, error, failedPath: path }));
+          waitMs = Math.min(RETRY_MS, everyMs ?? RETRY_MS);
         }
-        await pause(everyMs ?? RETRY_MS);
+        await pause(waitMs);
       }
     })();
     return () => controller.abort();

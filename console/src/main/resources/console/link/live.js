@@ -88,8 +88,9 @@ async function refreshQueries(signal) {
   change({ me, queries });
 }
 
-/** Shows a query that this page has changed or looked up, without waiting for the next list. */
+/** Shows a query that this page has changed or looked up, until the next list. That is then due, since a reply may be older than the last. */
 export function noteQuery(saved) {
+  listedPlan = null;
   state.queries = new Map(state.queries).set(saved.id, saved);
   live.set({ ...state });
 }

@@ -19,11 +19,17 @@ function forget(reason) {
   session.set({ token: null, reason });
 }
 
-export function signOut(reason) {
+/** The cluster has refused this tab's token. Another that the browser remembers may be good. */
+export function dropRefused(reason) {
+  if (localStorage.getItem('token') === session.get().token) localStorage.removeItem('token');
+  forget(reason);
+}
+
+export function signOut() {
   const tokens = [session.get().token, localStorage.getItem('token')];
   localStorage.removeItem('token');
   signedOut.postMessage(tokens);
-  forget(reason);
+  forget();
 }
 
 /** A link may bring a token after its #, which no server sees. It is taken out of the address at once. */

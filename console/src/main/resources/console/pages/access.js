@@ -60,7 +60,7 @@ function Access({ me, status }) {
       <input type="search" aria-label="Search" placeholder="Search tokens and the log" value=${search} onInput=${(event) => setSearch(event.target.value)} />
     </div>
     <${Failure} error=${tokens.error ?? audit.error} />
-    ${issued && html`
+    ${issued && !tokens.data?.tokens.some((token) => token.id === issued.id && token.revoked_at_ms) && html`
       <${Notice} tone="good" title="The token of ${issued.owner}">
         <code class="secret">${issued.token}</code> Copy it now: it is shown this once.${' '}
         ${isSecureContext && html`<button class="small" onClick=${() => navigator.clipboard.writeText(issued.token)}>Copy</button>`}

@@ -1,6 +1,6 @@
 // What is firing, the rules that raise alerts, and where they may send.
-import { EPOCH_MS, dateTime, duration, keyLabel, keyText, titleOf, unitsOf, whole } from '../format.js';
-import { request } from '../link/api.js';
+import { EPOCH_MS, dateTime, duration, keyLabel, keyText, titleOf, unitsOf, unitsOver, whole } from '../format.js';
+import { Problem, request } from '../link/api.js';
 import { useRead } from '../link/hooks.js';
 import { Badge, Card, Empty, Failure, Field, FormButton, Notice, Table, isAdministrator, mayChange } from '../parts/basics.js';
 import { href } from '../route.js';
@@ -12,9 +12,12 @@ const KINDS = ['webhook', 'alertmanager', 'blackhole', 'flowspec'];
 const epochsIn = (seconds) => Math.ceil((1000 * seconds) / EPOCH_MS);
 const destinationPath = (name) => `/v1/alerts/destinations/${encodeURIComponent(name)}`;
 
-function AddRule({ queries, destinations, preferred, onDone }) {
-  const add = ({ query, destination, on, after, hold }) => {
+function AddRule({ owner, queries, destinations, preferred, onDone }) {
+  const add = async ({ query, destination, on, after, hold }) => {
     const body = { query, destination, on_keys: on !== 'degraded', on_degraded: on !== 'keys', for_epochs: epochsIn(after), hold_down_epochs: epochsIn(hold) };
+    const { rules } = await request('GET', '/v1/alerts/rules');
+    const same = rules.find((rule) => rule.state === 'standing' && rule.owner === owner && Object.keys(body).every((field) => rule[field] === body[field]));
+    if (same) throw new Problem({ title: 'You have that rule already', detail: `It is ${same.id}.` });
     return request('POST', '/v1/alerts/rules', { body }).then(onDone);
   };
   const standing = [...queries.values()].filter((saved) => saved.state === 'standing' && (!preferred || saved.id === preferred));
@@ -79,10 +82,14 @@ const Rule = ({ rule, saved, me, onDone }) => html`
 /** An alert gives every part of its key as text, and answers give ports and protocols as numbers. */
 const keyOf = (alert, { key: fields }) => keyText(Object.values(alert.key).map((part, i) => (/_ip/.test(fields[i]) ? part : Number(part))));
 
+/** Its rate tells how much of the window its figures cover. */
+const unitsOfAlert = ({ estimate, rate }, query) =>
+  unitsOver(query, rate ? (estimate * unitsOf({ ...query, window_seconds: 1 }).factor) / rate : query.window_seconds);
+
 function FiringAlert({ alert, me, queries }) {
   const saved = queries.get(alert.query);
   const key = alert.key && saved && keyOf(alert, saved.query);
-  const units = saved && unitsOf(saved.query);
+  const units = saved && unitsOfAlert(alert, saved.query);
   return html`
     <tr>
       <td colspan=${key ? 1 : 3}>
@@ -90,7 +97,7 @@ function FiringAlert({ alert, me, queries }) {
       </td>
       ${key && html`
         <td class="number" title="${units.amount(alert.lower)} to ${units.amount(alert.upper)}"><b>${units.amount(alert.estimate)}</b></td>
-        <td class="number muted">${units.amount(alert.threshold)}</td>
+        <td class="number muted">${units.threshold(alert.threshold)}</td>
       `}
       <td>
         <a href=${href(`queries/${alert.query}`)}>${alert.query_name || alert.query}</a> <small>${alert.rule}</small>${' '}
@@ -135,14 +142,19 @@ export function AlertsPage({ me, queries, params }) {
   const shown = rules.data?.rules.filter((rule) => !only || rule.query === only.id);
   const tools = html`
     ${only && html`<a href="#/alerts">Show every query's</a>`}
-    ${me.role !== 'viewer' && destinations.length > 0 && html`<${AddRule} queries=${queries} destinations=${destinations} preferred=${only?.id} onDone=${rules.reload} />`}
+    ${me.role !== 'viewer' && destinations.length > 0 && html`<${AddRule} owner=${me.owner} queries=${queries} destinations=${destinations} preferred=${only?.id} onDone=${rules.reload} />`}
   `;
   return html`
     <h1>Alerts</h1>
     <${Failure} error=${firing.error ?? rules.error ?? places.error} />
-    ${shown?.some((rule) => rule.trouble) && html`
+    ${shown?.some((rule) => rule.trouble && rule.state === 'standing') && html`
       <${Notice} tone="bad" title="Alerts are not being delivered">A destination accepts nothing, so nobody there has been told of those marked undelivered.<//>
     `}
+    ${shown?.filter((rule) => rule.trouble && rule.state === 'ending').map((rule) => html`
+      <${Notice} key=${rule.id} tone="warn" title="${rule.id} is removed, but ${rule.destination} has yet to hear that its alerts are over">
+        It goes once ${rule.destination} accepts them, or an administrator removes that destination.
+      <//>
+    `)}
     ${firing.data && shown?.length > 0 && html`
       <${Firing} alerts=${firing.data.alerts.filter((alert) => !only || alert.query === only.id)} me=${me} queries=${queries} />
     `}
@@ -163,7 +175,7 @@ export function AlertsPage({ me, queries, params }) {
                 ${isAdministrator(me) && html`
                   <${SetDestination} before=${destinations[i]} onDone=${places.reload} />${' '}
                   <${FormButton} label="Remove" title="Remove ${name}?" small danger onSubmit=${() => request('DELETE', destinationPath(name)).then(places.reload)}>
-                    <p>This is refused while a rule sends there.</p>
+                    <p>This is refused while a standing rule sends there.</p>
                   <//>
                 `}
               </td>

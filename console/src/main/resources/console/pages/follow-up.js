@@ -1,13 +1,15 @@
 // The next questions about one listed key: which protocols and ports, from whom, and where it enters.
-// They are ordinary queries, found again by their names, so a colleague who opens the link sees the same ones.
+// They are ordinary queries, found again by their first names, so a colleague who opens the link sees the same ones.
 import { epochTime, keyLabel, keyText, partsOf, percent, titleOf, unitsOf } from '../format.js';
 import { isKeyOf } from '../key-check.js';
 import { newIdempotencyKey, request } from '../link/api.js';
-import { useChange, useRead } from '../link/hooks.js';
-import { currentOf, digest, noteQuery } from '../link/live.js';
-import { Badge, Card, Empty, Failure, Meter, Table, mayChange } from '../parts/basics.js';
+import { useRead } from '../link/hooks.js';
+import { currentOf, digest, dueEpoch, noteQuery } from '../link/live.js';
+import { Badge, Card, Empty, Failure, FormButton, Meter, Table, mayChange } from '../parts/basics.js';
 import { AnswerBadges } from '../parts/condition.js';
+import { EndingRules } from '../parts/ending-rules.js';
 import { QueryText } from '../parts/query-text.js';
+import { allBut, covers } from '../prefixes.js';
 import { go, href } from '../route.js';
 import { html, observable, useEffect, useMemo, useRef } from '../view.js';
 
@@ -18,14 +20,20 @@ const NOTHING = [];
 const attempts = observable(new Map());
 const noteAttempt = (name, state) => attempts.set(new Map(attempts.get()).set(name, state));
 
+/** The filter may pass only some of a listed prefix. */
+function withinPrefix(filter, address, prefix) {
+  const passing = filter[address] ?? [prefix];
+  // No prefix may stand beside a list, so all the others are left out instead.
+  if (passing[0].startsWith('@')) return { ...filter, not: { ...filter.not, [address]: [...(filter.not?.[address] ?? []), ...allBut(prefix)] } };
+  return { ...filter, [address]: passing.some((each) => covers(each, prefix)) ? [prefix] : passing.filter((each) => covers(prefix, each)) };
+}
+
 /** The parent's filter, narrowed to the key. */
 function filterOf({ key: fields, filter }, parts) {
-  const narrowed = { ...filter };
-  fields.forEach((field, i) => {
-    const name = field.split('/')[0];
-    narrowed[name] = [/^(src|dst)_ip/.test(name) ? String(parts[i]) : Number(parts[i])];
-  });
-  return narrowed;
+  return fields.reduce((narrowed, field, i) => {
+    const [name, length] = field.split('/');
+    return length ? withinPrefix(narrowed, name, parts[i]) : { ...narrowed, [name]: [/^(src|dst)_ip/.test(name) ? String(parts[i]) : Number(parts[i])] };
+  }, filter ?? {});
 }
 
 /** Reflection has one source port and a SYN flood one destination port, so each port gets its own query. */
@@ -51,9 +59,11 @@ function followUpsOf(parent, key) {
   }));
 }
 
+const firstName = (saved) => saved.first_name ?? saved.name;
+
 /** Oldest first. */
 const allStandingAs = (queries, name) =>
-  [...queries.values()].filter((saved) => saved.state === 'standing' && saved.name === name).sort((a, b) => a.id.localeCompare(b.id, 'en', { numeric: true }));
+  [...queries.values()].filter((saved) => saved.state === 'standing' && firstName(saved) === name).sort((a, b) => a.id.localeCompare(b.id, 'en', { numeric: true }));
 const standingAs = (queries, name) => allStandingAs(queries, name)[0];
 const cancel = async (saved) => noteQuery({ ...saved, ...(await request('DELETE', `/v1/queries/${saved.id}`)), state: 'cancelled' });
 const totalOf = (answer) => answer?.traffic?.total ?? answer?.total ?? 0;
@@ -101,7 +111,7 @@ export function FollowUpButton({ parent, keyText: key, me, queries }) {
   return html`<button class="small" aria-label="Follow up ${what}" title="Ask by protocol and port, by source, and where it enters" onClick=${start}>Follow up</button>`;
 }
 
-function Breakdown({ saved, recent }) {
+function Breakdown({ saved, recent, catchingUp }) {
   const current = currentOf(recent);
   const { data: newest, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
   // When a flood pauses, its last answer says more than the quiet that follows.
@@ -114,6 +124,7 @@ function Breakdown({ saved, recent }) {
   const total = totalOf(data);
   const share = (listed) => Math.min(1, listed.estimate / total);
   const { threshold } = saved.query;
+  const overdue = !catchingUp && recent.at(-1)?.epoch < dueEpoch();
   return html`
     ${answer.keys.length ? html`
       <${Table} name="breakdown" columns=${[saved.query.key.join(' · '), '', 'Share>', 'Estimate>']}>
@@ -132,21 +143,23 @@ function Breakdown({ saved, recent }) {
       <//>
     `}
     <footer class="row">
-      <div class="badges"><${AnswerBadges} answer=${answer} />${data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}</div>
+      <div class="badges">
+        ${overdue ? html`<${Badge} tone="bad">overdue<//>` : html`<${AnswerBadges} answer=${answer} />`}
+        ${!overdue && data !== newest && html`<${Badge} tone="warn">now ${units.amount(totalOf(newest))}<//>`}
+      </div>
       <small class="grow">at ${epochTime(answer.epoch)}${total > 0 && `, of ${units.amount(total)}`}${answer.keys.length > ROWS && `; ${answer.keys.length - ROWS} more are listed`}</small>
     </footer>
     <footer><${QueryText} text=${saved.text} /></footer>
   `;
 }
 
-export function FollowUpPage({ id, me, queries, recent, params: { key } }) {
+export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { key } }) {
   const tried = attempts.use();
-  const change = useChange();
   const parent = queries.get(id);
   const followUps = parent && key && isKeyOf(key, parent.query.key) ? followUpsOf(parent, key) : [];
   const standing = followUps.map(({ query }) => allStandingAs(queries, query.name));
   // Two operators may click at once. Whoever came second takes theirs back.
-  const doubles = standing.flatMap((same) => same.slice(1)).filter((saved) => saved.owner === me.owner && tried.has(saved.name));
+  const doubles = standing.flatMap((same) => same.slice(1)).filter((saved) => saved.owner === me.owner && saved.version === 1 && tried.has(saved.name));
   useEffect(() => void (doubles.length && Promise.allSettled(doubles.map(cancel))), [doubles.map(({ id }) => id).join()]);
   if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
   const cards = followUps.map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
@@ -158,13 +171,17 @@ export function FollowUpPage({ id, me, queries, recent, params: { key } }) {
       ${me.role !== 'viewer' && cards.some(({ saved, attempt }) => !saved && attempt !== 'saving') && html`
         <button class="primary" onClick=${() => submitMissing(parent, key, queries)}>Submit the follow-ups</button>
       `}
-      ${me.role !== 'viewer' && html`<button disabled=${change.busy || !own.length} onClick=${() => change.run(() => Promise.all(own.map(cancel)))}>Cancel the follow-ups</button>`}
+      ${own.length > 0 && html`
+        <${FormButton} label="Cancel the follow-ups" title="Cancel the follow-ups?" danger onSubmit=${() => Promise.all(own.map(cancel))}>
+          <div>${own.map((saved) => html`<div key=${saved.id}><b>${saved.id}</b> <bdi>${saved.name}</bdi></div>`)}</div>
+          <${EndingRules} ids=${own.map((saved) => saved.id)} />
+        <//>
+      `}
     </div>
-    <${Failure} error=${change.error} />
     <div class="columns even follow-ups">
       ${cards.map(({ title, saved, attempt }) => html`
         <${Card} key=${title} title=${title.replace(/^./, (first) => first.toUpperCase())} aside=${saved && html`<a href=${href(`queries/${saved.id}`)}>${saved.id}</a>`} flush>
-          ${saved ? html`<${Breakdown} key=${saved.id} saved=${saved} recent=${recent.get(saved.id) ?? NOTHING} />`
+          ${saved ? html`<${Breakdown} key=${saved.id} saved=${saved} recent=${recent.get(saved.id) ?? NOTHING} catchingUp=${catchingUp} />`
             : attempt?.message ? html`<div class="padded"><${Failure} error=${attempt} /></div>`
             : html`<${Empty} title=${attempt ? 'Saving…' : 'Not running'}>${me.role === 'viewer' && 'An operator can submit it.'}<//>`}
         <//>

@@ -1,5 +1,5 @@
 // Every query with its newest answer, and those that need a look counted above them.
-import { epochTime, keyLabel, keyText, scaled, thresholdOf, titleOf, unitsOf, whole } from '../format.js';
+import { epochTime, keyLabel, keyText, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
 import { RECENT_EPOCHS, currentOf, dueEpoch } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf, partOfEnvelope } from '../parts/condition.js';
@@ -81,7 +81,7 @@ class Row extends Component {
         <td class="number">${answer && whole(answer.key_count)}</td>
         <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}</td>
         <td class="number">
-          ${top && html`${unitsOf(saved.query).amount(top.estimate)}<br /><small>${scaled(top.estimate / thresholdOf(top, answer))}× threshold</small>`}
+          ${top && html`${unitsIn(answer, saved.query).amount(top.estimate)}<br /><small>${scaled(top.estimate / thresholdOf(top, answer))}× threshold</small>`}
         </td>
       </tr>
     `;

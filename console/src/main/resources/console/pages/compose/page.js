@@ -1,6 +1,6 @@
 // Writing a query. The coordinator is asked about it at each pause in the typing.
 import { percent, titleOf } from '../../format.js';
-import { newIdempotencyKey } from '../../link/api.js';
+import { get, newIdempotencyKey } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
 import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
@@ -53,7 +53,7 @@ function Mistake({ mistake, text, onMend }) {
   `;
 }
 
-/** Reads the query afresh: a draft of an older version would undo a colleague's edit. */
+/** Reads the query afresh, since the list may lack a colleague's edit. */
 export function EditPage({ id, me, ...page }) {
   const { data: saved, error } = useRead(`/v1/queries/${encodeURIComponent(id)}`);
   if (!saved) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
@@ -91,9 +91,10 @@ export function ComposePage({ me, status, queries, params, edited }) {
       if (!idempotencyKeys.has(json)) idempotencyKeys.set(json, newIdempotencyKey());
       try {
         const saved = await target.save(body, { 'Idempotency-Key': idempotencyKeys.get(json) });
+        // A repeated request gets the first one's reply, and the query may have been edited or cancelled since.
+        noteQuery(await get(`/v1/queries/${saved.id}`));
         idempotencyKeys.delete(json);
         if (!edited) sessionStorage.removeItem('draft');
-        noteQuery({ ...saved, state: 'standing' });
         go(`queries/${saved.id}`);
       } catch (error) {
         // A refusal is final for its key, and its cause may be gone before the next try.

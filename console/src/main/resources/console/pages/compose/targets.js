@@ -1,6 +1,10 @@
 // Where a draft goes: into a new query, or into a standing one as its next version.
-import { Problem, request } from '../../link/api.js';
+import { Problem, get, request } from '../../link/api.js';
 
+const FIXED = ['key', 'measure', 'window_seconds', 'early'];
+const EDITABLE = ['name', 'filter', 'limit', 'threshold', 'epsilon', 'delta'];
+
+const differ = (one, other, field) => JSON.stringify(one[field] || null) !== JSON.stringify(other[field] || null);
 const explainNew = (body, signal) => request('POST', '/v1/queries/explain', { body, signal });
 
 export const NEW_QUERY = {
@@ -8,22 +12,27 @@ export const NEW_QUERY = {
   save: (body, headers) => request('POST', '/v1/queries', { body, headers }),
 };
 
-export function editOf(saved) {
-  const path = `/v1/queries/${saved.id}`;
-  const same = (query, field) => JSON.stringify(query[field]) === JSON.stringify(saved.query[field]);
+/** An edit sends only what was changed in the form, so it undoes nothing that was saved since the form was opened. */
+export function editOf({ id, query: opened }) {
+  const path = `/v1/queries/${id}`;
 
   /** Only the coordinator parses text. An offer is parsed already. */
   async function patchOf(body, signal) {
     const query = body.text ? (await explainNew(body, signal)).query : body;
-    if (!['key', 'measure', 'window_seconds', 'early'].every((field) => same(query, field))) {
+    if (FIXED.some((field) => differ(query, opened, field))) {
       const detail = 'An edit keeps the SELECT and what is summed or counted, and OVER and EARLY. Use Edit a copy to ask another question.';
       throw new Problem({ status: 400, title: 'That is another query', detail });
     }
-    const { name = null, filter = null, limit = null, threshold, epsilon, delta } = query;
-    return { name, filter, limit, threshold, epsilon, delta };
+    const changed = EDITABLE.filter((field) => differ(query, opened, field));
+    const newest = await get(path, signal);
+    const clashes = changed.filter((field) => differ(newest.query, opened, field) && differ(newest.query, query, field));
+    if (clashes.length) {
+      throw new Problem({ status: 400, title: `Its ${clashes.join(' and ')} changed meanwhile`, detail: `It is now ${newest.text}. Reload this page to edit that.` });
+    }
+    return Object.fromEntries(changed.map((field) => [field, query[field] ?? null]));
   }
   return {
     explain: async (body, signal) => request('POST', `${path}/explain`, { body: await patchOf(body, signal), signal }),
-    save: async (body, headers) => ({ ...saved, ...(await request('PATCH', path, { body: await patchOf(body), headers })) }),
+    save: async (body, headers) => request('PATCH', path, { body: await patchOf(body), headers }),
   };
 }

@@ -1,5 +1,5 @@
 // How far one answer can be trusted.
-import { EPOCH_MS, countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, whole } from '../../format.js';
+import { countIds, counted, coveredSeconds, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, unitsOf, whole } from '../../format.js';
 import { Card, Choice, Figure, Notice } from '../../parts/basics.js';
 import { partOfEnvelope } from '../../parts/condition.js';
 import { SwitchMap } from '../../parts/switch-map.js';
@@ -14,7 +14,7 @@ const idsWithGaps = (gaps = {}) => [...new Set(Object.values(gaps).flatMap(idsIn
  */
 export function Warnings({ answer, latest, query, trailing, onRevision }) {
   const revisions = Array.from({ length: latest.revision + 1 }, (_, i) => [i, i ? `Revision ${i}` : 'First answer']);
-  const seconds = ((answer.epoch - answer.window_start_epoch + 1) * EPOCH_MS) / 1000;
+  const seconds = coveredSeconds(answer);
   const bound = isUnbounded(answer.epsilon) ? 'It has no bound' : `It is true only within ${percent(answer.epsilon)}`;
   return html`
     ${answer.status === 'no_data' && html`<${Notice} tone="bad" title="No data">No switch contributed. This does not mean that there was no traffic.<//>`}
@@ -32,7 +32,9 @@ export function Warnings({ answer, latest, query, trailing, onRevision }) {
       <//>
     `}
     ${seconds < query.window_seconds && html`
-      <${Notice} tone="info" title="The window is filling">It covers ${seconds} s so far. Rates and the threshold are for the whole ${query.window_seconds} s.<//>
+      <${Notice} tone="info" title="The window is filling">
+        Its values are for the ${seconds} s that it covers so far. ${!query.threshold.share && `A key is listed only once it has reached the threshold for the whole ${query.window_seconds} s.`}
+      <//>
     `}
     ${(answer.late || latest.late) && html`<${Notice} tone="warn" title="Late">This epoch was first answered more than 3 s after it closed.<//>`}
     ${latest.revision > 0 && html`
@@ -61,10 +63,10 @@ export function EnvelopeWarning({ saved, answer }) {
 export function AnswerFigures({ answer, query, units }) {
   const contributors = countIds(answer.contributors);
   const { share, by_label: column } = query.threshold;
-  const about = share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${scaled(answer.threshold)} ${units.name} in ${units.span}`;
+  const about = share ? `${exactPercent(share)} of ${units.amount(answer.total ?? 0)}` : `${scaled(answer.threshold)} ${units.name} in ${unitsOf(query).span}`;
   return html`
     <div class="figures">
-      <${Figure} label="Threshold" value=${column ? 'by label' : units.amount(answer.threshold)}>${column ? `${column}, or else ${units.amount(answer.threshold)}` : about}<//>
+      <${Figure} label="Threshold" value=${column ? 'by label' : units.threshold(answer.threshold)}>${column ? `${column}, or else ${units.threshold(answer.threshold)}` : about}<//>
       <${Figure} label="Accuracy achieved" tone=${answer.status === 'ok' ? '' : 'bad'}
         value=${answer.status === 'no_data' || isUnbounded(answer.epsilon) ? 'none' : answer.epsilon ? `±${percent(answer.epsilon)}` : 'exact'}>
         ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}

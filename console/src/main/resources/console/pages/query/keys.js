@@ -52,7 +52,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
   const scale = scaleOf(answer);
   const tools = html`
     ${finder}
-    <button class="small" onClick=${() => download(answer, version, units)}>CSV</button>
+    <button class="small" disabled=${!found.length} onClick=${() => download({ ...answer, keys: found }, version, units)}>CSV</button>
   `;
   return html`
     <${Card} title="${whole(answer.keys.length)} listed" aside=${tools} flush>
@@ -72,7 +72,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
                 <td class="number muted" title="${whole(listed.lower)} to ${whole(listed.upper)}">
                   ${listed.lower === listed.upper ? 'exact' : `${units.amount(listed.lower)} – ${units.amount(listed.upper)}`}
                 </td>
-                ${query.threshold.by_label && html`<td class="number muted">${units.amount(listed.threshold)}</td>`}
+                ${query.threshold.by_label && html`<td class="number muted">${units.threshold(listed.threshold)}</td>`}
                 <td class="against"><${Interval} listed=${listed} threshold=${thresholdOf(listed, answer)} epsilon=${answer.epsilon} scale=${scale} /></td>
                 <td class="actions">${actionOf(key)}</td>
               </tr>
@@ -80,6 +80,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
           })}
         </tbody>
       </table>
+      ${!found.length && html`<${Empty} title="No listed key matches the search" />`}
       <footer class="row">
         <span class="legend grow">
           <span><i class="swatch band" />threshold ± accuracy</span><span><i class="swatch sure" />surely above it</span>

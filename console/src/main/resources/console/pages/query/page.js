@@ -1,5 +1,5 @@
 // One query: its live answer, or a past one that the address names.
-import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsOf, whole } from '../../format.js';
+import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsIn, whole } from '../../format.js';
 import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
@@ -38,7 +38,7 @@ function Heading({ saved, me }) {
         ${standing && mayChange(me, saved.owner) && html`
           <${FormButton} label="Cancel query" title="Cancel ${titleOf(saved)}?" danger onSubmit=${cancel}>
             <p>Its answers stop, and its room is freed. Past answers stay for as long as any are kept.</p>
-            <${EndingRules} query=${saved.id} />
+            <${EndingRules} ids=${[saved.id]} />
           <//>
         `}
       </div>
@@ -58,7 +58,6 @@ function useVersion(saved, answer) {
 
 function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params }) {
   const { id, query } = saved;
-  const units = unitsOf(query);
   const span = SPANS.find(([epochs]) => epochs === wholeIn(params.span))?.[0] ?? SPANS[0][0];
   const due = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
   const oldest = Math.max(saved.first_epoch, oldestKept);
@@ -98,6 +97,14 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
     adjust({ epoch: answer.epoch, revision: number });
   };
 
+  const plotColumn = useRef();
+  const choose = (chosen) => {
+    adjust({ key: chosen });
+    // On a narrow screen the plot is not beside the keys, but below them all.
+    const column = plotColumn.current;
+    if (column.offsetLeft === column.previousElementSibling.offsetLeft) column.scrollIntoView();
+  };
+
   const pick = (wanted) => adjust({ epoch: wanted, revision: null });
   const step = (by) => epoch && pick(epoch + by > answered && recent.length ? null : Math.max(oldest, Math.min(Math.max(newest, answered), epoch + by)));
   useShortcuts({ ArrowLeft: () => step(-1), ArrowRight: () => step(1), l: () => pick(null) });
@@ -105,6 +112,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   if (saved.last_epoch < oldest) return html`<${Card}><${Empty} title="It has no answers">It was cancelled before its first epoch, or they are past retention.<//><//>`;
   const overdue = pinned === null && !catchingUp && (recent.length > 0 || timeline.loaded) && Math.max(answered, saved.first_epoch - 1) < due;
   const shown = error && (pinned !== null || !answer) ? null : answer;
+  const units = shown && unitsIn(shown, query);
   const latest = shown && (latestOf(shown.epoch) ?? shown);
   return html`
     <section class="card padded epochs">
@@ -141,11 +149,11 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
         : html`<${Notice} tone="info" title="This answers version ${version.version}"><${QueryText} text=${version.text} /><//>`}
       <${AnswerFigures} answer=${shown} query=${version.query} units=${units} />
       <div class="columns">
-        <${Keys} answer=${shown} version=${version} units=${units} chosen=${key} onChoose=${(chosen) => adjust({ key: chosen })}
+        <${Keys} answer=${shown} version=${version} units=${units} chosen=${key} onChoose=${choose}
           actionOf=${(listed) => html`<${FollowUpButton} parent=${saved} keyText=${listed} me=${me} queries=${queries} />`} />
-        <div class="stack sticky">
+        <div class="stack sticky" ref=${plotColumn}>
           ${key && html`
-            <${KeyHistory} saved=${saved} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} units=${units} onPick=${pick} />
+            <${KeyHistory} saved=${saved} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} onPick=${pick} />
           `}
           <${Contributors} answer=${shown} />
         </div>

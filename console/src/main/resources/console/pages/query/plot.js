@@ -1,5 +1,5 @@
 // One key over time: its estimate and interval, over the threshold's band.
-import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, unlistedAtMost } from '../../format.js';
+import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, unitsIn, unitsOf, unlistedAtMost } from '../../format.js';
 import { cellOf, describe } from '../../parts/condition.js';
 import { colour, plotAxis, theme } from '../../theme.js';
 import { html, useLayoutEffect, useRef, useState, useWidth } from '../../view.js';
@@ -11,13 +11,13 @@ const SHADES = { 'no-data': 'bad-soft', degraded: 'bad-soft', missing: 'warn-sof
 const thresholdIn = (answer, query) => (query.threshold.by_label ? answer.keys[0]?.threshold : answer.threshold);
 
 /** An epoch that does not list the key is a gap, not a zero: its value is only known to be small. */
-function seriesOf(answers, from, to, query, units) {
+function seriesOf(answers, from, to, query) {
   const epochs = Array.from({ length: to - from + 1 }, (_, i) => from + i);
   const series = (value) =>
     epochs.map((epoch) => {
       const answer = answers.get(epoch);
       const result = answer && answer.status !== 'no_data' ? value(answer) : null;
-      return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * units.factor;
+      return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * unitsIn(answer, query).factor;
     });
   return [
     epochs.map((epoch) => closeOf(epoch) / 1000),
@@ -51,6 +51,7 @@ function shade(plot, { answers, shown }) {
 
 function optionsFor(latest, onHover) {
   const axis = plotAxis();
+  const { amount, factor } = unitsOf(latest.current.query);
   const edge = { stroke: 'transparent', points: { show: false } };
   const alone = (plot, series) => {
     const values = plot.data[series];
@@ -65,7 +66,7 @@ function optionsFor(latest, onHover) {
     scales: { y: { range: (plot, min, max) => [0, 1.1 * max || 1] } },
     axes: [
       { ...axis, size: 28, space: 64, values: (plot, times) => times.map((time) => clock(1000 * time)) },
-      { ...axis, size: 76, values: (plot, values) => values.map((value) => latest.current.units.amount(value / latest.current.units.factor)) },
+      { ...axis, size: 76, values: (plot, values) => values.map((value) => amount(value / factor)) },
     ],
     series: [
       {}, edge, edge,
@@ -78,35 +79,36 @@ function optionsFor(latest, onHover) {
   };
 }
 
-function reading(answer, query, units) {
+function reading(answer, query) {
+  const units = unitsIn(answer, query);
   const listed = answer.keys[0];
   if (answer.status === 'no_data') return 'no data';
   const value = listed
     ? `${units.amount(listed.estimate)} (${units.amount(listed.lower)} to ${units.amount(listed.upper)})`
     : `not listed, so at most ${unlistedAtMost(answer, query, units)}`;
   const threshold = thresholdIn(answer, query);
-  return [value, threshold != null && `threshold ${units.amount(threshold)}`, describe(answer)].filter(Boolean).join(' · ');
+  return [value, threshold != null && `threshold ${units.threshold(threshold)}`, describe(answer)].filter(Boolean).join(' · ');
 }
 
 export function Plot(props) {
-  const { answers, loaded, version, from, to, shown, query, units, onPick } = props;
+  const { answers, loaded, version, from, to, shown, query, onPick } = props;
   const [frame, plot, latest] = [useRef(), useRef(), useRef()];
   const [hovered, setHovered] = useState(null);
   const width = useWidth(frame);
   const look = theme.use();
   latest.current = props;
   useLayoutEffect(() => {
-    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, query, units), frame.current);
+    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, query), frame.current);
     return () => plot.current.destroy();
   }, [look]);
   useLayoutEffect(() => plot.current.setSize({ width: width || 300, height: HEIGHT_PX }), [width, look]);
-  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, query, units)), [answers, version, from, shown]);
+  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, query)), [answers, version, from, shown]);
   const answer = answers.get(hovered == null ? shown : from + hovered);
   return html`
     <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
     <div class="legend">
       <span><i class="swatch sure" />estimate and interval</span><span><i class="swatch band" />threshold ± accuracy</span><span>a gap: not listed</span>
     </div>
-    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, query, units)}` : loaded ? 'No answer' : 'Reading…'}</small>
+    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, query)}` : loaded ? 'No answer' : 'Reading…'}</small>
   `;
 }

@@ -110,6 +110,7 @@ class QueryTextTest {
           SELECT src_ip HAVING bytes @< 1 WITHIN 1%                    | SUM(bytes) > 1G
           SELECT src_ip HAVING bytes > @1GB WITHIN 1%                  | 5-second epoch
           SELECT src_ip HAVING bytes > 10 @Gpbs WITHIN 1%              | 10 Gbps
+          SELECT src_ip HAVING bytes > 1@,5% WITHIN 1%                 | without commas
           SELECT src_ip HAVING bytes > 2@,000 WITHIN 1%                | without commas
           SELECT src_ip HAVING bytes > 5 @* BASELINE WITHIN 1%         | not supported
           SELECT src_ip HAVING bytes > 1 @GB/s WITHIN 1%               | 10 Gbps

@@ -1309,6 +1309,7 @@ components:
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
         gives_early_notices: {type: boolean, description: "Whether it asks for them, or an alert rule has turned them on. Not in the 201."}
+        first_name: {type: string, description: "Once it has been edited: the name that it was submitted with."}
         public_name: {type: string, description: "Its label in metrics: its name, or its id if it has none or another owner had it first. Not in the 201."}
         state: {enum: [standing, cancelled], description: "Not in the 201, which never changes."}
         traffic:

@@ -223,6 +223,8 @@ class ConsoleIT extends ConsoleLab {
         .allMatch(text -> text.contains("WHERE dst_ip IN (" + VICTIM + ")"));
 
     browser.clickButton("Cancel the follow-ups");
+    browser.awaitText("dialog", "They have no alert rules");
+    browser.clickButton("Cancel the follow-ups");
     browser.await("them to be cancelled", () -> followUps().isEmpty());
     browser.open(browser.url());
     browser.awaitText(".follow-ups", "Not running");
@@ -245,6 +247,7 @@ class ConsoleIT extends ConsoleLab {
     browser.awaitText(".breakdown", "udp");
     browser.awaitText(".follow-ups", "dst_ip@customers = 'O''Hare, {Inc.}'");
     browser.clickButton("Cancel the follow-ups");
+    browser.click("dialog .danger");
     browser.await("them to be cancelled", () -> !browser.has(".breakdown"));
     client.cancel(saved.id());
   }

@@ -1,16 +1,21 @@
 package org.highwater.system.console;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
+import org.highwater.core.json.QueryJson;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Workload;
+import org.highwater.language.QueryText;
 import org.highwater.system.operators.Run;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +78,22 @@ abstract class ConsoleLab {
   void signInAs(String owner) {
     browser.open(cluster.apis().get(0) + "/#token=" + tokenOf(owner));
     browser.awaitText("header", "Sign out " + owner);
+  }
+
+  SavedQuery submit(String text) {
+    return client.submit(QueryText.parse(text));
+  }
+
+  /** As the administrator. The body has single quotes for double ones. */
+  JsonNode call(String method, String path, String body) {
+    return client.call(
+        new Request(method, path, QueryJson.readTree(body.replace('\'', '"').getBytes(UTF_8)), null));
+  }
+
+  /** Sets a destination of this name, adds a rule that sends there, and returns the rule's id. */
+  String addRule(SavedQuery query, String destination, Webhook webhook) {
+    call("PUT", "/v1/alerts/destinations/" + destination, "{'kind': 'webhook', 'url': '%s'}".formatted(webhook.url()));
+    return call("POST", "/v1/alerts/rules", "{'query': '%s', 'destination': '%s'}".formatted(query.id(), destination)).path("id").asText();
   }
 
   SavedQuery shownQuery() {

@@ -93,7 +93,7 @@ public final class QueryViews {
     ObjectNode json =
         admitted(stored).put("state", state(stored)).put("public_name", names.of(stored));
     if (stored.versions().size() > 1) {
-      json.setAll(version(stored.newest()));
+      json.put("first_name", stored.first().query().name()).setAll(version(stored.newest()));
     }
     json.put("first_epoch", stored.planned().firstEpoch());
     json.put("from_epoch", stored.newest().planned().firstEpoch());
