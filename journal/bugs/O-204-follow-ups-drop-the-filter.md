@@ -14,11 +14,11 @@ Found by a model that tested the operator's tools and had not written them. The 
 
 It intersects them. A prefix list cannot stand beside a prefix, so there the list stays, and all addresses outside the target are ruled out.
 
-An edit of the filter still takes effect only with the next round of follow-ups.
+The console's own follow-ups had the same fault, and have the same fix. An edit of the filter starts another round.
 
 ## Test
 
-`TargetTest`. The first case was not kept, and was not run again.
+`TargetTest`, `IncidentTrackerTest.anEditOfTheFilterStartsAnotherRound` and `ConsoleColleaguesIT.followUpsKeepAFilterOnTheKeysOwnField`. The first case was not kept, and was not run again.
 
 ## Cost
 

@@ -12,11 +12,11 @@ The listed keys' upper bounds were summed, and given for the prefix that covers 
 
 ## Fix
 
-Such an amount is marked, and has a null `upper`. Raising it from the follow-ups was not built, since they do not run in every epoch.
+Such an amount is marked, and has a null `upper`. So is an earlier peak once the target widens. Raising it from the follow-ups was not built, since they do not run in every epoch.
 
 ## Test
 
-`IncidentTrackerTest.aPeakOfKeysInsideTheTargetClaimsNoUpperBound`. The first case was not kept, and was not run again.
+`IncidentTrackerTest.aPeakOfKeysInsideTheTargetClaimsNoUpperBound` and `aPeakLosesItsUpperBoundWhenTheTargetWidens`. The first case was not kept, and was not run again.
 
 ## Cost
 

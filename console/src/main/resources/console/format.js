@@ -47,7 +47,14 @@ export function unitsOver(query, seconds) {
   return { ...covered, threshold: (query.threshold.share ? covered : unitsOf(query)).amount };
 }
 
-export const coveredSeconds = ({ epoch, window_start_epoch: start = epoch }) => ((epoch - start + 1) * EPOCH_MS) / 1000;
+export const spannedSeconds = ({ epoch, window_start_epoch: start = epoch }) => ((epoch - start + 1) * EPOCH_MS) / 1000;
+
+/** Less the epochs in which no switch counts, as after a forced start. */
+function coveredSeconds(answer) {
+  const empty = Object.values(answer.gaps ?? {}).filter((ids) => ids === answer.contributors).length;
+  return Math.max(EPOCH_MS / 1000, spannedSeconds(answer) - (empty * EPOCH_MS) / 1000);
+}
+
 export const unitsIn = (answer, query) => unitsOver(query, coveredSeconds(answer));
 
 /** A listed key states its own threshold only if that is by label. */

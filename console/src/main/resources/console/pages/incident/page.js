@@ -13,7 +13,7 @@ const STATES = [['', 'All'], ['open', 'Open'], ['ended', 'Ended']];
 const Row = ({ incident }) => html`
   <a class="incident" data-row href=${href(`incidents/${incident.id}`)}>
     <b class="mono"><bdi>${incident.title}</bdi></b>
-    <b class="number">${rate(incident.peak.value, incident.peak.unit)}</b>
+    <b class="number">${incident.peak.upper === null && '≥ '}${rate(incident.peak.value, incident.peak.unit)}</b>
     <span>${incident.vector}</span>
     <${StateBadges} incident=${incident} />
     <small>${incident.id} · ${dateTime(Date.parse(incident.start))} · ${duration(1000 * incident.seconds)}</small>

@@ -1,5 +1,5 @@
 // How far one answer can be trusted.
-import { countIds, counted, coveredSeconds, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, unitsOf, whole } from '../../format.js';
+import { countIds, counted, duration, exactPercent, idsIn, isUnbounded, percent, scaled, someIds, spannedSeconds, unitsOf, whole } from '../../format.js';
 import { Card, Choice, Figure, Notice } from '../../parts/basics.js';
 import { partOfEnvelope } from '../../parts/condition.js';
 import { SwitchMap } from '../../parts/switch-map.js';
@@ -14,7 +14,7 @@ const idsWithGaps = (gaps = {}) => [...new Set(Object.values(gaps).flatMap(idsIn
  */
 export function Warnings({ answer, latest, query, trailing, onRevision }) {
   const revisions = Array.from({ length: latest.revision + 1 }, (_, i) => [i, i ? `Revision ${i}` : 'First answer']);
-  const seconds = coveredSeconds(answer);
+  const seconds = spannedSeconds(answer);
   const bound = isUnbounded(answer.epsilon) ? 'It has no bound' : `It is true only within ${percent(answer.epsilon)}`;
   return html`
     ${answer.status === 'no_data' && html`<${Notice} tone="bad" title="No data">No switch contributed. This does not mean that there was no traffic.<//>`}

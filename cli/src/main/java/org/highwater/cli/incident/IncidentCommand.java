@@ -80,7 +80,10 @@ public final class IncidentCommand {
             incident ->
                 incident
                     .withObjectProperty("peak")
-                    .put("value", IncidentReport.figure(incident.path("peak"), "value")));
+                    .put(
+                        "value",
+                        (incident.at("/peak/upper").isNull() ? "at least " : "")
+                            + IncidentReport.figure(incident.path("peak"), "value")));
       } else {
         columns.add(Column.text("UNIT", "peak/unit"));
       }

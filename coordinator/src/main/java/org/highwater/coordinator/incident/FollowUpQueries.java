@@ -1,6 +1,7 @@
 package org.highwater.coordinator.incident;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
@@ -53,6 +55,21 @@ final class FollowUpQueries {
     this.state = state;
     this.admission = admission;
     this.log = log;
+  }
+
+  /** So that an edit of the lead query's filter starts another round. */
+  void noteFilters(Collection<LiveIncident> incidents) {
+    incidents.stream()
+        .filter(LiveIncident::isOpen)
+        .collect(Collectors.groupingBy(incident -> incident.record.getLeadQuery()))
+        .forEach(
+            (lead, led) ->
+                state
+                    .queries()
+                    .find(lead)
+                    .ifPresent(
+                        query ->
+                            FollowUpSchedule.noteFilter(led, query.newest().query().filter())));
   }
 
   /** Call it only with rounds that are saved. */
@@ -98,13 +115,20 @@ final class FollowUpQueries {
       if (lead.isPresent()
           && !refused.contains(key)
           && state.queries().submittedWith(OWNER, key).isEmpty()) {
-        String trouble =
-            submit(followUp.query(incident, lead.get().newest().query()), incident, key);
+        String trouble = trySubmit(followUp, lead.get().newest().query(), incident, key);
         if (!trouble.isEmpty()) {
           refused.add(key);
           incident.record.setRound(incident.record.getRound().toBuilder().setTrouble(trouble));
         }
       }
+    }
+  }
+
+  private String trySubmit(FollowUp followUp, Query lead, LiveIncident incident, String key) {
+    try {
+      return submit(followUp.query(incident, lead), incident, key);
+    } catch (InvalidQueryException e) {
+      return "the rule's filter cannot be narrowed to this target: " + e.getMessage();
     }
   }
 

@@ -6,6 +6,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import org.highwater.core.json.FilterJson;
+import org.highwater.core.query.Filter;
 import org.highwater.state.message.FollowUpRound;
 
 /**
@@ -99,7 +101,14 @@ final class FollowUpSchedule {
 
   private static int digestOf(LiveIncident incident) {
     return Objects.hash(
-        incident.target().fields(), incident.target().values(), incident.record.getLeadQuery());
+            incident.target().fields(), incident.target().values(), incident.record.getLeadQuery())
+        + incident.record.getLeadFilterDigest();
+  }
+
+  /** Tells the incidents their lead query's filter, by a digest that every coordinator shares. */
+  static void noteFilter(Collection<LiveIncident> incidents, Filter filter) {
+    int digest = filter.equals(Filter.ALL) ? 0 : FilterJson.write(filter).toString().hashCode();
+    incidents.forEach(incident -> incident.record.setLeadFilterDigest(digest));
   }
 
   private static void start(LiveIncident incident, long epoch) {

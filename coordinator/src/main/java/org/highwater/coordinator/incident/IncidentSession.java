@@ -98,6 +98,7 @@ final class IncidentSession {
       }
     }
     tracker.incidents().forEach(incident -> incident.follow(known, nowMs));
+    followUps.noteFilters(tracker.incidents());
     FollowUpSchedule.update(tracker.incidents(), present);
     save(present);
     followUps.reconcile(

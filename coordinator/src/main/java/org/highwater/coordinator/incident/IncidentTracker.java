@@ -59,7 +59,11 @@ final class IncidentTracker {
                 .continuedBy(attack, known)
                 .orElseGet(() -> open(attack, candidates.startOf(attack)));
         candidates.unclaimed.remove(incident);
+        Target before = incident.target();
         incident.add(attack, epoch, known);
+        if (!before.equals(incident.target()) && incident.target().covers(before)) {
+          PeakSeries.dropUpperBounds(incident.record, other -> other != epoch);
+        }
         seen.add(incident);
       }
     }
@@ -152,6 +156,7 @@ final class IncidentTracker {
               part -> epoch >= part.record.getLastEpoch() && attack.target().covers(part.target()))
           .forEach(
               part -> {
+                PeakSeries.dropUpperBounds(part.record, any -> true);
                 sharing.getFirst().absorb(part, epoch, known);
                 unclaimed.remove(part);
               });

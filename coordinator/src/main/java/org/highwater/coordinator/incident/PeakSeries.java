@@ -3,7 +3,9 @@ package org.highwater.coordinator.incident;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import org.highwater.state.message.Amount;
+import org.highwater.state.message.Incident;
 import org.highwater.state.message.IncidentSeries;
 
 /** Keeps an incident's traffic over time in a bounded size, by halving the resolution. */
@@ -12,6 +14,17 @@ final class PeakSeries {
   static final int MAX_VALUES = 120;
 
   private PeakSeries() {}
+
+  /** For peaks that were measured on only a part of what has become the target. */
+  static void dropUpperBounds(Incident.Builder incident, LongPredicate ofEpochs) {
+    for (int i = 0; i < incident.getSeriesCount(); i++) {
+      IncidentSeries series = incident.getSeries(i);
+      if (ofEpochs.test(series.getPeak().getEpoch())) {
+        incident.setSeries(
+            i, series.toBuilder().setPeak(series.getPeak().toBuilder().setPartial(true)));
+      }
+    }
+  }
 
   /** Only maxima are kept, so the epochs may come in any order and any number of times. */
   static IncidentSeries add(IncidentSeries.Builder series, Amount amount) {

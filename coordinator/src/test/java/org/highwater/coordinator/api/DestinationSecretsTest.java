@@ -50,7 +50,8 @@ class DestinationSecretsTest extends TwoNodes {
   @Test
   @ExpectedToFail("K-52: a secret in a path is recognized only by its length")
   void aShortSecretIsNotShown() {
-    assertThat(put("https://noc.invalid/hook/Zk3vQ9xT7mB2wLp", "").text("url")).doesNotContain("Zk3v");
+    assertThat(put("https://noc.invalid/hook/Zk3vQ9xT7mB2wLp", "").text("url"))
+        .doesNotContain("Zk3v");
   }
 
   private Node.Response put(String url, String more) {

@@ -109,6 +109,25 @@ class IncidentTrackerTest {
   }
 
   @Test
+  void aPeakLosesItsUpperBoundWhenTheTargetWidens() {
+    keys = List.of("dst_ip/30");
+    run(1, new Flood("198.18.16.0/30", 4_000), new Flood("198.18.16.4/30", 90));
+    run(1, new Flood("198.18.16.0/28", 3_200));
+    assertThat(targets()).containsExactly("198.18.16.0/28");
+    assertThat(only().getSeries(0).getPeak().getPartial()).isTrue();
+  }
+
+  @Test
+  void anEditOfTheFilterStartsAnotherRound() {
+    run(2, new Flood(HOST, 2_000));
+    FollowUpSchedule.noteFilter(
+        tracker.incidents(),
+        QueryText.parse("SELECT dst_ip WHERE proto = udp HAVING bytes > 100 WITHIN 20%").filter());
+    run(3, new Flood(HOST, 2_000));
+    assertThat(only().getRound().getNumber()).isEqualTo(2);
+  }
+
+  @Test
   void aCarpetIsOneIncidentThoughNoRuleHasItsLength() {
     keys = List.of("dst_ip/24");
     run(1, new Flood("198.18.16.0/24", 200), new Flood("198.18.29.0/24", 200));

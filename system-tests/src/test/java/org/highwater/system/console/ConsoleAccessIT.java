@@ -25,7 +25,9 @@ class ConsoleAccessIT extends ConsoleLab {
     browser.awaitText(".audit", "Revoke token");
     browser.type("[type=search]", "Revoke token");
     browser.await("the search", () -> !browser.has(".tokens td"));
-    assertThat(browser.texts(".audit tbody tr")).isNotEmpty().allMatch(row -> row.contains("Revoke token"));
+    assertThat(browser.texts(".audit tbody tr"))
+        .isNotEmpty()
+        .allMatch(row -> row.contains("Revoke token"));
   }
 
   @Test

@@ -39,7 +39,10 @@ class ConsoleColleaguesIT extends ConsoleLab {
     String id = submit(TEXT).id();
     browser.go("edit/" + id);
     browser.awaitText(".editor pre", "> 2%");
-    call("PATCH", "/v1/queries/" + id, "{'threshold': {'share': 0.07, 'of': 'total'}, 'filter': {'proto': [17]}}");
+    call(
+        "PATCH",
+        "/v1/queries/" + id,
+        "{'threshold': {'share': 0.07, 'of': 'total'}, 'filter': {'proto': [17]}}");
     return id;
   }
 
@@ -62,9 +65,15 @@ class ConsoleColleaguesIT extends ConsoleLab {
     browser.awaitText(".notice", "may or may not be saved");
     client.cancel(standing("unheard").getFirst().id());
     // The page has read the list since the cancel, so no later one is due.
-    browser.run("window.losesReplies = false; import('./link/live.js').then(({ live }) => window.live = live)");
+    browser.run(
+        "window.losesReplies = false; import('./link/live.js').then(({ live }) => window.live = live)");
     String marker = submit(TEXT).id();
-    browser.await("the list", () -> browser.run("return !!window.live?.get().queries.has(arguments[0])", marker).equals(true));
+    browser.await(
+        "the list",
+        () ->
+            browser
+                .run("return !!window.live?.get().queries.has(arguments[0])", marker)
+                .equals(true));
 
     browser.clickButton("Submit");
     browser.awaitText(".heading h1", "unheard");
@@ -93,12 +102,18 @@ class ConsoleColleaguesIT extends ConsoleLab {
   void followUpsKeepAFilterOnTheKeysOwnField() {
     String where = "SELECT dst_ip/24 WHERE dst_ip IN %s HAVING bytes > 2%% WITHIN 20%%";
     SavedQuery half = submit(where.formatted("(203.0.113.0/25, 10.0.0.0/8, 2001:db8::/32)"));
-    assertThat(followUp(half, VICTIM)).allMatch(one -> textOf(one.id()).contains("IN (203.0.113.0/25)"));
-    assertThat(followUp(half, "2001:db8:1::/48")).allMatch(one -> textOf(one.id()).contains("IN (2001:db8:1::/48)"));
+    assertThat(followUp(half, VICTIM))
+        .allMatch(one -> textOf(one.id()).contains("IN (203.0.113.0/25)"));
+    assertThat(followUp(half, "2001:db8:1::/48"))
+        .allMatch(one -> textOf(one.id()).contains("IN (2001:db8:1::/48)"));
 
     call("PUT", "/v1/lists/ours", "{'entries': {'203.0.113.0/25': 'acme'}}");
     assertThat(followUp(submit(where.formatted("@ours")), VICTIM))
-        .allSatisfy(one -> assertThat(textOf(one.id())).contains("IN @ours", "NOT IN (0.0.0.0/1, ", "203.0.112.0/24", "::/0").doesNotContain(VICTIM + ","));
+        .allSatisfy(
+            one ->
+                assertThat(textOf(one.id()))
+                    .contains("IN @ours", "NOT IN (0.0.0.0/1, ", "203.0.112.0/24", "::/0")
+                    .doesNotContain(VICTIM + ","));
   }
 
   private List<SavedQuery> followUp(SavedQuery parent, String key) {
@@ -110,7 +125,9 @@ class ConsoleColleaguesIT extends ConsoleLab {
   }
 
   private List<SavedQuery> standing(String endOfName) {
-    return client.list().stream().filter(one -> one.json().path("name").asText().endsWith(endOfName) && stands(one)).toList();
+    return client.list().stream()
+        .filter(one -> one.json().path("name").asText().endsWith(endOfName) && stands(one))
+        .toList();
   }
 
   private boolean stands(SavedQuery query) {

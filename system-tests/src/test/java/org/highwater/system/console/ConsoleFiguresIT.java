@@ -21,10 +21,16 @@ class ConsoleFiguresIT extends ConsoleLab {
   @Test
   void ratesAreForWhatAFillingWindowCovers(@TempDir Path downloads) throws IOException {
     try (Webhook webhook = Webhook.accepting(request -> true)) {
-      SavedQuery windowed = submit("SELECT dst_ip/24 HAVING bytes > 2% OVER 5m WITHIN 20% NAMED 'slow'");
+      SavedQuery windowed =
+          submit("SELECT dst_ip/24 HAVING bytes > 2% OVER 5m WITHIN 20% NAMED 'slow'");
       addRule(windowed, "chat", webhook);
-      browser.await("an answer", () -> client.answer(windowed.id(), windowed.firstEpoch()).isPresent());
-      JsonNode top = client.call(Request.get("/v1/queries/" + windowed.id() + "/answers/" + windowed.firstEpoch())).at("/keys/0");
+      browser.await(
+          "an answer", () -> client.answer(windowed.id(), windowed.firstEpoch()).isPresent());
+      JsonNode top =
+          client
+              .call(
+                  Request.get("/v1/queries/" + windowed.id() + "/answers/" + windowed.firstEpoch()))
+              .at("/keys/0");
       double bps = Rates.perSecond(Measure.Kind.BYTES, top.path("estimate").asDouble());
 
       browser.go("queries/" + windowed.id() + "?epoch=" + windowed.firstEpoch());
@@ -47,13 +53,15 @@ class ConsoleFiguresIT extends ConsoleLab {
   /** The first that is shown there, in bits a second. */
   private double rateIn(String selector) {
     browser.awaitText(selector, "bps");
-    Matcher rate = Pattern.compile("([\\d.]+) ([kMGT])bps").matcher(browser.texts(selector).getFirst());
+    Matcher rate =
+        Pattern.compile("([\\d.]+) ([kMGT])bps").matcher(browser.texts(selector).getFirst());
     assertThat(rate.find()).isTrue();
     return Double.parseDouble(rate.group(1)) * Math.pow(1000, 1 + "kMGT".indexOf(rate.group(2)));
   }
 
   @Test
-  void theFileFollowsTheSearchAndAPhoneShowsTheChosenKeysPlot(@TempDir Path downloads) throws IOException {
+  void theFileFollowsTheSearchAndAPhoneShowsTheChosenKeysPlot(@TempDir Path downloads)
+      throws IOException {
     SavedQuery many = submit("SELECT dst_ip/24 HAVING bytes > 0.2% WITHIN 30%");
     browser.await("an answer", () -> client.answer(many.id(), many.firstEpoch()).isPresent());
     browser.resize(390, 700);
@@ -61,8 +69,15 @@ class ConsoleFiguresIT extends ConsoleLab {
     browser.awaitText(".reading", "bps");
     assertThat(browser.texts(".keys tbody tr")).hasSizeGreaterThan(10);
     browser.click(".keys tr:nth-child(2) [data-row]");
-    browser.await("the plot in view", () -> browser.run("const { top, bottom } = document.querySelector('.plot').getBoundingClientRect(); return top >= 0 && bottom <= innerHeight").equals(true));
-    assertThat(browser.run("return document.querySelector('.keys td.muted').checkVisibility()")).isEqualTo(true);
+    browser.await(
+        "the plot in view",
+        () ->
+            browser
+                .run(
+                    "const { top, bottom } = document.querySelector('.plot').getBoundingClientRect(); return top >= 0 && bottom <= innerHeight")
+                .equals(true));
+    assertThat(browser.run("return document.querySelector('.keys td.muted').checkVisibility()"))
+        .isEqualTo(true);
     browser.resize(1440, 1000);
 
     browser.type("[type=search]", "no such key");
@@ -77,7 +92,10 @@ class ConsoleFiguresIT extends ConsoleLab {
     browser.go("queries/" + heavy.id());
     browser.clickButton("Go to a time");
     browser.await("the form", () -> browser.has("dialog input"));
-    assertThat(browser.run("const time = document.querySelector('dialog input'); time.value = '2999-01-01T00:00:00'; return time.checkValidity()")).isEqualTo(false);
+    assertThat(
+            browser.run(
+                "const time = document.querySelector('dialog input'); time.value = '2999-01-01T00:00:00'; return time.checkValidity()"))
+        .isEqualTo(false);
   }
 
   @Test

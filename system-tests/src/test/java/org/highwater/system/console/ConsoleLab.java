@@ -87,13 +87,22 @@ abstract class ConsoleLab {
   /** As the administrator. The body has single quotes for double ones. */
   JsonNode call(String method, String path, String body) {
     return client.call(
-        new Request(method, path, QueryJson.readTree(body.replace('\'', '"').getBytes(UTF_8)), null));
+        new Request(
+            method, path, QueryJson.readTree(body.replace('\'', '"').getBytes(UTF_8)), null));
   }
 
   /** Sets a destination of this name, adds a rule that sends there, and returns the rule's id. */
   String addRule(SavedQuery query, String destination, Webhook webhook) {
-    call("PUT", "/v1/alerts/destinations/" + destination, "{'kind': 'webhook', 'url': '%s'}".formatted(webhook.url()));
-    return call("POST", "/v1/alerts/rules", "{'query': '%s', 'destination': '%s'}".formatted(query.id(), destination)).path("id").asText();
+    call(
+        "PUT",
+        "/v1/alerts/destinations/" + destination,
+        "{'kind': 'webhook', 'url': '%s'}".formatted(webhook.url()));
+    return call(
+            "POST",
+            "/v1/alerts/rules",
+            "{'query': '%s', 'destination': '%s'}".formatted(query.id(), destination))
+        .path("id")
+        .asText();
   }
 
   SavedQuery shownQuery() {

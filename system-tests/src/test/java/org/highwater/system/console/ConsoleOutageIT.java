@@ -14,7 +14,9 @@ class ConsoleOutageIT extends ConsoleLab {
     browser.clickButton("Submit the follow-ups");
     browser.await("five answers", () -> browser.texts(".follow-ups .badges").size() == 5);
     cluster.pause("coordinator-1", "coordinator-2");
-    browser.await("five warnings", () -> browser.texts(".follow-ups .badge").equals(Collections.nCopies(5, "overdue")));
+    browser.await(
+        "five warnings",
+        () -> browser.texts(".follow-ups .badge").equals(Collections.nCopies(5, "overdue")));
     cluster.resume("coordinator-1", "coordinator-2");
     cluster.awaitHealthy();
     browser.awaitText(".follow-ups .badge.good", "ok");
@@ -37,6 +39,10 @@ class ConsoleOutageIT extends ConsoleLab {
     browser.go("alerts");
     browser.awaitText(".empty", "No destinations");
     assertThat(browser.texts(".notice")).noneMatch(text -> text.contains("cannot answer"));
-    assertThat((Long) browser.run("return reads.slice(0, reads.lastIndexOf('destinations')).filter((what) => what === 'rules').length")).isLessThan(4);
+    assertThat(
+            (Long)
+                browser.run(
+                    "return reads.slice(0, reads.lastIndexOf('destinations')).filter((what) => what === 'rules').length"))
+        .isLessThan(4);
   }
 }

@@ -159,13 +159,14 @@ final class Provider {
           "the provider gave no ID token that is signed with its key");
     }
     try {
-      IDTokenClaimsSet claims = new IDTokenValidator(
-              provider.getIssuer(),
-              client,
-              signed.getHeader().getAlgorithm(),
-              provider.getJWKSetURI().toURL(),
-              new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, tls))
-          .validate(signed, nonce);
+      IDTokenClaimsSet claims =
+          new IDTokenValidator(
+                  provider.getIssuer(),
+                  client,
+                  signed.getHeader().getAlgorithm(),
+                  provider.getJWKSetURI().toURL(),
+                  new DefaultResourceRetriever(TIMEOUT_MS, TIMEOUT_MS, MAX_KEYS_BYTES, true, tls))
+              .validate(signed, nonce);
       // The library checks this only in a token with several audiences.
       Object party = claims.getClaim("azp");
       if (party != null && !party.equals(client.getValue())) {

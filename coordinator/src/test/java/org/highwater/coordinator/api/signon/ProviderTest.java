@@ -55,13 +55,15 @@ class ProviderTest {
             """
             {"issuer": "URL", "authorization_endpoint": "URL/auth", "token_endpoint": "URL/token",
              "jwks_uri": "URL/keys", "subject_types_supported": ["public"]}
-            """.replace("URL", issuer)));
+            """
+                .replace("URL", issuer)));
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
-            Served reply = served.getOrDefault(exchange.getRequestURI().getPath(), new Served(404, "{}"));
+            Served reply =
+                served.getOrDefault(exchange.getRequestURI().getPath(), new Served(404, "{}"));
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.sendResponseHeaders(reply.status(), 0);
             exchange.getResponseBody().write(reply.json().getBytes(UTF_8));
@@ -108,13 +110,34 @@ class ProviderTest {
     SignedJWT token =
         new SignedJWT(
             new JWSHeader(JWSAlgorithm.ES256),
-            new JWTClaimsSet.Builder().issuer(issuer).audience("highwater").subject("u-1").claim("iat", now).claim("exp", now + 600).claim(claim, value).build());
+            new JWTClaimsSet.Builder()
+                .issuer(issuer)
+                .audience("highwater")
+                .subject("u-1")
+                .claim("iat", now)
+                .claim("exp", now + 600)
+                .claim(claim, value)
+                .build());
     token.sign(new ECDSASigner(key));
-    served.put("/token", new Served(200, "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}".formatted(token.serialize())));
+    served.put(
+        "/token",
+        new Served(
+            200,
+            "{\"access_token\": \"a\", \"token_type\": \"Bearer\", \"id_token\": \"%s\"}"
+                .formatted(token.serialize())));
   }
 
   private String signOn() throws Exception {
-    SignOnConfig config = new SignOnConfig(URI.create(issuer), "highwater", null, null, "profile", "groups", Duration.ofHours(1), List.of());
+    SignOnConfig config =
+        new SignOnConfig(
+            URI.create(issuer),
+            "highwater",
+            null,
+            null,
+            "profile",
+            "groups",
+            Duration.ofHours(1),
+            List.of());
     return new Provider(config).redeem(new DeviceCode("code")).orElseThrow().name();
   }
 }
