@@ -16,7 +16,7 @@ pmacct checks its active timeout only when a packet comes, and the switch waited
 
 ## Test
 
-`HeldFlowsTest`. The real probe is now right in all six epochs, as is the control. In an earlier run on overloaded cores one or two epochs of both were 1 to 3% off, which was not traced.
+`HeldFlowsTest`. The real probe is now right in all six epochs, as is the control. In two runs on overloaded cores one or two epochs of both were up to 3% off. The sender is then uneven within a flow, which is the likely cause.
 
 ## Cost
 

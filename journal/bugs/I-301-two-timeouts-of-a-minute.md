@@ -18,7 +18,7 @@ Until then its exports are those of a router that cuts every flow at the active 
 
 ## Test
 
-`HeldFlowsTest.anExporterThatShowsThatItsTimeoutsAddUpToTooMuchIsMissing`. `soIsOneThatHasNotShownItYet` is marked.
+`HeldFlowsTest.anExporterThatShowsThatItsTimeoutsAddUpToTooMuchIsMissing`. `soIsOneThatHasNotShownItYet` is marked, and the first case, which has no such earlier flow, still shows.
 
 ## Cost
 

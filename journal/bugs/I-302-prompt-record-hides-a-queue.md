@@ -16,7 +16,7 @@ It keeps the largest of the last 15 to 30 s, from the core's flows too if they s
 
 ## Test
 
-`HeldFlowsTest.aPromptRecordDoesNotHideHowLongOthersWait`.
+`HeldFlowsTest.aPromptRecordDoesNotHideHowLongOthersWait`. The first case passes on real processes.
 
 ## Cost
 

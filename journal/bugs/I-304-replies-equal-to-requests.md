@@ -16,7 +16,7 @@ No router forwards more packets than came in, so one such record settles it for 
 
 ## Test
 
-`MisleadingRecordsTest.repliesThatEqualTheirRequestsAreInTheBoundOnceOthersHaveShownWhatTheyAre`.
+`MisleadingRecordsTest.repliesThatEqualTheirRequestsAreInTheBoundOnceOthersHaveShownWhatTheyAre`. The first case passes on real processes.
 
 ## Cost
 

@@ -16,7 +16,7 @@ Through that minute, `EdgePorts` wants the listed ports seen after each close. P
 
 ## Test
 
-`EdgeListTest.aPortAndItsReplacementMayOverlap`, with `aNewCorePortCostsNoEpoch` as its control.
+`EdgeListTest.aPortAndItsReplacementMayOverlap`, with `aNewCorePortCostsNoEpoch` as its control. The first case passes on real processes.
 
 ## Cost
 

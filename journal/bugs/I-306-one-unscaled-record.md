@@ -16,7 +16,7 @@ A later run of multiples proves it again. A healthy stream begins many runs, so 
 
 ## Test
 
-`MisleadingRecordsTest.oneUnscaledRecordDoesNotHideThatOthersAreScaled`.
+`MisleadingRecordsTest.oneUnscaledRecordDoesNotHideThatOthersAreScaled`. The first case passes on real processes.
 
 ## Cost
 

@@ -20,4 +20,4 @@ A longer period counts too, if each batch comes within a tenth of it. Bursts tha
 
 ## Cost
 
-Such an agent degrades answers, and admission refuses it fine queries. With a period of over 3 s it is also `missing` from some epochs.
+Such an agent degrades answers, and admission refuses it fine queries. With a period of over 3 s it can also be `missing`.

@@ -16,7 +16,7 @@ A reader sees no end if the next writer has opened the pipe already, so the head
 
 ## Test
 
-`PipeLimitsTest.aWriterThatFollowsAnotherWithoutAnEndCostsOnlyTheEpochsBetween`.
+`PipeLimitsTest.aWriterThatFollowsAnotherWithoutAnEndCostsOnlyTheEpochsBetween`. The first case passes on real processes.
 
 ## Cost
 

@@ -17,7 +17,7 @@ Taking all for lost was rejected: a sender could then take the switch out of eve
 
 ## Test
 
-`VendorRecordsTest.oneOddFlowTakesNoSwitchOutOfQueriesOnPorts`, `FlowFieldsTest` and `SflowCollectorTest.samplesThatAreCutBeforeTheirPortsAreInTheBound`.
+`VendorRecordsTest.oneOddFlowTakesNoSwitchOutOfQueriesOnPorts`, `FlowFieldsTest` and `SflowCollectorTest.samplesThatAreCutBeforeTheirPortsAreInTheBound`. A case like the first passes on real processes.
 
 ## Cost
 

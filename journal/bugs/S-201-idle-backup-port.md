@@ -18,7 +18,7 @@ Traffic between two unlisted ports is still doubted. A typo in one of two ports 
 
 ## Test
 
-`EdgeListTest.aBackupPortMayNeverBeSeen`. `soItMayWhereTrafficPassesBetweenCorePorts` is marked.
+`EdgeListTest.aBackupPortMayNeverBeSeen`. `soItMayWhereTrafficPassesBetweenCorePorts` is marked. A case like the first passes on real processes.
 
 ## Cost
 

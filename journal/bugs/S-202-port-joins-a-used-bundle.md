@@ -16,7 +16,7 @@ An unlisted port was cleared for good once the listed ones had been seen after i
 
 ## Test
 
-`EdgeListTest.aPortThatJoinsABundleIsMissedThoughThatOnceCarriedAPacket`, with `aCorePortMayComeAndGo` as its control.
+`EdgeListTest.aPortThatJoinsABundleIsMissedThoughThatOnceCarriedAPacket`, with `aCorePortMayComeAndGo` as its control. A case like the first passes on real processes.
 
 ## Cost
 

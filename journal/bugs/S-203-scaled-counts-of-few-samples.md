@@ -16,7 +16,7 @@ Each different multiple divides the chance by the rate, and each further flow of
 
 ## Test
 
-`MisleadingRecordsTest.scaledCountsOfFewSamplesAreNotScaledAgain`, with its healthy twin.
+`MisleadingRecordsTest.scaledCountsOfFewSamplesAreNotScaledAgain`, with its healthy twin. A case like the first passes on real processes.
 
 ## Cost
 

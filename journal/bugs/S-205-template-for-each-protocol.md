@@ -16,7 +16,7 @@ The guard of [I-32](I-32-another-monitors-rate.md) took any two templates of one
 
 ## Test
 
-`MisleadingRecordsTest.oneMonitorMayHaveATemplateForEachProtocol`. `aSamplerThatNoRecordNamesIsNotTakenForThatOfTwoMonitors` keeps the guard.
+`MisleadingRecordsTest.oneMonitorMayHaveATemplateForEachProtocol`. `aSamplerThatNoRecordNamesIsNotTakenForThatOfTwoMonitors` keeps the guard. A case like the first passes on real processes.
 
 ## Cost
 
