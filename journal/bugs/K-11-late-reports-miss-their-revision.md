@@ -82,7 +82,7 @@ Decoded rows now go before any frames do.
 - **A full store acknowledged the frames that it dropped,** so the switch never sent them to that home again. The home now tells it what it holds as soon as it has room (`FullStoreTest`, `UplinkTest`).
 - **An ample link was paced.** In seed 290 of `FULL_LINKS` a home read nothing from one switch for 21 s, and the switch dropped an epoch. Since homes [ask switches before they take their link for full](K-3-full-links-stop-answers.md#switches-as-witnesses), that seed passes.
 
-Three of that scenario's first 315 seeds broke `LateNotLost`. Seed 97 was the checker's fault. Seed 165 still fails: through an outage of 62 s the one working coordinator stops storing after 42 s, and the switches' 2.5 MB then overflow. That is the third part above.
+Three of that scenario's first 315 seeds broke `LateNotLost`. Seed 97 was the checker's fault. Seed 165 was [K-203](K-203-survivor-stops-storing.md).
 
 The five parts remain. Two designs were weighed for them, and not built:
 

@@ -25,6 +25,8 @@ These were weighed, and not built:
 
 **What remains.** No coordinator can know of a process that it has not heard. If a network cut gives the two processes no coordinator in common, each one's reports still count. Coordinators do not tell each other which runs they hear.
 
+Two gaps in this fix were found later: [PF-301](PF-301-duplicate-after-a-restart.md) and [PF-305](PF-305-duplicate-that-pauses.md).
+
 ## Test
 
 `DuplicateSwitchTest`: two cases fail without the fix, and three healthy ones pass either way. The marked test of [K-7](K-7-stolen-switch-key.md) began to pass, since its thief ran beside the real switch. Its thief is now the only process, and it fails as before.

@@ -615,19 +615,47 @@ class OutagesTest {
   }
 
   @Test
-  void aBacklogThatTakesMinutesToSendIsRevised() {
+  void theEpochsOfSixMinutesOutageArePublishedWithin13Seconds() {
+    assertThat(unpublished13SecondsAfterAnOutageOf(72)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-36: a backlog is merged three epochs at a time, however long it is",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfAnHours() {
+    assertThat(unpublished13SecondsAfterAnOutageOf(700)).isEmpty();
+  }
+
+  private LongStream unpublished13SecondsAfterAnOutageOf(int epochs) {
     start(Scenario.STANDARD);
     submit("src_ip");
     timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
-    restartAll(300_000);
-    timeline.runUntil(timeline.nowMs() + 299_000);
+    cluster.network.crash(cluster.switches.get(0), false);
+    restartAll(epochs * Epochs.LENGTH_MS);
+    timeline.runUntil(timeline.nowMs() + (long) epochs * Epochs.LENGTH_MS);
+    while (cluster.consensus.leader() == null) {
+      timeline.runUntil(timeline.nowMs() + 10);
+    }
+    timeline.runUntil(timeline.nowMs() + 13_000);
+    return LongStream.range(EPOCH, EPOCH + epochs)
+        .filter(epoch -> cluster.seen.revisions(1, epoch).isEmpty());
+  }
+
+  @Test
+  void aBacklogThatTakesMinutesToSendIsRevised() {
+    start(Scenario.STANDARD);
+    IntStream.rangeClosed(21, 32).forEach(length -> submit("src_ip/" + length));
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
+    restartAll(1_800_000);
+    timeline.runUntil(timeline.nowMs() + 1_799_000);
     List<Host> slow = cluster.switches.subList(0, 1);
-    slow.getFirst().outbound.setBytesPerSecond(3_000);
+    slow.getFirst().outbound.setBytesPerSecond(2_000);
     timeline.runUntil(timeline.nowMs() + 120_000);
     slow.getFirst().outbound.setBytesPerSecond(Budgets.UPLINK_BYTES_PER_SECOND);
     timeline.runUntil(timeline.nowMs() + 30_000);
 
-    assertThat(missingFrom(EPOCH + 1, EPOCH + 58)).isEmpty();
+    assertThat(missingFrom(EPOCH + 1, EPOCH + 358)).isEmpty();
   }
 
   @ParameterizedTest
