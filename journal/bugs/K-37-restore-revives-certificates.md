@@ -16,4 +16,4 @@ None has been tried. Proposed: keep them beside the authority too, and give them
 
 ## Test
 
-None in the project yet.
+`SuccessionTest.aRevocationAfterTheBackupOutlastsARestore` is marked as expected to fail. A fix must also give that test its new source of revocations.

@@ -16,4 +16,4 @@ None has been tried. Proposed: have the authority sign coordinators' revocations
 
 ## Test
 
-None in the project yet.
+`KnownRevocationsTest.whatAThiefSaidEndsWithItsRevocation` is marked as expected to fail. A fix must also have that test say who spoke.

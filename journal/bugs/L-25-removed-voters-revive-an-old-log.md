@@ -70,3 +70,9 @@ There is one more file, which is synced when a disk first catches up and when a 
 
 With [fixed seats](../recovery-with-seats.md), the nearest thing to a removed voter is a replaced machine. With it, an old disk and an empty one, the roll call fails if any of the three machines remembers the replacement or a later commit. If all three have rebooted, every disk that answers is older or empty, and they go on. The disk that knows better keeps its log.
 `FixedSeatsIT.anOldDiskAnEmptyOneAndAReplacedMachineDoNotReviveTheirLog` and `unlessAllThreeHaveRebootedAndThenBothLogsAreKept` show both.
+
+## Why the coordinators alone cannot fix it
+
+Make the empty disk an old one too. The three machines then hold, bit for bit, what they would after a power cut before the replacement, and after that they must go on. So making an empty disk wait, as for [two voters](K-22-two-voters-lose-queries.md), would stop every cluster that loses one disk in a power cut, and still leave the loss.
+It takes a witness outside them. Switches could tell the last commit that they saw, but each roll call would then wait for switches, and one stolen switch key could stop every restart. That was not built.
+`ScriptedFaultsTest.threeVotersLoseNothingWhileTheSuccessorsDiskExists` is marked as expected to fail.

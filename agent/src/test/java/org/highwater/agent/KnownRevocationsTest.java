@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -26,6 +27,19 @@ class KnownRevocationsTest {
     known.flush();
 
     assertThat(refusedBy(start())).containsExactly(C, D);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-39: a switch keeps a thief's word after it is told of the theft",
+      withExceptions = AssertionError.class)
+  void whatAThiefSaidEndsWithItsRevocation() throws IOException {
+    KnownRevocations known = start();
+    List<BigInteger> saidByA = List.of(C, D);
+    known.add(saidByA);
+    known.flush();
+
+    assertThat(refusedBy(start(A))).containsExactly(A);
   }
 
   @Test

@@ -133,6 +133,16 @@ final class Api {
     }
   }
 
+  /** Adds an entry to the log that changes nothing, and is left out of the record. */
+  void addIdleEntry(String coordinator) throws InterruptedException {
+    try {
+      HttpRequest request = request(coordinator, "/v1/alerts/destinations/none").DELETE().build();
+      http.send(request, HttpResponse.BodyHandlers.discarding());
+    } catch (IOException unreachable) {
+      Thread.sleep(100);
+    }
+  }
+
   /** Text that is not JSON is kept as a string, for the checker to object to. */
   static JsonNode parse(String text) {
     try {

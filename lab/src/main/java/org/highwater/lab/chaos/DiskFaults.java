@@ -1,5 +1,7 @@
 package org.highwater.lab.chaos;
 
+import java.util.Set;
+import java.util.ArrayList;
 import static org.highwater.lab.chaos.ProcessFaults.killAnd;
 import static org.highwater.lab.chaos.ProcessFaults.names;
 
@@ -13,6 +15,11 @@ import org.highwater.lab.history.Fault.Forgetful;
 
 /** Coordinators that return with less than they had, or cannot write. */
 final class DiskFaults {
+  /** A coordinator takes a snapshot within an epoch of applying this many. */
+  private static final int ENTRIES_PER_SNAPSHOT = 1_024;
+
+  private static final int SNAPSHOT_LIMIT_MS = 60_000;
+
   private DiskFaults() {}
 
   static void empty(FaultContext stage) throws IOException, InterruptedException {
@@ -28,6 +35,57 @@ final class DiskFaults {
   static void corrupt(FaultContext stage) throws IOException, InterruptedException {
     List<String> victim = stage.anyCoordinator();
     killAnd(stage, victim, () -> stage.disks.corrupt(victim.get(0), stage.random));
+  }
+
+  /** One file at a time, since damage to one would hide whether the next is checked. */
+  static void flipBits(FaultContext stage) throws IOException, InterruptedException {
+    String victim = stage.anyCoordinator().get(0);
+    List<String> kinds = new ArrayList<>();
+    killAnd(stage, List.of(victim), () -> kinds.addAll(stage.disks.kindsOfFile(victim)));
+    for (String kind : kinds) {
+      stage.awaitReady(List.of(victim));
+      killAnd(stage, List.of(victim), () -> stage.disks.flipBit(victim, kind, stage.random));
+    }
+  }
+
+  /** Kills one as it takes a snapshot. It then loses its disk, and is killed as it receives one. */
+  static void killAtSnapshot(FaultContext stage) throws IOException, InterruptedException {
+    String victim = stage.anyCoordinator().get(0);
+    String leader = stage.leader().get(0);
+    Set<Path> before = stage.disks.snapshotFolders(victim);
+    for (int i = 0; i < ENTRIES_PER_SNAPSHOT && stage.disks.snapshotFolders(victim).equals(before); i++) {
+      stage.clients.api().addIdleEntry(leader);
+    }
+    killAtNextSnapshot(stage, victim, before, () -> {});
+    stage.awaitRecovery();
+    killAtNextSnapshot(
+        stage,
+        victim,
+        Set.of(),
+        () -> {
+          stage.cluster.kill(victim);
+          stage.disks.empty(victim);
+          stage.cluster.restart(victim);
+        });
+  }
+
+  private static void killAtNextSnapshot(
+      FaultContext stage, String victim, Set<Path> before, FaultContext.Action first)
+      throws IOException, InterruptedException {
+    stage.impair(
+        List.of(victim),
+        Forgetful.KILLED,
+        () -> {
+          first.run();
+          for (int ms = 0; stage.disks.snapshotFolders(victim).equals(before); ms++) {
+            if (ms > SNAPSHOT_LIMIT_MS) {
+              throw new IOException(victim + " began no snapshot");
+            }
+            Thread.sleep(1);
+          }
+          stage.cluster.kill(victim);
+          stage.cluster.restart(victim);
+        });
   }
 
   static void old(FaultContext stage) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package org.highwater.lab.chaos;
 
+import java.util.stream.Collectors;
+import java.io.File;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -68,6 +70,49 @@ final class Disks implements AutoCloseable {
         random,
         (bytes, draws) ->
             bytes[(int) (writtenLength(bytes) * (0.1 + 0.8 * draws.nextDouble()))] ^= 0x55);
+  }
+
+  /** Names without their numbers. The store is left out, since each start makes it anew. */
+  List<String> kindsOfFile(String coordinator) throws IOException {
+    return files(coordinator, path -> 0L).stream()
+        .map(file -> kindOf(coordinator, file))
+        .filter(kind -> !kind.startsWith("store"))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Flips a written bit in the newest file of that kind, if there still is one. */
+  void flipBit(String coordinator, String kind, Random random) throws IOException {
+    double place = random.nextDouble();
+    int bit = random.nextInt(Byte.SIZE);
+    for (Path file : files(coordinator, path -> path.toFile().lastModified())) {
+      if (kindOf(coordinator, file).equals(kind)) {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) (writtenLength(bytes) * place)] ^= (byte) (1 << bit);
+        Files.write(file, bytes);
+        return;
+      }
+    }
+  }
+
+  /** Those of whole snapshots, and of one that is being written or received. */
+  Set<Path> snapshotFolders(String coordinator) {
+    return children(new File(cluster.process(coordinator).dataDir(), "log"))
+        .flatMap(group -> Stream.of(new File(group, "sm"), new File(group, "tmp")))
+        .flatMap(Disks::children)
+        .map(File::toPath)
+        .collect(Collectors.toSet());
+  }
+
+  /** None if the folder is absent, which it may become at any time. */
+  private static Stream<File> children(File folder) {
+    return Stream.ofNullable(folder.listFiles()).flatMap(Stream::of);
+  }
+
+  private String kindOf(String coordinator, Path file) {
+    Path inside = Path.of(cluster.process(coordinator).dataDir()).relativize(file);
+    return inside.toString().replaceAll("\\d+", "");
   }
 
   /**

@@ -61,7 +61,9 @@ public enum FaultKind {
   LIST_OUTAGE(Needs.ASKING, s -> new ChangeFaults(s).listBeforeAnOutage()),
   CHANGES_THROUGH_PAUSE(Needs.ASKING, s -> new ChangeFaults(s).changesThroughAPause()),
   FORCED_START(Needs.ASKING, HistoryFaults::forceStart),
-  REVOKED_COORDINATOR(Needs.ASKING, HistoryFaults::runRevoked);
+  REVOKED_COORDINATOR(Needs.ASKING, HistoryFaults::runRevoked),
+  FLIPPED_BITS(Needs.ASKING, DiskFaults::flipBits),
+  KILL_AT_SNAPSHOT(Needs.ASKING, DiskFaults::killAtSnapshot);
 
   private enum Needs {
     NOTHING,

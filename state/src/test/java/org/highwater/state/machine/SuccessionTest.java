@@ -1,5 +1,6 @@
 package org.highwater.state.machine;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -187,7 +188,7 @@ class SuccessionTest {
   void aRestoreKeepsTheCertificatesThatARemovalRevokes() throws IOException {
     note("a", "a1", "a:1");
     note("b", "b1", "b:1");
-    restoreABackup();
+    restore(replica.state.backup());
     put(A);
     put(B);
     note("a", "a2", "elsewhere:1");
@@ -195,6 +196,19 @@ class SuccessionTest {
     replica.request(Command.newBuilder().setRemoveMember("b"));
 
     assertThat(replica.state.revoked()).containsOnly(BigInteger.valueOf(0xb1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-37: only coordinators' disks and backups give a restore its revocations",
+      withExceptions = AssertionError.class)
+  void aRevocationAfterTheBackupOutlastsARestore() throws IOException {
+    Backup backup = replica.state.backup();
+    replica.request(Command.newBuilder().setRevokeCertificate("c1"));
+
+    restore(backup);
+
+    assertThat(replica.state.revoked()).contains(BigInteger.valueOf(0xc1));
   }
 
   @Test
@@ -211,7 +225,7 @@ class SuccessionTest {
             .setSinceEpoch(fire(rule, "victim").getSinceEpoch());
     replica.request(Command.newBuilder().setDecideRoute(withdrawal));
 
-    restoreABackup();
+    restore(replica.state.backup());
 
     AlertState alerts = replica.state.alerts();
     assertThat(alerts.decisionOn(rule, fire(rule, "another"))).isEmpty();
@@ -236,8 +250,7 @@ class SuccessionTest {
     return track;
   }
 
-  private void restoreABackup() throws IOException {
-    Backup backup = replica.state.backup();
+  private void restore(Backup backup) throws IOException {
     replica.close();
     replica = new Replica(directory.resolve("restored")).formed(8);
     replica.nowMs += 3_600_000;
