@@ -1,7 +1,5 @@
 package org.highwater.lab.chaos;
 
-import java.util.Set;
-import java.util.ArrayList;
 import static org.highwater.lab.chaos.ProcessFaults.killAnd;
 import static org.highwater.lab.chaos.ProcessFaults.names;
 
@@ -9,7 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Fault.Forgetful;
 
@@ -53,7 +53,9 @@ final class DiskFaults {
     String victim = stage.anyCoordinator().get(0);
     String leader = stage.leader().get(0);
     Set<Path> before = stage.disks.snapshotFolders(victim);
-    for (int i = 0; i < ENTRIES_PER_SNAPSHOT && stage.disks.snapshotFolders(victim).equals(before); i++) {
+    for (int i = 0;
+        i < ENTRIES_PER_SNAPSHOT && stage.disks.snapshotFolders(victim).equals(before);
+        i++) {
       stage.clients.api().addIdleEntry(leader);
     }
     killAtNextSnapshot(stage, victim, before, () -> {});

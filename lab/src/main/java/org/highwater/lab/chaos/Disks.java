@@ -1,9 +1,8 @@
 package org.highwater.lab.chaos;
 
-import java.util.stream.Collectors;
-import java.io.File;
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.Programs;
