@@ -1,6 +1,6 @@
 # Bugs
 
-Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../docs/known-issues.md) list those that are still open.
+Each file says how a bug showed, and gives its cause, its fix, its test and what the fix cost. [The known issues](../../README.md#known-issues) list those that are still open.
 
 ## The log and its recovery
 
@@ -236,3 +236,168 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-19](K-19-untrue-sentences.md). Seven sentences in the documents were untrue
 - [K-20](K-20-old-answers-go-too-slowly.md). A store that was over its limit dropped too little, and filled the disk
 - [K-21](K-21-huge-pages-stop-a-coordinator.md). The first touch of a huge page stopped a coordinator
+
+## Found at `0f1b7579` and since
+
+- [A-101](A-101-exports-not-awaited.md). With no fault, a bystander was blackholed
+- [A-102](A-102-restart-blackholes-a-bystander.md). Restarting a busy switch blackholed a bystander
+- [A-103](A-103-ended-flood-blackholed.md). After an outage, a flood that had ended minutes ago was blackholed
+- [A-104](A-104-apply-after-an-outage.md). After an outage, `query apply` doubled a query, or was undone by an earlier run
+- [A-105](A-105-passing-keys.md). Passing keys kept a steady flood from ever firing
+- [A-106](A-106-scrape-lacks-a-router.md). A steady flood was absent from most scrapes
+- [A-107](A-107-latest-goes-back.md). With one switch out of service, `latest` and Prometheus went back in time
+- [A-108](A-108-new-share-is-silent.md). With any switch out of service, a new rule on a share was silent for 40 s
+- [A-109](A-109-unseen-space-splits-a-label.md). An unseen space split a customer, and hid its flood
+- [A-110](A-110-refused-apply-half-acts.md). A refused `query apply` left two queries standing, or none
+- [A-111](A-111-renamed-query.md). Renaming a query left its alert firing at Alertmanager
+- [A-112](A-112-apply-withdraws-a-route.md). `query apply` withdrew a route in mid-flood
+- [A-113](A-113-returned-flood-is-resolved.md). A flood that had returned was resolved
+- [A-114](A-114-removal-raises-an-alert.md). Removing a quiet rule sent a false alert
+- [A-115](A-115-ordinary-files-refused.md). Files as spreadsheets and Windows save them were refused
+- [A-116](A-116-history-until-soon.md). A history that ended just ahead said that there was no answer
+- [A-117](A-117-rule-added-twice.md). The same `alert add` gave two rules
+- [A-119](A-119-repeated-field-spoils-a-batch.md). A field given twice in one query failed its whole batch
+- [A-120](A-120-repeated-cancel.md). A repeated cancel by name ended another owner's query
+- [A-301](A-301-ended-flood-charged-to-a-dead-switch.md). An ended flood was charged to a dead switch, and the next got no alert
+- [A-302](A-302-new-share-while-a-switch-is-down.md). A share that was added while a busy switch was down blackholed a bystander
+- [A-303](A-303-edit-silences-a-share.md). After a switch had died, editing a share's filter silenced its rules
+- [A-304](A-304-key-history-while-a-window-fills.md). `query history --key` showed 40 Gbps as 675 Mbps while a window filled
+- [A-305](A-305-key-of-two-labels.md). A key of two labels, copied from a table, was shown as never listed
+- [A-306](A-306-combining-accents-split-a-label.md). Composed and combining accents split a customer
+- [D-2](D-2-leader-with-a-minority.md). A leader with a minority is not deposed
+- [D-3](D-3-replaced-machine-takes-its-seat-back.md). A replaced machine takes the seat from a successor that paused
+- [D-4](D-4-gobgp-4.md). With GoBGP 4, a route was refused, or never withdrawn
+- [D-5](D-5-stopping-ratis-can-hang.md). Stopping Ratis can hang for good
+- [D-7](D-7-roll-calls-on-slow-disks.md). On slow disks, voters spoil each other's roll calls
+- [D-8](D-8-snapshot-discards-a-queued-write.md). A follower never acknowledges again after a snapshot
+- [D-9](D-9-acknowledged-before-the-sync.md). After a truncation, a follower acknowledges what it has not synced
+- [D-11](D-11-error-leaves-a-coordinator-failing.md). An Error leaves a coordinator up and failing
+- [D-12](D-12-envelope-judged-on-a-partial-reading.md). An envelope is judged on a partial reading
+- [D-13](D-13-alertmanager-url-with-a-query.md). An Alertmanager URL with a query string never worked
+- [H-101](H-101-copies-escape-the-quota.md). One operator could hold the whole fleet, past her quota
+- [H-102](H-102-others-keys-lock-operators-out.md). One token's idempotency keys lock every operator out
+- [H-103](H-103-one-text-blocks-submissions.md). One query text blocked submissions and cancels for minutes
+- [H-104](H-104-batches-take-every-thread.md). Batches occupy every planning thread
+- [H-105](H-105-unread-replies-fill-the-heap.md). Unread replies fill the heap
+- [H-106](H-106-field-names-fill-the-heap.md). Unknown field names end a coordinator
+- [H-107](H-107-large-scrapes-fill-the-heap.md). Large scrapes end a coordinator
+- [H-108](H-108-list-readers-hold-up-answers.md). Readers of a large list hold up reads of answers
+- [H-109](H-109-large-list-cannot-change.md). A list within the limits cannot be changed
+- [H-110](H-110-batch-attempts-not-audited.md). A batch's attempts past a quota are not audited
+- [I-101](I-101-a-zero-erases-a-hash.md). A flood on one address was miscounted
+- [I-102](I-102-both-timeouts.md). A flow that was held for both timeouts was left out
+- [I-103](I-103-export-queue.md). A flow in a growing export queue was left out
+- [I-104](I-104-sampled-ends.md). Sampled flows were moved towards their middles
+- [I-105](I-105-rounded-parts.md). Small flows were all rounded the same way
+- [I-106](I-106-one-monitors-timeout.md). One monitor's timeout was taken for all
+- [I-107](I-107-empty-records.md). Records of no packets counted as distinct pairs
+- [I-108](I-108-clock-ahead.md). A router's clock that was visibly ahead was believed
+- [I-109](I-109-stamped-by-arrival.md). Flows that are stamped by arrival can be in a later epoch
+- [I-110](I-110-router-with-one-port.md). A router with one port was counted twice
+- [I-111](I-111-too-many-streams.md). Two exports of the same traffic were added up
+- [I-112](I-112-counts-that-show-their-fault.md). Scaled, wrapped and non-IP counts were believed
+- [I-113](I-113-replaced-streams.md). A stream that was gone kept its router missing
+- [I-114](I-114-restarted-writer.md). A pipe's writer could not be restarted
+- [I-115](I-115-misdated-record.md). One misdated record kept a router missing
+- [I-116](I-116-replaced-sampler.md). A replaced sampler kept its router missing
+- [I-117](I-117-listed-bundle.md). A listed bundle spoilt every epoch
+- [I-118](I-118-bunched-epochs.md). Epochs that were sealed together overflowed the send buffer
+- [I-301](I-301-two-timeouts-of-a-minute.md). A flow that is held for two long timeouts is left out
+- [I-302](I-302-prompt-record-hides-a-queue.md). One prompt record hid how long others waited
+- [I-303](I-303-second-export-replaces-a-card.md). A second export stood in for a dead line card
+- [I-304](I-304-replies-equal-to-requests.md). Replies that equalled their requests were left out
+- [I-305](I-305-ports-that-overlap.md). A port that overlapped with its replacement was left out
+- [I-306](I-306-one-unscaled-record.md). One unscaled record hid that all others were scaled
+- [I-307](I-307-slow-batches.md). sFlow in batches of over 1.25 s was counted in the wrong epoch
+- [I-308](I-308-writer-without-an-end.md). A pipe's next writer ended the switch if no end was read between
+- [K-22](K-22-two-voters-lose-queries.md). Two voters lose acknowledged queries
+- [K-23](K-23-fast-voters-publish-the-future.md). Fast voters publish future epochs
+- [K-24](K-24-late-change-of-rate.md). A late change of rate scaled a long flow wrongly
+- [K-25](K-25-periodic-sampler.md). A periodic sampler gets the bound of a random one
+- [K-27](K-27-seldom-stated-losses.md). Losses that a router states seldom are in no bound
+- [K-28](K-28-unread-signs.md). Three signs of a miscount went unread
+- [K-29](K-29-unmatched-edge.md). A wrong list of edge interfaces gave empty answers
+- [K-31](K-31-key-in-another-spelling.md). A key that was spelt another way was shown as not listed
+- [K-32](K-32-stale-and-leftover-routes.md). `mitigate` announced an ended flood, or left a route behind
+- [K-33](K-33-race-restarts-a-slow-follower.md). A race in Ratis restarts a slow follower's log
+- [K-37](K-37-restore-revives-certificates.md). A restore makes revoked certificates valid again
+- [K-38](K-38-secret-outlives-a-certificate.md). The hash secret outlives a certificate
+- [K-39](K-39-stolen-coordinator-key.md). One stolen coordinator's key makes switches refuse all honest ones
+- [K-40](K-40-one-odd-flow.md). One odd flow took a switch out of queries on ports
+- [K-45](K-45-healthy-exporters-missing.md). Some healthy exporters are always missing
+- [K-47](K-47-wrong-clocks-stop-alerts.md). Wrong clocks at most switches stop alerts
+- [K-50](K-50-slow-or-moved-webhook.md). A slow webhook lost alerts, and a changed URL never heard `resolved`
+- [K-52](K-52-short-secret-is-shown.md). A short secret in a URL is shown
+- [K-53](K-53-dead-tokens-fill-the-state.md). Dead tokens fill the state for good
+- [K-56](K-56-coarse-samples-prolong-alerts.md). With coarse samples, an alert and its route lasted five minutes too long
+- [K-58](K-58-busy-switch-priced-as-four-times-the-next.md). A truly busy switch is priced as four times the next
+- [K-59](K-59-route-lapses-after-a-gap.md). After a gap, a route lapsed in mid-flood
+- [K-60](K-60-watch-ends-early-or-never.md). `query watch` missed the last revisions, and hung across a forced start
+- [K-63](K-63-tests-of-wrong-counts.md). Tests demanded the wrong count
+- [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
+- [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
+- [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster
+- [L-104](L-104-loaded-state-differs-from-replayed.md). Coordinators disagree about an acknowledged query after one loads a snapshot
+- [L-105](L-105-frozen-leader-keeps-the-lead.md). A leader with a frozen file system stops all answers
+- [L-106](L-106-full-temporary-folder.md). A coordinator with a full temporary folder never serves
+- [L-107](L-107-one-failed-vote-stops-elections.md). One failed write of a vote leaves sound voters without a leader
+- [L-108](L-108-short-leader-restarts-a-copy.md). A leader's short disk restarts a follower's copy for ever
+- [L-109](L-109-bad-bit-in-the-file-of-members.md). One bad bit in the file of members keeps a node down, or takes another's vote
+- [L-110](L-110-revisions-wait-too-long.md). Reports that waited for disk room, or behind a seal, were dropped
+- [L-111](L-111-kill-as-a-snapshot-is-put-in-place.md). A kill as a snapshot is put in place loses that disk
+- [L-112](L-112-late-retry-of-a-cancel.md). A late retry of a cancel got 200 with `q-0`
+- [L-113](L-113-nothing-committed-while-ready.md). The log committed nothing for 15 s while a majority was ready
+- [O-101](O-101-forced-start-from-an-older-log.md). A forced start by the runbook drops queries that a surviving disk holds
+- [O-103](O-103-dead-name-server-freezes-switches.md). A dead name server freezes switches
+- [O-104](O-104-second-upgrade-reuses-the-id.md). Upgrading again after going back keeps the cluster's id
+- [O-105](O-105-status-hides-a-voter.md). The status says that all is well while a voter is out of the log
+- [O-106](O-106-failed-lookup-at-boot.md). A failed lookup at boot leaves the service down
+- [O-107](O-107-removal-revokes-nothing.md). A removal can revoke nothing, without a word
+- [O-108](O-108-resize-undoes-a-drain.md). A resize undoes --no-aggregator
+- [O-201](O-201-withdrawing-an-incident-announces-more.md). Withdrawing an incident blackholed 20 more hosts
+- [O-202](O-202-apply-undoes-a-withdrawal.md). `query apply` announced a route again that an operator had withdrawn
+- [O-203](O-203-new-window-withdraws-a-route.md). `query apply` that added a window withdrew a steady flood's route
+- [O-204](O-204-follow-ups-drop-the-filter.md). An incident's report named a bystander as the attack's main source
+- [O-205](O-205-peak-of-some-keys.md). A carpet's peak was stated as 15.4 to 16.5 Gbps, and was 116
+- [O-206](O-206-unit-in-a-heading.md). `lists import` read 40 under `Limit Gb/s` as 40 bytes
+- [O-207](O-207-refused-change-loses-epochs.md). A collector that refused a change lost five epochs
+- [O-208](O-208-emptied-collector.md). A collector that lost its last router kept its files
+- [O-301](O-301-damaged-survivor-is-not-named.md). A forced start by the runbook dropped queries that a slightly damaged disk held
+- [O-302](O-302-lost-epochs-resolve-a-window.md). After a forced start, a windowed query resolved a steady flood's alert
+- [O-303](O-303-going-back-reuses-ids.md). Going back to copied data directories hung, or reused ids
+- [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
+- [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
+- [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute
+- [PF-201](PF-201-refused-list-saved-by-a-retry.md). A list's 422 was not final
+- [PF-202](PF-202-envelopes-ignore-a-rise-in-bytes.md). For 3 s after a close, envelopes ignored a rise in bytes or packets
+- [PF-302](PF-302-successor-away-for-longer.md). A successor that reboots loses its seat to the replaced machine
+- [PF-303](PF-303-switch-skips-by-its-clock.md). A switch that paused or restarted in an outage skipped epochs that nobody had published
+- [PF-306](PF-306-overlapping-retry-audited-twice.md). A retry that overlapped its first attempt was audited as a second submission
+- [PF-307](PF-307-short-leader-beside-one-voter.md). A leader that is short of room keeps the lead while a voter is away
+- [R-101](R-101-two-processes-of-one-switch.md). Two processes of one switch gave `ok` answers without its traffic
+- [R-102](R-102-rows-crowd-out-reports.md). In an outage, the last coordinator stopped storing reports with most of its memory free
+- [R-103](R-103-backlog-outlasts-the-window.md). After a long outage, epochs were closed while their backlog was still coming
+- [R-104](R-104-aggregators-away.md). Reports were given up while the voters worked and the aggregators were away
+- [R-105](R-105-drain-loses-late-reports.md). Draining aggregators lost late reports
+- [R-106](R-106-renaming-loses-late-reports.md). Renaming a query lost a cut-off switch's late reports
+- [R-107](R-107-restart-in-an-outage.md). A switch that restarted in an outage measured nothing until it ended
+- [R-108](R-108-two-spellings-of-an-address.md). A switch that spelled its coordinator's address differently reconnected for ever
+- [S-101](S-101-flood-takes-its-switch-out.md). A flood took the flooded switch out of every first answer
+- [S-102](S-102-small-packets-inside-envelopes.md). A flood of small packets overloads a switch inside every envelope
+- [S-103](S-103-idle-network-admits-too-strict-a-count.md). An idle network admitted a distinct count that could not be met
+- [S-104](S-104-admission-misses-a-port-scan.md). Admission did not see a port scan
+- [S-105](S-105-least-threshold-false-bound.md). With the least positive threshold, a degraded answer was false to its bound
+- [S-106](S-106-envelope-misses-a-large-record.md). An envelope misses a large flow record, and does not grow
+- [S-201](S-201-idle-backup-port.md). A listed but idle port made its router `missing`
+- [S-202](S-202-port-joins-a-used-bundle.md). A port that joined a bundle which had carried a packet was left out
+- [S-203](S-203-scaled-counts-of-few-samples.md). Scaled counts of few samples were scaled again
+- [S-204](S-204-writer-without-a-byte.md). A pipe's writer that wrote nothing ended the switch
+- [S-205](S-205-template-for-each-protocol.md). A template for each protocol made a sampling router `missing`
+- [W-201](W-201-old-switch-ignores-new-filters.md). Amid an upgrade, old switches ignored new filters, and answers were `ok` and wrong
+- [W-202](W-202-mixed-coordinators-lose-distinct-counts.md). Amid an upgrade, distinct counts had no keys and no bound
+- [W-203](W-203-old-switch-gets-an-empty-plan.md). Amid an upgrade, an old switch measured nothing and still contributed
+- [W-204](W-204-new-commands-stop-old-coordinators.md). Amid an upgrade, one firing alert stopped the cluster
+- [W-205](W-205-no-way-back-after-a-snapshot.md). A coordinator could not go back to `0f1b7579` once it had taken a snapshot
+- [W-206](W-206-rates-while-a-window-fills.md). While a window filled, alerts and Prometheus gave rates up to 60 times too low
+- [W-207](W-207-window-revisions-out-of-order.md). After a switch's pause, a window's revisions kept gaps, and missed a flood
+- [W-208](W-208-window-memory-underpriced.md). Many small flows to one server hide a window's memory

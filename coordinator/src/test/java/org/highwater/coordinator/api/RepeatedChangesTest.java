@@ -22,6 +22,15 @@ class RepeatedChangesTest extends TwoNodes {
   private static final String MEMBER = "/v1/coordinators/z";
 
   @Test
+  void aRetryThatOvertakesItsFirstAttemptIsAuditedOnce() {
+    String[] key = {"Idempotency-Key", "overtaken"};
+    a.log().beforeAppend = () -> b.send(ADMIN, "POST", "/v1/queries", Node.QUERY, key);
+
+    assertThat(a.send(ADMIN, "POST", "/v1/queries", Node.QUERY, key).text("id")).isEqualTo("q-1");
+    assertThat(a.get("/v1/audit").json().findValuesAsText("action")).containsOnlyOnce("submit");
+  }
+
+  @Test
   void aLateCopyHasTheFirstReplyAndNoEffect() {
     a.send(ADMIN, "PUT", LIST, list("old"));
     Response first = a.send(ADMIN, "DELETE", LIST, null, KEY, "k");

@@ -152,6 +152,14 @@ final class RequestApplier {
             ? command.getSignOn()
             : parts.tokens.withId(caller.getToken()).orElse(null);
     boolean keep = false;
+    boolean savedBefore =
+        caller.getRules() >= 6
+            && token != null
+            && parts
+                .queries
+                .submittedWith(
+                    token.getOwner(), command.getSubmit().getReceipt().getIdempotencyKey())
+                .isPresent();
     try {
       authorise(token, command);
       requireNonNull(token);
@@ -185,7 +193,8 @@ final class RequestApplier {
     } else {
       parts.outcomes.remember(outcome);
     }
-    if (!command.hasSubmitBatch() || outcome.getBatchDecided() == 0) {
+    boolean onlyRepeats = savedBefore && outcome.getCode() == Code.DONE;
+    if (!onlyRepeats && outcome.getBatchDecided() == 0) {
       audit(command, token, outcome);
     }
     return outcome;

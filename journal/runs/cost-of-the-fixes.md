@@ -1,0 +1,21 @@
+# What the fixes cost in a storm
+
+`lab bench storm-up --seed 318447 --warm-up 6 --epochs 9 --start-seconds 65 --oracle-seconds 5` ran three times on each commit, alternately. It had 4,000 real switches and generated traffic, on an otherwise idle 32-core AMD EPYC VM.
+`1fe53da9` has the fixes up to the log's fact that an epoch is finished. It also has windows, early notices and incidents, so a difference may come from those.
+
+| | `0f1b7579` | `1fe53da9` |
+| --- | --- | --- |
+| wrong or absent answers | 0, 0, 0 | 0, 0, 0 |
+| slowest answer, s | 2.12, 1.96, 2.03 | 2.06, 2.11, 2.24 |
+| admitted of 500 | 496, 494, 496 | 498, 495, 497 |
+| time to admit them, s | 2.9, 3.3, 3.4 | 6.0, 5.9, 6.7 |
+| switches in revision 0 | 92.7, 99.6, 98.8% | 97.9, 92.7, 91.5% |
+| traffic in revision 0 | 72, 82, 80% | 80, 76, 74% |
+| not `ok` inside the envelope, two epochs on | 0, 0, 0 | 1, 1, 0 |
+| coordinators' processor time an epoch, s | 24, 20, 22 | 19, 19, 20 |
+| switches' processor time an epoch, s | 109, 99, 102 | 107, 106, 109 |
+| a coordinator's memory after the storm, GB | 7.0, 6.5, 6.8 | 8.4, 8.2, 7.5 |
+
+The benchmark fails at `1fe53da9` each time, since it now demands the traffic in revision 0 that both commits lack (K-43).
+
+Three differences were not traced: the slower admission, the memory, and the two answers that were not `ok`. Those may be switches that were short of time, as in [S-102](../bugs/S-102-small-packets-inside-envelopes.md), since the generators share their cores.
