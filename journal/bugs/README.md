@@ -264,6 +264,13 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-304](A-304-key-history-while-a-window-fills.md). `query history --key` showed 40 Gbps as 675 Mbps while a window filled
 - [A-305](A-305-key-of-two-labels.md). A key of two labels, copied from a table, was shown as never listed
 - [A-306](A-306-combining-accents-split-a-label.md). Composed and combining accents split a customer
+- [C-101](C-101-edit-undoes-a-colleagues.md). The console's edit undid a colleague's
+- [C-102](C-102-follow-ups-cancelled-without-warning.md). Cancelling follow-ups removed their rules without a word
+- [C-103](C-103-renamed-follow-up-is-lost.md). A renamed follow-up stood on, and was shown as not running
+- [C-104](C-104-sign-out-is-for-one-address.md). Signing out holds for only one coordinator's address
+- [C-105](C-105-search-misses-revocations.md). The search of Access missed revocations
+- [C-106](C-106-removed-rule-keeps-its-warning.md). A removed rule's warning stayed, with no way given to clear it
+- [C-107](C-107-small-faults-of-the-console.md). Small faults of the console
 - [D-2](D-2-leader-with-a-minority.md). A leader with a minority is not deposed
 - [D-3](D-3-replaced-machine-takes-its-seat-back.md). A replaced machine takes the seat from a successor that paused
 - [D-4](D-4-gobgp-4.md). With GoBGP 4, a route was refused, or never withdrawn
@@ -320,20 +327,34 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-31](K-31-key-in-another-spelling.md). A key that was spelt another way was shown as not listed
 - [K-32](K-32-stale-and-leftover-routes.md). `mitigate` announced an ended flood, or left a route behind
 - [K-33](K-33-race-restarts-a-slow-follower.md). A race in Ratis restarts a slow follower's log
+- [K-36](K-36-backlog-takes-long.md). An outage's epochs can take over the promised 13 s
 - [K-37](K-37-restore-revives-certificates.md). A restore makes revoked certificates valid again
 - [K-38](K-38-secret-outlives-a-certificate.md). The hash secret outlives a certificate
 - [K-39](K-39-stolen-coordinator-key.md). One stolen coordinator's key makes switches refuse all honest ones
 - [K-40](K-40-one-odd-flow.md). One odd flow took a switch out of queries on ports
+- [K-43](K-43-storms-lack-the-busiest-switches.md). In a storm, first answers lack the busiest switches
+- [K-44](K-44-fault-runs-failed-untraced.md). Fault runs on real processes failed, and were not traced
 - [K-45](K-45-healthy-exporters-missing.md). Some healthy exporters are always missing
+- [K-46](K-46-live-full-link-falls-behind.md). Admission accepts what a live full link cannot count in time
 - [K-47](K-47-wrong-clocks-stop-alerts.md). Wrong clocks at most switches stop alerts
+- [K-49](K-49-full-links-carry-fewer-queries.md). Full links carry far fewer than 500 queries
 - [K-50](K-50-slow-or-moved-webhook.md). A slow webhook lost alerts, and a changed URL never heard `resolved`
+- [K-51](K-51-cancelled-query-shown-as-standing.md). The console showed a cancelled query as standing
 - [K-52](K-52-short-secret-is-shown.md). A short secret in a URL is shown
 - [K-53](K-53-dead-tokens-fill-the-state.md). Dead tokens fill the state for good
+- [K-55](K-55-send-buffer-overflows.md). A busy switch drops its oldest epochs after ten seconds
 - [K-56](K-56-coarse-samples-prolong-alerts.md). With coarse samples, an alert and its route lasted five minutes too long
+- [K-57](K-57-fast-link-degrades-sums.md). A fast link degrades sums inside their envelopes
 - [K-58](K-58-busy-switch-priced-as-four-times-the-next.md). A truly busy switch is priced as four times the next
 - [K-59](K-59-route-lapses-after-a-gap.md). After a gap, a route lapsed in mid-flood
 - [K-60](K-60-watch-ends-early-or-never.md). `query watch` missed the last revisions, and hung across a forced start
 - [K-63](K-63-tests-of-wrong-counts.md). Tests demanded the wrong count
+- [K-64](K-64-simulations-pass-by-their-seed.md). Simulations pass by their seed
+- [K-65](K-65-loads-and-limits-were-lowered.md). Loads and limits of several tests were lowered
+- [K-201](K-201-missing-at-an-outages-end.md). A healthy switch was in no revision of the epoch in which an outage ended
+- [K-202](K-202-switch-and-home-die-before-the-copy.md). A revision is lost if a light switch and its home die before its spare copy is made
+- [K-203](K-203-survivor-stops-storing.md). In a simulated outage the one working coordinator stopped storing after 42 s
+- [K-211](K-211-elections-put-a-backlog-off.md). Each election puts an outage's backlog off
 - [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
 - [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
 - [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster
@@ -370,8 +391,11 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute
 - [PF-201](PF-201-refused-list-saved-by-a-retry.md). A list's 422 was not final
 - [PF-202](PF-202-envelopes-ignore-a-rise-in-bytes.md). For 3 s after a close, envelopes ignored a rise in bytes or packets
+- [PF-301](PF-301-duplicate-after-a-restart.md). After coordinators restarted, a known duplicate switch counted again
 - [PF-302](PF-302-successor-away-for-longer.md). A successor that reboots loses its seat to the replaced machine
 - [PF-303](PF-303-switch-skips-by-its-clock.md). A switch that paused or restarted in an outage skipped epochs that nobody had published
+- [PF-304](PF-304-lower-threshold-in-a-cut.md). Lowering a threshold during a switch's cut loses that switch's late reports
+- [PF-305](PF-305-duplicate-that-pauses.md). When the busy one of a switch's two processes paused, the idle one counted at once
 - [PF-306](PF-306-overlapping-retry-audited-twice.md). A retry that overlapped its first attempt was audited as a second submission
 - [PF-307](PF-307-short-leader-beside-one-voter.md). A leader that is short of room keeps the lead while a voter is away
 - [R-101](R-101-two-processes-of-one-switch.md). Two processes of one switch gave `ok` answers without its traffic
@@ -401,3 +425,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [W-206](W-206-rates-while-a-window-fills.md). While a window filled, alerts and Prometheus gave rates up to 60 times too low
 - [W-207](W-207-window-revisions-out-of-order.md). After a switch's pause, a window's revisions kept gaps, and missed a flood
 - [W-208](W-208-window-memory-underpriced.md). Many small flows to one server hide a window's memory
+- [W-209](W-209-empty-subject-gives-500.md). An ID token with an empty subject gave a 500
+- [W-210](W-210-another-clients-token-is-accepted.md). An ID token that was issued to another client was accepted
+- [W-211](W-211-providers-outage-gives-401.md). A provider's outage was reported as a refusal
+- [W-212](W-212-console-rates-while-a-window-fills.md). The console's rates were too low while a window filled
