@@ -16,6 +16,8 @@ One silent epoch passed for proof that a process had died.
 
 Once two processes have run in one epoch, the home holds back each one's seals (`HeldSeals`). If the other speaks again, they leave the switch out. After 30 s of silence, not counting outages, they go into revisions. A longer pause cannot be told from a death.
 
+At first a restarted switch's forecast, which names the epoch of its start, made it its own predecessor's rival, and so late for 30 s. Seed 29 of `WINDOWS` showed that, and forecasts no longer count.
+
 ## Test
 
 `DuplicateSwitchTest.aRivalThatPausesIsNotTakenForDead`, and `theReportIsOnlyLateIfTheRivalStaysSilent` for the healthy case.

@@ -514,7 +514,9 @@ public final class Ingest implements Connection.Listener {
       }
 
       StatsMessage.Builder stats = withAllowedSampling(session, message.getStats());
+      // A forecast is of the epoch of its start, in which its predecessor may well have run.
       if (session.status != null
+          && !stats.getForecast()
           && ranTwice(session.device, session.status.getIncarnation(), stats.getEpoch())) {
         stats.setProblem(Incarnations.PROBLEM);
       }

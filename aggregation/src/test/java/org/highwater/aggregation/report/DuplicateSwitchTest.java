@@ -60,6 +60,18 @@ class DuplicateSwitchTest {
   }
 
   @Test
+  void soDoesOneThatForecastsFromTheEpochOfItsRestart() {
+    connect(1, status -> status.setRunningMs(60_000).setUnixMs(status.getUnixMs() - 6_000));
+    Link second = connect(2, 0);
+    StatsMessage.Builder stats =
+        StatsMessage.newBuilder().setEpoch(FuzzTargets.EPOCH - 1).setForecast(true);
+    second.receive(
+        Messages.control(Upstream.newBuilder().setStats(stats.setSamplingRate(1)).build()));
+
+    assertThat(isInAnswersAfterReportOf(second)).containsOnly(true);
+  }
+
+  @Test
   void soDoesOneWhoseRivalHasBeenRevoked() {
     cluster.connectHostile(BigInteger.TWO, 2);
     cluster.run(50);
