@@ -24,6 +24,11 @@ final class StillFleet implements Fleet {
   final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
 
   @Override
+  public long firstRevisableEpoch() {
+    return Epochs.at(nowMs) - revisableEpochs();
+  }
+
+  @Override
   public void onEarlyNotice(Consumer<EarlyNotice> listener) {
     noticeListeners.add(listener);
   }
