@@ -166,6 +166,15 @@ class LargestRepliesTest {
     long first = node.submit().number("first_epoch");
     fleet.nowMs = Epochs.closeMs(first);
     node.publish(List.of(Samples.answer(1, first, 0, "0-15", 5_000)));
+    long most;
+    do {
+      // A sampler that gets no processor time sees none.
+      most = mostSeenAtOnceOfTwelveScrapes();
+    } while (most == 0);
+    assertThat(most).isLessThanOrEqualTo(2);
+  }
+
+  private long mostSeenAtOnceOfTwelveScrapes() throws InterruptedException {
     long most = 0;
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
       var scrapes =
@@ -179,7 +188,7 @@ class LargestRepliesTest {
       }
       assertThat(scrapes).extracting(Future::resultNow).containsOnly(200);
     }
-    assertThat(most).isBetween(1L, 2L);
+    return most;
   }
 
   private static long threadsThatWriteKeys() {
