@@ -1,6 +1,6 @@
 # I-304. Replies that equalled their requests were left out
 
-**Fixed.** Once a stream has shown that elements 23 and 24 are replies, all are in the bound.
+**Open.** Replies in elements 23 and 24 that equal their requests are left out, until some record of that exporter has had more replies than requests.
 
 ## How it showed
 
@@ -20,4 +20,4 @@ No router forwards more packets than came in, so one such record settles it for 
 
 ## Cost
 
-A probe whose replies have never outnumbered their requests still looks like a router, which the limits state.
+None. Bounding equal counts from the start would put all of a router's traffic in the bound. `MiscountingExportersTest.repliesThatAllEqualTheirRequestsAreInTheBound` is marked.

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Fixed.** Behind tcpdump or a known probe, packets of over 1,500 bytes keep the switch `missing` until `max_packet_bytes` states jumbo frames.
+**Open.** Packets that a card merged count as one behind a remote pmacct, and behind tcpdump or softflowd if they come to no more than 1,500 bytes on average.
 
 ## How it showed
 
@@ -26,9 +26,9 @@ It was not tried on pipes. tcpdump with offload on was wrong in 5 epochs of 5.
 
 ## Test
 
-`ExportedCountsTest.packetsThatWereMergedBeforeSoftflowdSawThemAreNotCountedAsOne` fails without the fix. Jumbo frames and loopback are controls. `twoMergedPacketsAreNotCountedAsOne` is marked as expected to fail.
+`ExportedCountsTest.packetsThatWereMergedBeforeSoftflowdSawThemAreNotCountedAsOne` fails without the fix. Jumbo frames and loopback are controls.
 On real processes, softflowd with offload was wrong in 5 epochs of 5 before the fix, and `missing` in all after it. Without offload it was right in all 5. pmacct's sFlow at 1 in 1 was still wrong in all 5.
-With `tso off gso off`, both probes were right about their host's own stream in all 5. The marked test stands for that case too, since the records are the same.
+With `tso off gso off`, both probes were right about their host's own stream in all 5.
 
 ## Cost
 
@@ -37,10 +37,9 @@ softflowd needs a higher `max_packet_bytes` where packets really are longer, as 
 ## How it was closed
 
 Linux tells [the switch's own capture](../own-capture.md) each merged frame's segment size, so offloads may stay on. For other meters, a packet that no link carries is now acted on in every export and in live pipes, and not only in softflowd's TCP. The healthy loopback link that ruled this out before is excepted by its addresses.
-`twoSegmentsThatWereMergedLookLikeAJumboFrame`, in `PipeLimitsTest` and `FlowExportLimitsTest`, plays both histories.
 
 ## Small merges
 
 A pipe doubts any packet of over 1,500 bytes, unless `highwater capture` wrote it or `max_packet_bytes` allows it. A listener does the same for a record's mean, from softflowd or from a pmacct on its own host.
 `PipeLimitsTest.twoSegmentsThatWereMergedAreNotCountedAsOne` and `MiscountingExportersTest.twoMergedPacketsAreNotCountedAsOne` show it. With real TCP, GRO and tcpdump the switch is `missing` from all six epochs, and without GRO it is right.
-A link with jumbo frames needs that setting. A remote pmacct looks like a router with jumbo frames, which the limits state.
+A link with jumbo frames needs that setting. A remote pmacct looks like a router with jumbo frames, and smaller merges like longer packets. `twoSmallMergedPacketsAreNotCountedAsOne` is marked.

@@ -1,6 +1,6 @@
 # K-29. A wrong list of edge interfaces gave empty answers
 
-**Fixed.** The list is checked against the exports.
+**Open.** Answers lack an edge port's traffic if `edge_interfaces` has a typo for it and all of that traffic leaves by listed ports, or if it joins a busy unlisted bundle.
 
 ## How it showed
 
@@ -14,9 +14,11 @@ Whatever was unlisted passed for transit.
 
 `EdgePorts` doubts an unlisted port until every listed one has been seen after it. Waiting for any one match would miss a typo in one of two. Traces and captures are not checked.
 
+What remains gives the same records as a core link beside an idle backup port. Doubting those took healthy routers out ([S-201](S-201-idle-backup-port.md)).
+
 ## Test
 
-`EdgeListTest`. The cases that first showed it now pass on real processes, as do their controls.
+`EdgeListTest`, where `soIsATypoAtARouterWithoutACore` is marked. The cases that first showed it now pass on real processes, as do their controls.
 
 ## Cost
 

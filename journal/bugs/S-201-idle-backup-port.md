@@ -22,4 +22,4 @@ Traffic between two unlisted ports is still doubted. A typo in one of two ports 
 
 ## Cost
 
-A typo goes unseen while all of that port's traffic leaves by listed ports. The limits say so.
+A typo goes unseen while all of that port's traffic leaves by listed ports. That is open in K-29.

@@ -45,6 +45,17 @@ class EdgeListTest {
     }
 
     @Test
+    @ExpectedToFail(
+        value = "K-29: a typo is unseen while that port's traffic all leaves by listed ports",
+        withExceptions = AssertionError.class)
+    void soIsATypoAtARouterWithoutACore() {
+      edges = new EdgeInterfaces(List.of("7", "531"));
+      run(40, ms -> export(1, FLOWS, between(513, 7), between(7, 513)));
+
+      assertMissing(4, "edge_interfaces_unmatched");
+    }
+
+    @Test
     void aBackupPortMayNeverBeSeen() {
       edges = new EdgeInterfaces(List.of("7", "513"));
       run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 0), between(7, 9)));

@@ -43,7 +43,15 @@ abstract class JudgedCollector extends DrivenCollector {
       for (; Epochs.closeMs(unjudged) <= collector.completeUntilMs(); unjudged++) {
         if (collector.isComplete(unjudged)) {
           InputLoss.Amount doubtful = collector.countedLoss(unjudged).dropped();
-          mayBePadding.put(unjudged, doubtful.packets() == 0 ? doubtful.bytes() : 0);
+          long paddingBytes = doubtful.packets() == 0 ? doubtful.bytes() : 0;
+          long packets =
+              given.stream()
+                  .filter(row -> Epochs.at(row.timeMs()) == unjudged)
+                  .mapToLong(Row::packets)
+                  .sum();
+          // A frame pads a bare IP header of 20 bytes to 46.
+          assertThat(paddingBytes).isLessThanOrEqualTo(26 * packets);
+          mayBePadding.put(unjudged, paddingBytes);
           complete.put(
               unjudged,
               given.stream()

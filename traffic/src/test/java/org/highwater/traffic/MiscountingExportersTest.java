@@ -49,6 +49,16 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "I-36: packets that were merged to 1,500 bytes or less count as one",
+      withExceptions = AssertionError.class)
+  void twoSmallMergedPacketsAreNotCountedAsOne() {
+    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 576 - 28)));
+
+    assertPackets(100);
+  }
+
+  @Test
   void twoMergedPacketsAreNotCountedAsOne() {
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 1_488 - 28)));
     assertPackets(100);
@@ -156,9 +166,11 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "I-109: with no stated timeout, flows are placed late until a prompt one has come",
+      withExceptions = AssertionError.class)
   void idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs() {
     byArrival = true;
-    activeTimeoutMs = 15_000;
     delayMs = 17_000;
     run(
         60,
@@ -260,5 +272,16 @@ class MiscountingExportersTest extends ScriptedRouter {
         });
 
     assertPackets(450);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "I-304: replies that equal their requests are left out until one has outnumbered them",
+      withExceptions = AssertionError.class)
+  void repliesThatAllEqualTheirRequestsAreInTheBound() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, 1).with(23, 100)));
+
+    assertPackets(100);
   }
 }

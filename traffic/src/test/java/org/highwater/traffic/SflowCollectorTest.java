@@ -376,7 +376,9 @@ class SflowCollectorTest extends DrivenCollector {
     assertThat(collector.unknownFields(1)).isZero();
     assertThat(UnknownFields.describe(collector.countedLoss(1).unreadFields())).isEqualTo(unknown);
     assertThat(collector.countedLoss(1).partlyRead().packets())
-        .isGreaterThanOrEqualTo((long) rate * (samples - lost));
+        .isBetween(
+            (long) rate * (samples - lost),
+            100L * collector.sampling(1).rate() + 2L * rate * (samples - lost));
     assertThat(collector.lackingFields()).isZero();
   }
 
