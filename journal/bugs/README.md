@@ -348,9 +348,12 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-58](K-58-busy-switch-priced-as-four-times-the-next.md). A truly busy switch is priced as four times the next
 - [K-59](K-59-route-lapses-after-a-gap.md). After a gap, a route lapsed in mid-flood
 - [K-60](K-60-watch-ends-early-or-never.md). `query watch` missed the last revisions, and hung across a forced start
+- [K-61](K-61-documents-are-untrue.md). Documents are untrue, or contradict each other
 - [K-63](K-63-tests-of-wrong-counts.md). Tests demanded the wrong count
 - [K-64](K-64-simulations-pass-by-their-seed.md). Simulations pass by their seed
 - [K-65](K-65-loads-and-limits-were-lowered.md). Loads and limits of several tests were lowered
+- [K-66](K-66-checkers-excuse-what-is-promised.md). The checkers excuse what is promised
+- [K-67](K-67-much-is-unchecked.md). Several kinds of fault are unchecked
 - [K-201](K-201-missing-at-an-outages-end.md). A healthy switch was in no revision of the epoch in which an outage ended
 - [K-202](K-202-switch-and-home-die-before-the-copy.md). A revision is lost if a light switch and its home die before its spare copy is made
 - [K-203](K-203-survivor-stops-storing.md). In a simulated outage the one working coordinator stopped storing after 42 s
@@ -368,6 +371,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-111](L-111-kill-as-a-snapshot-is-put-in-place.md). A kill as a snapshot is put in place loses that disk
 - [L-112](L-112-late-retry-of-a-cancel.md). A late retry of a cancel got 200 with `q-0`
 - [L-113](L-113-nothing-committed-while-ready.md). The log committed nothing for 15 s while a majority was ready
+- [L-310](L-310-bad-bit-in-the-revocations.md). One bad bit in the file `revoked` revoked another serial number
 - [O-101](O-101-forced-start-from-an-older-log.md). A forced start by the runbook drops queries that a surviving disk holds
 - [O-103](O-103-dead-name-server-freezes-switches.md). A dead name server freezes switches
 - [O-104](O-104-second-upgrade-reuses-the-id.md). Upgrading again after going back keeps the cluster's id
@@ -386,6 +390,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-301](O-301-damaged-survivor-is-not-named.md). A forced start by the runbook dropped queries that a slightly damaged disk held
 - [O-302](O-302-lost-epochs-resolve-a-window.md). After a forced start, a windowed query resolved a steady flood's alert
 - [O-303](O-303-going-back-reuses-ids.md). Going back to copied data directories hung, or reused ids
+- [O-310](O-310-restore-drops-withdrawals.md). A restore dropped the withdrawals of routes
 - [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
 - [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute

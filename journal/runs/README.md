@@ -157,6 +157,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Tests that changed with the rules for time and for full disks](test-changes-time-and-disks.md)
 - [Tests that changed when look-ups moved to helper threads](test-changes-counting.md)
 - [Tests restated for early notices](test-changes-early-notices.md)
+- [Tests that changed with the fixes after `0f1b7579`](test-changes-bug-fixes.md)
 - [Tests that changed with incidents](test-changes-incidents.md)
 - [Tests restated for thresholds by label, routing fields and negation](test-changes-labels.md)
 - [Tests that changed with the shorter first tier](test-changes-first-tier.md)
