@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.SeatTable;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Random faults against the real recovery code, in virtual time. Any number of machines are killed,
@@ -41,10 +41,11 @@ class SeededFaultsTest {
     }
   }
 
-  /** K-22 showed with this seed. */
-  @Test
-  void norWhenTheOnlyWitnessOfAReplacementLosesItsDisk() {
-    assertThatCode(new Campaign(new SimulatedCluster(2, 200), false)::run)
+  /** K-22 showed with these seeds. */
+  @ParameterizedTest
+  @ValueSource(ints = {200, 2377, 3578})
+  void norWhenTheOnlyWitnessOfAReplacementLosesItsDisk(int seed) {
+    assertThatCode(new Campaign(new SimulatedCluster(2, seed), false)::run)
         .doesNotThrowAnyException();
   }
 
@@ -153,22 +154,24 @@ class SeededFaultsTest {
       cluster.machines.forEach(SimulatedMachine::start);
       if (!cluster.allServe()) {
         String reasons = cluster.machines.toString();
-        if (reasons.contains("one of two disks lost")) {
-          cluster.forceStartFromNewestOf(everyMachine);
-          cluster.assertAllServe();
-          return;
-        }
         List<SimulatedMachine> displaced =
             cluster.machines.stream()
                 .filter(one -> reasons.contains(one.name + " has been replaced"))
                 .toList();
-        if (!isBearableWith(displaced)) {
+        if (!isBearableWith(displaced) && !asksForAForcedStart()) {
           // Two machines have taken a seat from each other, which harmed one seat too many.
           return;
         }
         displaced.forEach(machine -> machine.restartWith(SimulatedMachine.Disk.EMPTY));
       }
+      if (!cluster.allServe() && asksForAForcedStart()) {
+        cluster.forceStartFromNewestOf(everyMachine);
+      }
       cluster.assertAllServe();
+    }
+
+    private boolean asksForAForcedStart() {
+      return cluster.machines.toString().contains("one of two disks lost");
     }
 
     /** The one with the latest run comes first. */
