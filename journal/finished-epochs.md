@@ -2,7 +2,7 @@
 
 ## The problem
 
-Testers lost reports that still existed in five ways: [R-103](bugs/R-103-backlog-outlasts-the-window.md), [R-104](bugs/R-104-aggregators-away.md), [L-110](bugs/L-110-revisions-wait-too-long.md), [PF-303](bugs/PF-303-switch-skips-by-its-clock.md) and half of K-55.
+Reports that still existed were lost in five ways: [R-103](bugs/R-103-backlog-outlasts-the-window.md), [R-104](bugs/R-104-aggregators-away.md), [L-110](bugs/L-110-revisions-wait-too-long.md), [PF-303](bugs/PF-303-switch-skips-by-its-clock.md) and half of K-55.
 Each coordinator guessed from its own counts of epochs how long to keep reports, each switch guessed by its clock what to skip, and the log added a margin of 61 s of its own.
 
 ## The design

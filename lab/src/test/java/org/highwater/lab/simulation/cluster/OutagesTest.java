@@ -663,6 +663,13 @@ class OutagesTest {
   void aSwitchThatIsCutOffWithACoordinatorLosesNoEpoch(int index) {
     start(Scenario.STANDARD);
     submit("src_ip");
+    cutOffASwitchWithACoordinator(index, 90_000);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 18)).isEmpty();
+  }
+
+  private void cutOffASwitchWithACoordinator(int index, int forMs) {
     timeline.runUntil(Epochs.closeMs(EPOCH) + 2_000);
     List<Host> away = List.of(cluster.coordinatorHosts().get(index), cluster.switches.get(0));
     List<Host> others = new ArrayList<>(cluster.coordinatorHosts());
@@ -670,12 +677,32 @@ class OutagesTest {
     others.removeAll(away);
     cut(away, others, 1);
     cut(others, away, 1);
-    timeline.runUntil(timeline.nowMs() + 90_000);
+    timeline.runUntil(timeline.nowMs() + forMs);
     cut(away, others, -1);
     cut(others, away, -1);
-    timeline.runUntil(timeline.nowMs() + 30_000);
+  }
 
-    assertThat(missingFrom(EPOCH, EPOCH + 18)).isEmpty();
+  @Test
+  @ExpectedToFail(
+      value = "T-402: a window's newest revision waits for its whole backlog",
+      withExceptions = AssertionError.class)
+  void aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut() {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 60");
+    cutOffASwitchWithACoordinator(0, 300_000);
+    timeline.runUntil(timeline.nowMs() + 15_000);
+
+    assertThat(missingFrom(EPOCH + 58, EPOCH + 58)).isEmpty();
+  }
+
+  @Test
+  void butNoneOfThatWindowsEpochsIsLost() {
+    start(Scenario.STANDARD);
+    submit("src_ip", ", 'window_seconds': 60");
+    cutOffASwitchWithACoordinator(0, 300_000);
+    timeline.runUntil(timeline.nowMs() + 90_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 60)).isEmpty();
   }
 
   @Test
