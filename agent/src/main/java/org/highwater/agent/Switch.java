@@ -253,6 +253,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       meter.seal(new InputQuality(false, InputSampling.NONE));
     }
     heldSeals.clear();
+    stats.startOver();
     incarnation = random.nextLong();
     open = false;
     readyMs = Long.MAX_VALUE;

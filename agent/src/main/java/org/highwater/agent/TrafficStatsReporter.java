@@ -100,6 +100,14 @@ final class TrafficStatsReporter {
   }
 
   /**
+   * What is still unsent was measured by the last incarnation, so it is only a forecast now. A
+   * coordinator would otherwise take the two for duplicates that ran in one epoch.
+   */
+  void startOver() {
+    dueStats = dueStats == null ? null : dueStats.clone().setForecast(true);
+  }
+
+  /**
    * A seal that was held has left. The next message tells of it, since its own may have gone.
    *
    * @param problem empty unless the epoch has turned out to be incomplete
