@@ -17,7 +17,7 @@ A disk cannot know that it has been replaced, so a roll call with an empty, rebo
 ## Test
 
 `SeededFaultsTest` holds no fault back any more. With two seats, 7 of 8,000 seeds lose data without the fix, and none with it. CI runs two of those, since seed 200 no longer stages the fault. Where two seats ask for a forced start it makes one, which must lose nothing. Limit A is as it was.
-In `ScriptedFaultsTest`, `anEmptyDiskWaitsSince…` replaces a test that required the loss, and `theOnlyHalfThatCouldKnow…` has four seats. The two voters of `FixedSeatsIT.aNewcomerWithoutASeat…` now lose a disk without its mark being lost too, and catch up before they reboot.
+In `ScriptedFaultsTest`, `anEmptyDiskWaitsSince…` replaces a test that required the loss, and `theOnlyHalfThatCouldKnow…` has four seats. The two voters of `FixedSeatsIT.aNewcomerWithoutASeat…` now lose a disk twice: with its mark, after which they go on, and without it, which ends in a forced start.
 
 ## Cost
 

@@ -190,6 +190,17 @@ class FixedSeatsIT {
       cluster.nodes.forEach(Node::powerOff);
       cluster.startAll();
       cluster.assertNothingLost();
+
+      cluster.nodes.forEach(Node::powerOff);
+      a.wipe();
+      a.start();
+      b.start();
+      awaitWaitingFor(a, "one of two disks lost");
+      b.kill();
+      Cluster.join(cluster.others(b), b.recover());
+      b.start();
+      cluster.write(a, 3, 0);
+      cluster.assertNothingLost();
     }
   }
 
