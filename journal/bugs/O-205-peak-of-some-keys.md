@@ -20,4 +20,4 @@ Such an amount is marked, and has a null `upper`. So is an earlier peak once the
 
 ## Cost
 
-The upper bound is left out even where the listed keys happen to fill the target.
+None. The first fix also left the bound out where the listed keys fill the target, which `IncidentsIT` caught.

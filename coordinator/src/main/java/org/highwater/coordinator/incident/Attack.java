@@ -45,11 +45,19 @@ record Attack(Target target, List<Sighting> direct, List<Sighting> indirect) {
   /** Whether the query's total is that of the target, and not just of the keys listed inside it. */
   boolean isMeasuredWholeBy(long query) {
     return direct.stream()
-        .anyMatch(
-            one ->
-                one.queryNumber() == query
-                    && one.target().equals(target)
-                    && one.query().key().size() == target.fields().size());
+            .filter(one -> one.queryNumber() == query)
+            .filter(one -> one.query().key().size() == target.fields().size())
+            .mapToDouble(one -> partOfTarget(one.target()))
+            .sum()
+        >= 1;
+  }
+
+  /** One query's keys do not overlap, and powers of two add up exactly. */
+  private double partOfTarget(Target key) {
+    if (target.covers(key)) {
+      return Math.scalb(1.0, prefix().length() - requireNonNull(key.prefix()).length());
+    }
+    return key.equals(target) ? 1 : 0;
   }
 
   /** Its traffic in the other's unit, by the query that sees most of it. */

@@ -46,10 +46,16 @@ class IncidentTrackerTest {
   private Map<String, RouteReport> routes = Map.of();
 
   @ParameterizedTest
-  @CsvSource({"dst_ip, true", "dst_ip/29, false"})
-  void aPeakOfKeysInsideTheTargetClaimsNoUpperBound(String key, boolean partial) {
+  @CsvSource({"dst_ip, 0, true", "dst_ip, 1000, false", "dst_ip/29, 0, false"})
+  void aPeakOfKeysInsideTheTargetClaimsNoUpperBound(String key, int lastHost, boolean partial) {
     keys = List.of(key);
-    run(2, new Flood("198.18.16.0/29", 8_000));
+    run(
+        2,
+        new Flood("198.18.16.0/29", 400),
+        new Flood("198.18.16.0/30", 4_000),
+        new Flood("198.18.16.4/31", 2_000),
+        new Flood("198.18.16.6", 1_000),
+        new Flood("198.18.16.7", lastHost));
     assertThat(only().getSeries(0).getPeak().getPartial()).isEqualTo(partial);
   }
 
