@@ -35,6 +35,7 @@ import org.highwater.state.message.Form;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertsTest extends TwoNodes {
   private static final String RULES = "/v1/alerts/rules";
@@ -173,6 +174,25 @@ class AlertsTest extends TwoNodes {
       assertThat(accepted.poll(30, TimeUnit.SECONDS).path("state").asText()).isEqualTo("firing");
       assertThat(accepted.poll(30, TimeUnit.SECONDS).path("state").asText()).isEqualTo("resolved");
       awaitRules(JsonNode::isEmpty);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "T-401: a cancelled query's alerts last for as long as its last epoch is held open",
+      withExceptions = AssertionError.class)
+  void theRuleOfACancelledQueryEndsThoughItsLastEpochIsHeldOpen() throws Exception {
+    fleet.heldEpoch = firstEpoch;
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    fleet.nowMs = Epochs.startMs(firstEpoch + 1) + 100;
+    a.send(Node.ADMIN, "DELETE", "/v1/queries/q-1", null);
+    try (Alerter leader = lead(a, true)) {
+      publish(0, 1);
+      accepted.take();
+      a.publish(List.of(Samples.answer(1, firstEpoch + 1, 0, "0-14", 0)));
+      passEpochs(20);
+
+      assertThat(accepted.poll(5, TimeUnit.SECONDS)).as("the end of the alert").isNotNull();
     }
   }
 

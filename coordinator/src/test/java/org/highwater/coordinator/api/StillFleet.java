@@ -14,6 +14,9 @@ import org.highwater.wire.message.StatsMessage;
 
 /** An idle network, whose time moves only when a test moves it. */
 final class StillFleet implements Fleet {
+  /** Stays revisable, as when an aggregator and a switch are gone together. */
+  volatile long heldEpoch = Long.MAX_VALUE;
+
   volatile Delivery delivered = new Delivery(Long.MAX_VALUE, Long.MAX_VALUE);
   volatile long nowMs = 1_800_000_000_000L;
   volatile boolean knowsTime = true;
@@ -25,7 +28,7 @@ final class StillFleet implements Fleet {
 
   @Override
   public long firstRevisableEpoch() {
-    return Epochs.at(nowMs) - revisableEpochs();
+    return Math.min(heldEpoch, Epochs.at(nowMs) - revisableEpochs());
   }
 
   @Override
