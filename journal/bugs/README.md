@@ -411,6 +411,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-106](R-106-renaming-loses-late-reports.md). Renaming a query lost a cut-off switch's late reports
 - [R-107](R-107-restart-in-an-outage.md). A switch that restarted in an outage measured nothing until it ended
 - [R-108](R-108-two-spellings-of-an-address.md). A switch that spelled its coordinator's address differently reconnected for ever
+- [R-310](R-310-change-of-cluster-makes-a-rival.md). After a forced start or a restore, switches were taken for their own duplicates
 - [S-101](S-101-flood-takes-its-switch-out.md). A flood took the flooded switch out of every first answer
 - [S-102](S-102-small-packets-inside-envelopes.md). A flood of small packets overloads a switch inside every envelope
 - [S-103](S-103-idle-network-admits-too-strict-a-count.md). An idle network admitted a distinct count that could not be met
@@ -422,6 +423,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [S-203](S-203-scaled-counts-of-few-samples.md). Scaled counts of few samples were scaled again
 - [S-204](S-204-writer-without-a-byte.md). A pipe's writer that wrote nothing ended the switch
 - [S-205](S-205-template-for-each-protocol.md). A template for each protocol made a sampling router `missing`
+- [T-401](T-401-cancel-with-a-site-down.md). With a coordinator and a switch down, a cancelled query's alerts keep firing
+- [T-402](T-402-window-backlog-delays-revisions.md). After a long cut, a window's newest epochs are revised late
 - [W-201](W-201-old-switch-ignores-new-filters.md). Amid an upgrade, old switches ignored new filters, and answers were `ok` and wrong
 - [W-202](W-202-mixed-coordinators-lose-distinct-counts.md). Amid an upgrade, distinct counts had no keys and no bound
 - [W-203](W-203-old-switch-gets-an-empty-plan.md). Amid an upgrade, an old switch measured nothing and still contributed
