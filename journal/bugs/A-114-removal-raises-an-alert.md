@@ -21,3 +21,7 @@ It passes over them. What they prove has been raised already.
 ## Cost
 
 None.
+
+## Not traced
+
+After the fix, in one run on starved cores, the quiet rule sent an alert before it was removed. Two later runs passed.

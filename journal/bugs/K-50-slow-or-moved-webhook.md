@@ -23,3 +23,7 @@ The log keeps a replaced webhook with the alerts that it holds, and `FormerWebho
 ## Cost
 
 A request can have 2 MB. A webhook that takes the whole 10 s still falls behind above 2,000 alerts an epoch. An old URL that fails is tried for an hour, or until its destination is removed.
+
+## Not traced
+
+After the fix, one run on starved cores lacked the alerts of 450 floods of 13,500. A later run had them all.

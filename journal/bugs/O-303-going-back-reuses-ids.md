@@ -12,4 +12,4 @@ The changelog advised the copies without saying how to use them. Putting every d
 
 ## Fix, test and cost
 
-Only the changelog changed, so there is no test. Tokens must be enabled again, as after any forced start.
+Only the changelog changed, so there is no test, and its procedure has not been run. Tokens must be enabled again, as after any forced start.

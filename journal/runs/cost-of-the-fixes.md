@@ -19,3 +19,5 @@
 The benchmark fails at `1fe53da9` each time, since it now demands the traffic in revision 0 that both commits lack (K-43).
 
 Three differences were not traced: the slower admission, the memory, and the two answers that were not `ok`. Those may be switches that were short of time, as in [S-102](../bugs/S-102-small-packets-inside-envelopes.md), since the generators share their cores.
+
+One more run, of `b2dd2912` on a like machine, admitted 498 in 5.5 s. No answer was wrong, absent or not `ok` inside its envelope two epochs on, and the slowest took 1.93 s. Revision 0 had 99.6% of the switches and 82% of the traffic.
