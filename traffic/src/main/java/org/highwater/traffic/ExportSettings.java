@@ -110,7 +110,8 @@ public final class ExportSettings {
         exports.bufferMegabytes() * 1_000_000L,
         exports.streams(),
         exports.ipv4Only(),
-        writesTrains);
+        writesTrains,
+        exports.facts());
   }
 
   private static Prefix prefix(String text) {

@@ -3,9 +3,11 @@ package org.highwater.traffic;
 import static org.highwater.traffic.Sources.require;
 
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,12 +66,14 @@ public record SourceOptions(
       int maxPacketBytes,
       int bufferMegabytes,
       int streams,
-      boolean ipv4Only) {
+      boolean ipv4Only,
+      Set<StatedFact> facts) {
     public static final Exports DEFAULTS =
         new Exports(List.of(), false, false, 0, 0, false, 0, 512, 0, false);
 
     public Exports {
       exporters = List.copyOf(exporters);
+      facts = Set.copyOf(facts);
       require(samplingRate >= 0, "the sampling rate must be 1 or more");
       require(
           activeTimeoutMs >= 0 && activeTimeoutMs < CollectorSettings.MAX_DELAY_MS,
@@ -83,6 +87,32 @@ public record SourceOptions(
           "the largest packet must have from 1500 to 65535 bytes");
       require(streams >= 0, "the number of streams cannot be negative");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
+    }
+
+    /** With no {@link StatedFact}. */
+    public Exports(
+        List<String> exporters,
+        boolean stampByArrival,
+        boolean trustSilence,
+        int samplingRate,
+        int activeTimeoutMs,
+        boolean repeatsFlowStart,
+        int maxPacketBytes,
+        int bufferMegabytes,
+        int streams,
+        boolean ipv4Only) {
+      this(
+          exporters,
+          stampByArrival,
+          trustSilence,
+          samplingRate,
+          activeTimeoutMs,
+          repeatsFlowStart,
+          maxPacketBytes,
+          bufferMegabytes,
+          streams,
+          ipv4Only,
+          Set.of());
     }
 
     int largestPacketBytes() {

@@ -3,7 +3,9 @@ package org.highwater.traffic;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
@@ -14,6 +16,7 @@ import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.Protocol;
 
 /** A collector on a virtual clock. Times are from 0, so epoch 1 is from 5,000 to 10,000 ms. */
@@ -36,6 +39,7 @@ abstract class DrivenCollector {
   int maxPacketBytes;
   int streams;
   boolean ipv4Only = true;
+  final Set<StatedFact> facts = EnumSet.noneOf(StatedFact.class);
 
   Counters counters;
   Collector collector;
@@ -81,7 +85,8 @@ abstract class DrivenCollector {
                 bufferBytes,
                 streams,
                 ipv4Only,
-                false),
+                false,
+                Set.copyOf(facts)),
             known,
             counters,
             0);

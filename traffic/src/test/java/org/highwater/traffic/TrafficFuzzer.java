@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
@@ -11,6 +12,7 @@ import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.Protocol;
 
 /**
@@ -80,7 +82,8 @@ public final class TrafficFuzzer {
                 1 << 17,
                 0,
                 true,
-                false),
+                false,
+                (settings & 64) == 0 ? Set.of(StatedFact.values()) : Set.of()),
             new Counters(),
             0);
     RecordBatch batch = new RecordBatch();

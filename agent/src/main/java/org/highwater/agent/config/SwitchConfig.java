@@ -12,9 +12,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.traffic.SourceOptions;
 import org.highwater.traffic.Sources;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.config.ConfigException;
 import org.highwater.wire.config.PemFiles;
@@ -41,23 +43,26 @@ public record SwitchConfig(
 
   /** The keys of {@code source}. */
   public static final List<String> SOURCE_KEYS =
-      List.of(
-          "from",
-          "shift_ms",
-          "edge_interfaces",
-          "core_interfaces",
-          "exporters",
-          "streams",
-          "families",
-          "export_delay_ms",
-          "stamp_by_arrival",
-          "trust_silence",
-          "sampling_rate",
-          "active_timeout_ms",
-          "repeats_flow_start",
-          "max_packet_bytes",
-          "buffer_megabytes",
-          "queue_records");
+      Stream.concat(
+              Stream.of(
+                  "from",
+                  "shift_ms",
+                  "edge_interfaces",
+                  "core_interfaces",
+                  "exporters",
+                  "streams",
+                  "families",
+                  "export_delay_ms",
+                  "stamp_by_arrival",
+                  "trust_silence",
+                  "sampling_rate",
+                  "active_timeout_ms",
+                  "repeats_flow_start",
+                  "max_packet_bytes",
+                  "buffer_megabytes",
+                  "queue_records"),
+              Stream.of(StatedFact.values()).map(StatedFact::key))
+          .toList();
 
   /**
    * The file's one switch, or one for each of its {@code routers}.
@@ -188,7 +193,10 @@ public record SwitchConfig(
             source.apply("max_packet_bytes").integer(usual.maxPacketBytes(), 0),
             source.apply("buffer_megabytes").integer(usual.bufferMegabytes(), 0),
             source.apply("streams").integer(0, 0),
-            source.apply("families").or(false, SwitchConfig::isIpv4Only)));
+            source.apply("families").or(false, SwitchConfig::isIpv4Only),
+            Stream.of(StatedFact.values())
+                .filter(fact -> source.apply(fact.key()).or(false, Setting::flag))
+                .collect(Collectors.toSet())));
   }
 
   private static List<String> texts(Setting list) {

@@ -1,10 +1,12 @@
 package org.highwater.traffic.collector;
 
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.Protocol;
 
 /**
@@ -40,7 +42,8 @@ public record CollectorSettings(
     long bufferBytes,
     int streams,
     boolean ipv4Only,
-    boolean writesTrains) {
+    boolean writesTrains,
+    Set<StatedFact> facts) {
   /** Leaves a few seconds of the 90 in which a report still gets into a revision. */
   public static final int MAX_DELAY_MS = Epochs.LATE_EXPORT_MS - 5_000;
 
@@ -61,6 +64,10 @@ public record CollectorSettings(
     return protocol == Protocol.FLOWS || delayMs > USUAL_TIMEOUT_MS
         ? ExportDelay.LONGEST_WAIT_MS
         : Epochs.LATE_REPORT_MS;
+  }
+
+  boolean states(StatedFact fact) {
+    return facts.contains(fact);
   }
 
   /** No packet of the router is longer. */

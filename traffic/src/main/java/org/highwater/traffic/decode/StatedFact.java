@@ -1,0 +1,22 @@
+package org.highwater.traffic.decode;
+
+import java.util.Locale;
+
+/**
+ * What an operator can state about a meter, where its exports show a risk that they cannot rule
+ * out. Each is a key of a source. Until it is stated, that risk is in the bound or keeps the switch
+ * missing, and the switch prints the {@link #line}.
+ */
+public enum StatedFact {
+  /** Elements 23 and 24 count what the router forwarded of a flow, and not its replies. */
+  OUT_COUNTS_ARE_FORWARDED;
+
+  public String key() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** As it is written in a switch's configuration. */
+  public String line() {
+    return key() + ": true";
+  }
+}
