@@ -1,6 +1,6 @@
 # K-39. One stolen coordinator's key makes switches refuse all honest ones
 
-**Open.** Whoever holds one coordinator's key can make switches refuse every honest coordinator, across restarts.
+**Fixed.** What a thief told a switch ends when the stolen certificate is in that switch's `tls.revoked`.
 
 ## How it showed
 
@@ -12,8 +12,20 @@ By a reading: `KnownRevocations.add` believes any one coordinator, without a bou
 
 ## Fix
 
-None has been tried. Proposed: have the authority sign coordinators' revocations.
+A switch remembers whose word each revocation is. The word of a certificate in its own `tls.revoked` is void, at a start or a reload. The runbook already asked for that line, but it did not free a switch that refused every honest coordinator.
+
+Until then the thief can still have honest certificates refused, as it can do [anything else](../../docs/security.md). The runbook replaces those certificates anyway.
+
+Weighed, and not built:
+
+- **The authority signs revocations.** `members remove` and the API would need `ca.key`, which is on no coordinator. Without it, their revocations would not hold at switches.
+- **A revocation that was only heard voids its subject's word.** The thief could then revive any revoked key, by calling its witnesses revoked.
+- **The newer certificate wins.** A removed coordinator's is often the newest.
 
 ## Test
 
-`KnownRevocationsTest.whatAThiefSaidEndsWithItsRevocation` is marked as expected to fail. A fix must also have that test say who spoke.
+`KnownRevocationsTest.whatAThiefSaidEndsWithItsRevocation`, which now says who spoke, and the two tests after it. It was not shown on real processes.
+
+## Cost
+
+The file has a line for each revocation and each coordinator that told it. Lines that `0f1b7579` wrote name nobody, and stay until the file is deleted.

@@ -3,18 +3,22 @@ package org.highwater.agent;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,28 +26,36 @@ import org.slf4j.LoggerFactory;
 /**
  * The revoked certificates that one switch knows of, kept across its restarts.
  *
- * <p>Each line of the file begins with a serial number in hex. It is written in the background, so
- * a slow disk delays no report.
+ * <p>It takes any coordinator's word, and remembers whose it was. The holder of a stolen key can
+ * call the honest coordinators revoked, and only the operator can say who is right. So the word of
+ * a certificate that the configuration revokes is void.
+ *
+ * <p>Each line of the file has a serial number in hex, then that of a coordinator that told it, and
+ * its name. It is written in the background, so a slow disk delays no report.
  */
 final class KnownRevocations {
   private static final Logger LOG = LoggerFactory.getLogger(KnownRevocations.class);
 
-  /** Format 2 followed a serial number with that of the coordinator that told it, and its name. */
-  private static final Pattern LINE = Pattern.compile("(\\p{XDigit}+)(?: \\p{XDigit}+ [\\w.-]+)?");
+  /** Format 3 has only the first number. */
+  private static final Pattern LINE =
+      Pattern.compile("(\\p{XDigit}+)(?: (\\p{XDigit}+) ([\\w.-]+))?");
+
+  private record Witness(BigInteger serial, String name) {
+    static final Witness UNKNOWN = new Witness(BigInteger.ZERO, "unknown");
+  }
 
   /** Chosen by judgement. */
   private static final int RETRY_MS = 10_000;
 
   private final @Nullable Path file;
-  private final Set<BigInteger> configured;
-  private final Set<BigInteger> heard = new HashSet<>();
+  private final Set<BigInteger> configured = new HashSet<>();
+  private final Map<Witness, Set<BigInteger>> heard = new HashMap<>();
   private CompletableFuture<Void> saved = CompletableFuture.completedFuture(null);
   private boolean due;
 
   /** Knows none, and saves nothing. */
   KnownRevocations() {
     file = null;
-    configured = Set.of();
   }
 
   /**
@@ -52,16 +64,15 @@ final class KnownRevocations {
    */
   KnownRevocations(Path file, Collection<BigInteger> configured) throws IOException {
     this.file = file;
-    this.configured = Set.copyOf(configured);
+    this.configured.addAll(configured);
     try {
       if (Files.exists(file)) {
-        Files.readAllLines(file, ISO_8859_1).stream()
-            .map(LINE::matcher)
-            .filter(Matcher::matches)
-            .forEach(line -> heard.add(new BigInteger(line.group(1), 16)));
+        try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
+          lines.map(LINE::matcher).filter(Matcher::matches).forEach(this::recall);
+        }
       }
       Files.delete(Files.writeString(file.resolveSibling(file.getFileName() + ".probe"), "\n"));
-    } catch (IOException e) {
+    } catch (IOException | UncheckedIOException e) {
       throw new IOException(
           "cannot keep revoked certificates in %s (%s). Set STATE_DIRECTORY to a writable folder"
               .formatted(file, e),
@@ -69,14 +80,36 @@ final class KnownRevocations {
     }
   }
 
-  synchronized boolean contains(BigInteger serial) {
-    return heard.contains(serial) || configured.contains(serial);
+  private void recall(Matcher line) {
+    note(
+        line.group(2) == null
+            ? Witness.UNKNOWN
+            : new Witness(new BigInteger(line.group(2), 16), line.group(3)),
+        Set.of(new BigInteger(line.group(1), 16)));
   }
 
-  synchronized void add(Collection<BigInteger> serials) {
-    if (heard.addAll(serials)) {
+  synchronized boolean contains(BigInteger serial) {
+    return configured.contains(serial)
+        || heard.values().stream().anyMatch(said -> said.contains(serial));
+  }
+
+  synchronized void add(Identity witness, Collection<BigInteger> serials) {
+    if (note(new Witness(witness.serial(), witness.name()), serials)) {
       saveAfter(0);
     }
+  }
+
+  /** Refuses these too until the next start, and forgets what their holders said. */
+  synchronized void configure(Collection<BigInteger> serials) {
+    configured.addAll(serials);
+    if (heard.keySet().removeIf(witness -> configured.contains(witness.serial()))) {
+      saveAfter(0);
+    }
+  }
+
+  private boolean note(Witness witness, Collection<BigInteger> serials) {
+    return !configured.contains(witness.serial())
+        && heard.computeIfAbsent(witness, first -> new HashSet<>()).addAll(serials);
   }
 
   /** Waits for the write that is under way, if any. */
@@ -99,7 +132,13 @@ final class KnownRevocations {
 
   private synchronized String takeDueText() {
     due = false;
-    return heard.stream().map(serial -> serial.toString(16) + "\n").collect(Collectors.joining());
+    StringBuilder text = new StringBuilder();
+    heard.forEach(
+        (witness, said) ->
+            said.forEach(
+                serial ->
+                    text.append("%x %x %s\n".formatted(serial, witness.serial(), witness.name()))));
+    return text.toString();
   }
 
   private void save(Path to) {

@@ -34,8 +34,18 @@ final class RevocationCheckingDialer implements Connection.Dialer {
   }
 
   /** Also closes the open connections that these certificates made. */
-  void add(Collection<BigInteger> serials) {
-    known.add(serials);
+  void add(Identity witness, Collection<BigInteger> serials) {
+    known.add(witness, serials);
+    closeRevoked();
+  }
+
+  /** As {@link #add}, on the operator's word. */
+  void configure(Collection<BigInteger> serials) {
+    known.configure(serials);
+    closeRevoked();
+  }
+
+  private void closeRevoked() {
     open.entrySet().removeIf(each -> closeIfRevoked(each.getKey(), each.getValue()));
   }
 

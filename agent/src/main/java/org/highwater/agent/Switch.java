@@ -38,6 +38,7 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
+import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -542,17 +543,16 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** Refuses coordinators that hold these certificates, beside those that it is told of. */
   public void revoke(Collection<BigInteger> serials) {
-    revocations.add(serials);
+    revocations.configure(serials);
+  }
+
+  @Override
+  public void hearRevocations(Identity witness, List<BigInteger> serials) {
+    revocations.add(witness, serials);
   }
 
   @Override
   public void hear(Downstream news) {
-    if (news.getRevokedSerialsCount() > 0) {
-      revoke(
-          news.getRevokedSerialsList().stream()
-              .map(serial -> new BigInteger(1, serial.toByteArray()))
-              .toList());
-    }
     finishedBelowEpoch = news.getWindowStart() > 0 ? news.getWindowStart() : finishedBelowEpoch;
     plan.hear(news);
     clusterClock.hear(news);

@@ -9,9 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownRevocationsTest {
   private static final BigInteger A = BigInteger.valueOf(0xa1);
@@ -23,29 +23,48 @@ class KnownRevocationsTest {
   @Test
   void oneCoordinatorsWordKeepsAnyNumberOutAfterARestart() throws IOException {
     KnownRevocations known = start();
-    known.add(List.of(C, D));
+    known.add(holderOf(A), List.of(C, D));
     known.flush();
 
     assertThat(refusedBy(start())).containsExactly(C, D);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-39: a switch keeps a thief's word after it is told of the theft",
-      withExceptions = AssertionError.class)
   void whatAThiefSaidEndsWithItsRevocation() throws IOException {
     KnownRevocations known = start();
-    List<BigInteger> saidByA = List.of(C, D);
-    known.add(saidByA);
+    known.add(holderOf(A), List.of(C, D));
     known.flush();
 
     assertThat(refusedBy(start(A))).containsExactly(A);
   }
 
   @Test
+  void itEndsWithoutARestartTooAndWhatOthersAlsoSaidStays() throws IOException {
+    KnownRevocations known = start();
+    known.add(holderOf(A), List.of(C, D));
+    known.add(holderOf(BigInteger.TWO), List.of(D));
+
+    known.configure(List.of(A));
+    known.flush();
+
+    assertThat(refusedBy(known)).containsExactly(A, D);
+    assertThat(refusedBy(start(A))).containsExactly(A, D);
+  }
+
+  @Test
+  void noCoordinatorVoidsTheWordOfAnother() throws IOException {
+    KnownRevocations known = start();
+    known.add(holderOf(C), List.of(D));
+    known.add(holderOf(A), List.of(C));
+    known.flush();
+
+    assertThat(refusedBy(start())).containsExactly(C, D);
+  }
+
+  @Test
   void whatIsConfiguredIsRefusedButNotKept() throws IOException {
     KnownRevocations known = start(A);
-    known.add(List.of(C));
+    known.add(holderOf(D), List.of(C));
     known.flush();
 
     assertThat(refusedBy(known)).containsExactly(A, C);
@@ -66,6 +85,10 @@ class KnownRevocationsTest {
     assertThatIOException()
         .isThrownBy(() -> new KnownRevocations(file, List.of()))
         .withMessageContaining("STATE_DIRECTORY");
+  }
+
+  private static Identity holderOf(BigInteger serial) {
+    return new Identity(Identity.Role.COORDINATOR, "hw1", serial);
   }
 
   private KnownRevocations start(BigInteger... configured) throws IOException {

@@ -6,6 +6,7 @@ import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.SwitchStatus;
+import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /** A switch's connection to one coordinator, and what it last heard from there. */
@@ -23,7 +24,7 @@ final class Route {
   final String address;
 
   /** The name in the certificate that last answered at the address; empty if none has. */
-  String coordinator = "";
+  @Nullable Identity peer;
 
   @Nullable Connection connection;
   Greeting greeting = Greeting.getDefaultInstance();
@@ -180,5 +181,10 @@ final class Route {
     probePending = false;
     framesSent = 0;
     credit = new Credit();
+  }
+
+  /** Its name, which is empty before the first connection. */
+  String coordinator() {
+    return peer == null ? "" : peer.name();
   }
 }

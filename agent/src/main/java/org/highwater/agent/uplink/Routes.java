@@ -52,7 +52,7 @@ final class Routes implements Iterable<Route> {
   boolean isAlias(Route route) {
     return !told.contains(route.address)
         && routes.stream()
-            .anyMatch(other -> other.open && other.coordinator.equals(route.coordinator));
+            .anyMatch(other -> other.open && other.coordinator().equals(route.coordinator()));
   }
 
   boolean prefers(Route route, Route other) {

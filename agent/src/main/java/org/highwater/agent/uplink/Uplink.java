@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.plan.Budgets;
@@ -58,6 +59,9 @@ public final class Uplink implements Connection.Listener {
 
     /** From any coordinator: even one without a majority may know a newer plan. */
     void hear(Downstream downstream);
+
+    /** From a coordinator of any cluster, since the authority is the same. */
+    default void hearRevocations(Identity witness, List<BigInteger> serials) {}
 
     /** The switch works for another cluster from now on, and must drop the last one's plan. */
     default void changeCluster(String cluster) {}
@@ -211,8 +215,8 @@ public final class Uplink implements Connection.Listener {
   }
 
   /**
-   * Of another cluster, only the revocations count: the authority is the same. Its probe is over
-   * too, since it may yet turn out to be a successor.
+   * Of another cluster's message, only the end of its probe is kept, since it may yet turn out to
+   * be a successor.
    */
   private Downstream heeded(Route route, Downstream said, long now) {
     route.greeting = said.hasGreeting() ? said.getGreeting() : route.greeting;
@@ -221,10 +225,7 @@ public final class Uplink implements Connection.Listener {
     }
     return cluster.hear(route.greeting, said.getServing(), now)
         ? said
-        : Downstream.newBuilder()
-            .setProbed(said.getProbed())
-            .addAllRevokedSerials(said.getRevokedSerialsList())
-            .build();
+        : Downstream.newBuilder().setProbed(said.getProbed()).build();
   }
 
   /** After this moment, the home is overdue with an acknowledgement or a promised message. */
@@ -445,7 +446,7 @@ public final class Uplink implements Connection.Listener {
       lose(route, clock.monotonicMs());
     } else if (route != null) {
       route.open = true;
-      route.coordinator = peer.name();
+      route.peer = peer;
       if (clock.monotonicMs() - route.dialedMs > SLOW_HANDSHAKE_MS) {
         pacer.takeAnyway(Pacer.HANDSHAKE_BYTES, clock.monotonicMs());
       }
@@ -460,7 +461,8 @@ public final class Uplink implements Connection.Listener {
       return;
     }
     long now = clock.monotonicMs();
-    Downstream downstream = heeded(route, Messages.parseControl(message, Downstream.parser()), now);
+    Downstream said = Messages.parseControl(message, Downstream.parser());
+    Downstream downstream = heeded(route, said, now);
     route.hear(downstream, now);
     hasRival = downstream.getHasRival() || (hasRival && route != home);
     routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
@@ -475,6 +477,13 @@ public final class Uplink implements Connection.Listener {
       holders = Math.max(2, downstream.getHolders());
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
+    }
+    if (said.getRevokedSerialsCount() > 0 && route.peer != null) {
+      owner.hearRevocations(
+          route.peer,
+          said.getRevokedSerialsList().stream()
+              .map(serial -> new BigInteger(1, serial.toByteArray()))
+              .toList());
     }
     owner.hear(downstream);
     if (downstream.getWantsStatus() && route.open) {
