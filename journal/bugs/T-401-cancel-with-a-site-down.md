@@ -1,6 +1,6 @@
 # T-401. With a coordinator and a switch down, a cancelled query's alerts keep firing
 
-**Open.** If a coordinator and a switch have died together, a cancelled query's alerts and routes can last ten minutes, and not 70 s; `alert remove` ends them.
+**Fixed.** A cancelled query's alerts end within the usual wait for revisions, however long its last epoch is held open.
 
 ## How it showed
 
@@ -12,8 +12,12 @@ Found by a model that tested the fixes and had not written them. The webhook had
 
 ## Fix
 
-None has been tried. The rule could stop waiting as a standing one does. It must not count an outage as waiting, or [A-22](A-22-cancelled-query-loses-late-alerts.md) returns.
+Ending the alerts and ending the rule were one step, and are now two. The alerts are resolved once the last epoch has waited as long as a standing rule's would. The rule reads on until the epoch is finished, so a later revision still raises a new key, and resolves it at once. [A-22](A-22-cancelled-query-loses-late-alerts.md) therefore does not return after an outage.
 
 ## Test
 
-`AlertsTest.theRuleOfACancelledQueryEndsThoughItsLastEpochIsHeldOpen` is marked as expected to fail.
+`AlertsTest.theRuleOfACancelledQueryEndsThoughItsLastEpochIsHeldOpen`, which now also sends such a revision.
+
+## Cost
+
+Alertmanager and routes hold leases, so they get only the end of an alert that is raised so late.

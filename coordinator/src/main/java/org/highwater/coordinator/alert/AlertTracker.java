@@ -142,12 +142,16 @@ final class AlertTracker {
     }
     holding.forEach((condition, seen) -> present(condition, seen, answer.epoch(), news));
     nextEpoch = answer.epoch() + 1;
+    forgetOldestEnded();
+    return news;
+  }
+
+  private void forgetOldestEnded() {
     while (ended.size() > MAX_ENDED
         || (!ended.isEmpty()
             && ended.get(0).getResolvedEpoch() + RevisionFollower.REVISED_EPOCHS < nextEpoch)) {
       ended.remove(0);
     }
-    return news;
   }
 
   /** Fires the alert that the epoch's answer would, with the same id. */
@@ -412,9 +416,16 @@ final class AlertTracker {
 
   /** Resolves everything, since there will be no more answers to do it. */
   List<Alert> finish() {
-    List<Alert> news = all(false);
-    tracks.clear();
     finished = true;
+    return resolveAll();
+  }
+
+  /** A later revision can still raise a key that has had no alert. */
+  List<Alert> resolveAll() {
+    List<Alert> news = all(false);
+    news.forEach(alert -> noteEnded(alert.track(), alert.epoch()));
+    tracks.clear();
+    forgetOldestEnded();
     return news;
   }
 
@@ -443,8 +454,12 @@ final class AlertTracker {
     tracks.remove(Condition.of(track));
     if (track.getFiring()) {
       news.add(new Alert(rule, query, track, false, epoch));
+      noteEnded(track, epoch);
     }
-    if (track.getFiring() && track.getKind() != Kind.DEGRADED) {
+  }
+
+  private void noteEnded(AlertTrack track, long epoch) {
+    if (track.getKind() != Kind.DEGRADED) {
       ended.add(
           EndedIncident.newBuilder()
               .setKey(track.getKey())

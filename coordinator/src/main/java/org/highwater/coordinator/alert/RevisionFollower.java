@@ -169,9 +169,16 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
   /**
    * Resolves everything if every epoch has its answer. Call it only at the end of the stream, since
-   * an earlier leader may have read that far, and for a standing rule only once no revision is due.
+   * an earlier leader may have read that far.
+   *
+   * @param mayBeRevised whether the last epoch is unfinished. If it also lacks a switch, the alerts
+   *     wait as long as for any other revision, and the rule goes on reading after their end.
    */
-  List<Alert> finishIfEnded() {
+  List<Alert> finishIfEnded(boolean mayBeRevised, long presentEpoch) {
+    boolean awaitsRevisions = mayBeRevised && lacksSwitchesAtTheEnd();
+    if (awaitsRevisions && presentEpoch <= lastEpoch + openEpochs()) {
+      return List.of();
+    }
     List<Alert> news = new ArrayList<>();
     if (openRevisions.containsKey(lastEpoch)) {
       if (AlertState.isStanding(rule)) {
@@ -182,13 +189,13 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
       }
     }
     if (nextEpoch() > lastEpoch) {
-      news.addAll(tracker.finish());
+      news.addAll(awaitsRevisions ? tracker.resolveAll() : tracker.finish());
     }
     return news;
   }
 
   /** Whether a revision could still add a switch to one of the last answers. */
-  boolean lacksSwitchesAtTheEnd() {
+  private boolean lacksSwitchesAtTheEnd() {
     for (long epoch = lastEpoch; epoch >= lastEpoch - openEpochs(); epoch--) {
       Answer answer = epoch < nextEpoch() ? latestFinal(epoch) : open(epoch);
       if (answer != null && !answer.missingInLastEpoch().isEmpty()) {

@@ -358,13 +358,12 @@ final class RuleOutbox {
       }
     }
     // A rule that was removed ends at once. One whose query has ended first reads its revisions.
-    boolean awaitsRevisions =
+    boolean mayBeRevised =
         AlertState.isStanding(rule)
             && lastEpoch != PlannedQuery.STANDING
-            && reader.mayBeRevised(lastEpoch)
-            && follower.lacksSwitchesAtTheEnd();
-    if (position >= lastPosition && !awaitsRevisions) {
-      alerts.addAll(follower.finishIfEnded());
+            && reader.mayBeRevised(lastEpoch);
+    if (position >= lastPosition) {
+      alerts.addAll(follower.finishIfEnded(mayBeRevised, Epochs.at(state.timeMs())));
     }
     afterAlerts =
         follower

@@ -183,7 +183,7 @@ class WholeNetworkTest {
     network.report(10, 13, prompt);
     network.rule.setLastEpoch(13);
     RevisionFollower follower = network.follower();
-    assertThat(follower.finishIfEnded()).isEmpty();
+    assertThat(follower.finishIfEnded(false, 0)).isEmpty();
     assertThat(follower.progress().getFinished()).isTrue();
   }
 

@@ -35,7 +35,6 @@ import org.highwater.state.message.Form;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertsTest extends TwoNodes {
   private static final String RULES = "/v1/alerts/rules";
@@ -178,9 +177,6 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "T-401: a cancelled query's alerts last for as long as its last epoch is held open",
-      withExceptions = AssertionError.class)
   void theRuleOfACancelledQueryEndsThoughItsLastEpochIsHeldOpen() throws Exception {
     fleet.heldEpoch = firstEpoch;
     a.send(Node.ADMIN, "POST", RULES, RULE);
@@ -192,7 +188,16 @@ class AlertsTest extends TwoNodes {
       a.publish(List.of(Samples.answer(1, firstEpoch + 1, 0, "0-14", 0)));
       passEpochs(20);
 
-      assertThat(accepted.poll(5, TimeUnit.SECONDS)).as("the end of the alert").isNotNull();
+      JsonNode ended = accepted.poll(5, TimeUnit.SECONDS);
+      assertThat(ended).as("the end of the alert").isNotNull();
+      assertThat(ended.path("state").asText()).isEqualTo("resolved");
+
+      a.publish(List.of(Samples.answer(1, firstEpoch + 1, 1, "0-15", 1)));
+      for (String state : List.of("firing", "resolved")) {
+        JsonNode late = accepted.poll(30, TimeUnit.SECONDS);
+        assertThat(late.path("state").asText()).isEqualTo(state);
+        assertThat(late.path("key")).isNotEqualTo(ended.path("key"));
+      }
     }
   }
 

@@ -184,6 +184,11 @@ public final class ClusterState implements ReplicatedState {
     return !parts.cluster.certificatesOf(member).isEmpty();
   }
 
+  /** The time of the last command. */
+  public long timeMs() {
+    return parts.timeMs;
+  }
+
   public QueryState queries() {
     return parts.queries;
   }
@@ -478,7 +483,7 @@ public final class ClusterState implements ReplicatedState {
   /** As {@link #foundFromOwnState}, for an empty state. */
   public synchronized void foundFromBackup(Form form, Backup backup) {
     parts = StateParts.formed(form, 0, store);
-    new Succession(parts).fromBackup(backup);
+    new Succession(parts).fromBackup(form, backup);
     refreshCatalog();
   }
 

@@ -40,7 +40,7 @@ final class StateParts {
   final RestoreParts restoreParts;
 
   /** The latest timestamp of any command, unless a tick has shown that one to be wrong. */
-  long timeMs;
+  volatile long timeMs;
 
   volatile Lifecycle lifecycle;
 

@@ -2,6 +2,7 @@ package org.highwater.state.machine;
 
 import java.util.List;
 import org.highwater.core.catalog.Member;
+import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
@@ -31,6 +32,7 @@ final class Succession {
   void afterLoss(Form form) {
     parts.cluster.replaceMembers(form.getCluster().getMembersList());
     parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
+    audit("forced_start", form);
     parts.tokens.suspendAll();
     parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
     // A backup that was waiting for Begin goes on waiting.
@@ -43,7 +45,8 @@ final class Succession {
   }
 
   /** The switches are enrolled at once, since their clocks are needed. */
-  void fromBackup(Backup backup) {
+  void fromBackup(Form form, Backup backup) {
+    audit("offline_restore", form);
     parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
     parts.cluster.restore(backup.getCluster());
     parts.cluster.restoreCertificates(backup.getCluster());
@@ -52,6 +55,12 @@ final class Succession {
             .setAwaitsBegin(true)
             .setBackup(TokenState.suspendedIn(backup))
             .build();
+  }
+
+  /** The lost history may have given out the next numbers. */
+  private void audit(String action, Form form) {
+    parts.audit.skipNumbers(last -> StateParts.skip(last, form.getUnixMs()));
+    parts.audit.add(AuditEntry.newBuilder().setTimeMs(form.getUnixMs()).setAction(action));
   }
 
   void afterSeal(List<Member> members) {

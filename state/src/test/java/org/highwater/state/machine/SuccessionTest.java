@@ -15,6 +15,7 @@ import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
@@ -93,6 +94,21 @@ class SuccessionTest {
   }
 
   @Test
+  void aForcedStartIsAuditedUnderANumberThatTheLostHistoryDidNotUse() throws IOException {
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.submit();
+    long lost = replica.state.audit().lastSequence();
+
+    replica.state.loadFrom(directory.resolve("snapshot"));
+    replica.found();
+    replica.begin();
+
+    assertThat(replica.state.audit().after(lost, 9))
+        .extracting(AuditEntry::getAction)
+        .containsExactly("forced_start");
+  }
+
+  @Test
   void nothingChangesBeforeBeginAndASecondBeginChangesNothing() {
     replica.submit();
     replica.run(3);
@@ -153,6 +169,9 @@ class SuccessionTest {
       long firstEpoch = fresh.state.queries().find(query).orElseThrow().planned().firstEpoch();
       assertThat(Epochs.startMs(firstEpoch) - fresh.nowMs).isBetween(0L, 10_000L);
       assertThat(fresh.state.catalog().plan().switches()).isEqualTo(16);
+      assertThat(fresh.state.audit().after(0, 9))
+          .extracting(AuditEntry::getAction)
+          .containsExactly("offline_restore");
       fresh.run(3);
       assertThat(fresh.state.answers().read(query, firstEpoch, 0)).isNotNull();
     }
