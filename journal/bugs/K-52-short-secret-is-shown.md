@@ -1,6 +1,6 @@
 # K-52. A short secret in a URL is shown
 
-**Open.** A short secret in a webhook's path appears in listings, and in backups in the clear.
+**Fixed.** A generated secret of 8 characters or more is hidden by default, and any other when the URL is called secret.
 
 ## How it showed
 
@@ -12,8 +12,14 @@ By a reading: secrets in a path are recognized only by their look.
 
 ## Fix
 
-None has been tried. Proposed: let the administrator mark a URL as secret. A lower least length would only move the limit, and hiding every path would make each backup with a webhook need unlocking.
+Nothing in `/hook/swordfish` shows whether it is a secret, so the administrator can state it: `secret_url`, or `--secret-url`. All that follows the server is then masked, encrypted in backups and refused over plain HTTP. Sending back the listed URL keeps the mark, so the console and scripts do not clear it.
+
+Without the mark, a run of 8 characters that mixes both cases and digits now counts too. A shorter or plainer secret needs the mark. Hiding every path was rejected: each backup with a webhook would need unlocking, which breaks documented restores.
 
 ## Test
 
-`DestinationSecretsTest.aShortSecretIsNotShown` is expected to fail.
+`DestinationSecretsTest.aShortSecretIsNotShown`, unchanged, and `aUrlThatIsCalledSecretStaysSoInListingsAndBackups`.
+
+## Cost
+
+A path such as `/Team1Alerts` is now taken for a secret. The changelog has the step.

@@ -97,6 +97,11 @@ final class DestinationCommand {
             "Send its secret over http:// beyond loopback, if a mesh or tunnel encrypts it.")
     boolean allowPlainHttp;
 
+    @Option(
+        names = "--secret-url",
+        description = "Keep all of the URL after its server secret, whatever it looks like.")
+    boolean secretUrl;
+
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
       ObjectNode body =
@@ -105,6 +110,9 @@ final class DestinationCommand {
               .put("url", target.kindAndUrl().getValue());
       if (bearerTokenFile != null) {
         body.put("bearer_token", Files.readString(bearerTokenFile).strip());
+      }
+      if (secretUrl) {
+        body.put("secret_url", true);
       }
       if (allowPlainHttp) {
         body.put("allow_plain_http", true);

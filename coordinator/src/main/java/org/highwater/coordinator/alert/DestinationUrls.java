@@ -13,12 +13,14 @@ public final class DestinationUrls {
   public static final String MASK = "REDACTED";
 
   /**
-   * A run of 16 characters or more that is not just lower-case words, or the value of a parameter
-   * that is named as credentials are.
+   * The value of a parameter that is named as credentials are, a run of 16 characters or more that
+   * is not just lower-case words, or one of 8 or more that mixes both cases and digits.
    */
   private static final Pattern SECRET =
       Pattern.compile(
-          "(?<=(?i:token|key|secret|sig|signature|password|auth|code)=)[^&#]+|(?<![\\w%+~-])(?=[\\w%+~-]*[A-Z0-9])[\\w%+~-]{16,}");
+          "(?<=(?i:token|key|secret|sig|signature|password|auth|code)=)[^&#]+"
+              + "|(?<![\\w%+~-])(?=[\\w%+~-]*[A-Z0-9])[\\w%+~-]{16,}"
+              + "|(?<![\\w%+~-])(?=[\\w-]*[A-Z])(?=[\\w-]*[a-z])(?=[\\w-]*\\d)[\\w-]{8,}");
 
   private static final Pattern SERVER = Pattern.compile("https?://[^/?#]*");
 
@@ -27,7 +29,11 @@ public final class DestinationUrls {
 
   private DestinationUrls() {}
 
-  public static String masked(String url) {
+  public static String masked(AlertDestination destination) {
+    String url = destination.getUrl();
+    if (destination.getSecretUrl()) {
+      return serverOf(url) + "/" + MASK;
+    }
     int end = serverOf(url).length();
     return url.substring(0, end) + SECRET.matcher(url.substring(end)).replaceAll(MASK);
   }
@@ -38,8 +44,8 @@ public final class DestinationUrls {
     return server.lookingAt() ? server.group() : url;
   }
 
-  public static boolean hasSecret(String url) {
-    return !masked(url).equals(url);
+  public static boolean hasSecret(AlertDestination destination) {
+    return !masked(destination).equals(destination.getUrl());
   }
 
   /** Whether requests to it are encrypted, or stay on the machine. */
@@ -49,6 +55,6 @@ public final class DestinationUrls {
 
   public static boolean exposesSecret(AlertDestination destination) {
     return !isPrivate(destination.getUrl())
-        && (!destination.getBearerToken().isEmpty() || hasSecret(destination.getUrl()));
+        && (!destination.getBearerToken().isEmpty() || hasSecret(destination));
   }
 }

@@ -59,7 +59,7 @@ public final class BackupFile {
             ByteString.copyFrom(AuthorityCipher.encrypt(one.getBearerToken(), authority)));
       }
       AlertDestination.Builder open = one.toBuilder().clearBearerToken();
-      if (DestinationUrls.hasSecret(one.getUrl())) {
+      if (DestinationUrls.hasSecret(one)) {
         open.setUrl(DestinationUrls.serverOf(one.getUrl()) + "/" + DestinationUrls.MASK);
         locked.putLockedUrls(
             one.getName(), ByteString.copyFrom(AuthorityCipher.encrypt(one.getUrl(), authority)));

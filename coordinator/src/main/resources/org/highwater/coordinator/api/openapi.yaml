@@ -439,6 +439,7 @@ paths:
                 url: {type: string, description: "A webhook's URL, or the base URL of another kind."}
                 bearer_token: {type: string, description: Sent with each request; never shown.}
                 allow_plain_http: {type: boolean, default: false, description: "Lets a bearer token, or a secret in the URL, go over http:// beyond loopback. Not for blackhole or flowspec."}
+                secret_url: {type: boolean, default: false, description: "All of the URL after its server is a secret, whatever it looks like. It stays so until the URL is given in full again."}
                 keep_bearer_token: {type: boolean, default: false, description: "Without `bearer_token`, keeps the one that it has."}
                 ca_certificates: {type: string, description: "In PEM form. Its HTTPS is checked against these, instead of the JDK's trust store."}
       responses:

@@ -2,11 +2,14 @@ package org.highwater.coordinator.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.List;
+import org.highwater.identity.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
@@ -48,10 +51,25 @@ class DestinationSecretsTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("K-52: a secret in a path is recognized only by its length")
   void aShortSecretIsNotShown() {
     assertThat(put("https://noc.invalid/hook/Zk3vQ9xT7mB2wLp", "").text("url"))
         .doesNotContain("Zk3v");
+  }
+
+  @Test
+  void aUrlThatIsCalledSecretStaysSoInListingsAndBackups() throws IOException {
+    Authority.create(directory);
+    String shown = "https://noc.invalid/REDACTED";
+    String secret = ", \"secret_url\": true";
+    assertThat(put("http://noc.invalid/hook/swordfish", secret).text("field")).isEqualTo("url");
+    assertThat(put("https://noc.invalid/hook/swordfish", secret).text("url")).isEqualTo(shown);
+
+    assertThat(put(shown, "").text("url")).isEqualTo(shown);
+    assertThat(Base64.getDecoder().decode(a.get("/v1/backup").text("data")))
+        .asString(StandardCharsets.ISO_8859_1)
+        .contains("noc.invalid")
+        .doesNotContain("swordfish");
+    assertThat(a.backend.state().alerts().destinations().getFirst().getUrl()).endsWith("swordfish");
   }
 
   private Node.Response put(String url, String more) {

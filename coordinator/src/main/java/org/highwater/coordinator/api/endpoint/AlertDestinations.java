@@ -42,6 +42,7 @@ final class AlertDestinations {
             call,
             "kind",
             "url",
+            "secret_url",
             "bearer_token",
             "keep_bearer_token",
             "ca_certificates",
@@ -50,6 +51,7 @@ final class AlertDestinations {
         AlertDestination.newBuilder()
             .setName(name(call))
             .setKind(kind(body.text("kind")))
+            .setSecretUrl(body.flag("secret_url", false))
             .setUrl(
                 body.text(
                     "url",
@@ -76,7 +78,10 @@ final class AlertDestinations {
     }
     backend.catchUp();
     if (destination.getUrl().contains(DestinationUrls.MASK)) {
-      destination.setUrl(unmasked(destination));
+      AlertDestination saved = listedAs(destination);
+      destination
+          .setUrl(saved.getUrl())
+          .setSecretUrl(saved.getSecretUrl() || destination.getSecretUrl());
     }
     if (body.flag("keep_bearer_token", false) && destination.getBearerToken().isEmpty()) {
       backend
@@ -96,13 +101,12 @@ final class AlertDestinations {
     return Reply.json(view(destination.build(), call));
   }
 
-  /** The saved URL, for a request that repeats it as it is listed. */
-  private String unmasked(AlertDestination.Builder destination) {
+  /** The saved destination, for a request that repeats its URL as it is listed. */
+  private AlertDestination listedAs(AlertDestination.Builder destination) {
     return backend
         .state()
         .alerts()
         .destination(destination.getName())
-        .map(AlertDestination::getUrl)
         .filter(saved -> DestinationUrls.masked(saved).equals(destination.getUrl()))
         .orElseThrow(
             () ->
@@ -139,7 +143,7 @@ final class AlertDestinations {
     if (call.token().getRole() != Role.ADMINISTRATOR) {
       return json;
     }
-    json.put("url", DestinationUrls.masked(destination.getUrl()))
+    json.put("url", DestinationUrls.masked(destination))
         .put("secret_in_the_clear", DestinationUrls.exposesSecret(destination));
     return destination.getCaCertificates().isEmpty()
         ? json
