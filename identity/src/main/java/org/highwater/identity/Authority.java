@@ -94,7 +94,7 @@ public final class Authority {
   /** Refuses to replace an authority, since that would lock out every node. */
   public static Authority create(Path directory) throws IOException {
     Path keyFile = directory.resolve(KEY_FILE);
-    if (Files.exists(keyFile)) {
+    if (isIn(directory)) {
       throw new FileAlreadyExistsException(
           keyFile.toString(), null, "an authority is already here");
     }
@@ -113,6 +113,10 @@ public final class Authority {
     Pem.writeCertificate(directory.resolve(CERTIFICATE_FILE), certificate);
     Pem.writeKey(keyFile, pair.getPrivate());
     return new Authority(directory, certificate, pair.getPrivate(), DEFAULT_VALIDITY);
+  }
+
+  public static boolean isIn(Path directory) {
+    return Files.exists(directory.resolve(KEY_FILE));
   }
 
   public static Authority load(Path directory) throws IOException {

@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Collection;
+import java.util.List;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.supervisor.Founding;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.time.Clock;
+import org.highwater.identity.RevocationList;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.message.Backup;
@@ -42,17 +45,18 @@ public final class StoppedCoordinator implements AutoCloseable {
 
   /** Founds a cluster from every entry on this disk, and returns its id. */
   public String recover(String adminTokenSha256) throws IOException {
-    return founding().fromLog(id -> afterLoss(config.dataDir(), adminTokenSha256));
+    return founding().fromLog(id -> afterLoss(config.dataDir(), form(adminTokenSha256, List.of())));
   }
 
   /** Founds a cluster from a backup, or from a copy of a snapshot, and returns its id. */
   public String restore(Path source, String adminTokenSha256) throws IOException {
+    Form form = form(adminTokenSha256, new RevocationList(config.tls().authority()).serials());
     if (!Files.isDirectory(source)) {
       Backup backup = BackupFile.restorable(source);
       return founding()
           .fromNothing(
               id -> {
-                state.foundFromBackup(form(adminTokenSha256), backup);
+                state.foundFromBackup(form, backup);
                 dropReports();
               });
     }
@@ -60,7 +64,7 @@ public final class StoppedCoordinator implements AutoCloseable {
       throw new IOException(
           source + " is not a whole copy of a log/*/sm/TERM_INDEX: it has no checksums");
     }
-    return founding().fromSaved(source, id -> afterLoss(source, adminTokenSha256));
+    return founding().fromSaved(source, id -> afterLoss(source, form));
   }
 
   /** Founds a cluster that carries on from this sealed disk, and returns its id. */
@@ -94,13 +98,13 @@ public final class StoppedCoordinator implements AutoCloseable {
     return new Founding(config.logSettings(), state, clock);
   }
 
-  private void afterLoss(Path source, String adminTokenSha256) throws IOException {
+  private void afterLoss(Path source, Form form) throws IOException {
     if (!state.isFormed()) {
       throw new IOException(
           source
               + " is from before the cluster was formed, and holds nothing. Use a later snapshot, a backup or another disk");
     }
-    state.foundFromOwnState(form(adminTokenSha256));
+    state.foundFromOwnState(form);
     dropReports();
   }
 
@@ -109,8 +113,8 @@ public final class StoppedCoordinator implements AutoCloseable {
     DurableFiles.delete(config.reportsDir());
   }
 
-  private Form form(String adminTokenSha256) {
-    SavedCluster.Builder cluster = SavedCluster.newBuilder();
+  private Form form(String adminTokenSha256, Collection<String> revoked) {
+    SavedCluster.Builder cluster = SavedCluster.newBuilder().addAllRevokedSerials(revoked);
     config.coordinators().forEach(member -> cluster.addMembers(MembershipState.saved(member)));
     config.revokedSerials().forEach(serial -> cluster.addRevokedSerials(serial.toString(16)));
     return Form.newBuilder()

@@ -291,6 +291,25 @@ class HistoriesIT {
   }
 
   @Test
+  void aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk() throws Exception {
+    operator.read(C, "/readyz");
+    Path backup = cluster.directory().resolve("backup.json");
+    Files.writeString(backup, operator.read(A, "/v1/backup").toString());
+    Run.on(cluster, "cert revoke", cluster.directory().resolve("tls/switch-0.pem")).ok();
+    JsonNode revocations = operator.read(A, "/v1/revocations");
+    assertThat(revocations.path("serials")).hasSize(1);
+
+    cluster.kill(A, B, C);
+    for (String name : List.of(A, B, C)) {
+      cluster.wipe(name);
+    }
+    operator.found(A, "restore", "--from=" + backup);
+    operator.start(A, B, C);
+
+    assertThat(operator.read(B, "/v1/revocations")).isEqualTo(revocations);
+  }
+
+  @Test
   void aClusterThatIsFoundedAfterATheftHasTheRevocationFromItsStart() throws Exception {
     JsonNode saved = operator.add(A, "saved");
     Path certificate = cluster.directory().resolve("tls").resolve(C + ".pem");

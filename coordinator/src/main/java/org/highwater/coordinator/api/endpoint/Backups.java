@@ -16,6 +16,7 @@ import org.highwater.coordinator.api.call.LargeBody;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.founding.BackupFile;
+import org.highwater.identity.RevocationList;
 import org.highwater.state.machine.SizeLimits;
 import org.highwater.state.machine.TokenState;
 import org.highwater.state.message.Backup;
@@ -67,7 +68,7 @@ public final class Backups {
 
   /** One at a time, since an attempt that was given up may still be being read. */
   synchronized Reply restore(Call call) {
-    Backup whole = TokenState.suspendedIn(parse(call));
+    Backup whole = withLaterRevocations(TokenState.suspendedIn(parse(call)));
     requireAnAdministratorLeftBy(whole);
     if (whole.getCluster().getWireVersion() > backend.state().wireVersion()) {
       throw new Problem(
@@ -90,6 +91,17 @@ public final class Backups {
     boolean callerRevoked =
         backend.state().tokens().withId(call.token().getId()).orElseThrow().getRevokedAtMs() != 0;
     return Reply.json(callerRevoked ? json.put("revoked_token", call.token().getId()) : json);
+  }
+
+  private Backup withLaterRevocations(Backup backup) {
+    try {
+      Set<String> revoked = new RevocationList(backend.config().tls().authority()).serials();
+      return backup.toBuilder()
+          .setCluster(backup.getCluster().toBuilder().addAllRevokedSerials(revoked))
+          .build();
+    } catch (IOException e) {
+      throw new Problem(Problem.Kind.CONFLICT, "cannot read the revocations: " + e);
+    }
   }
 
   /** Sends most of a backup in parts, and returns the rest. */
