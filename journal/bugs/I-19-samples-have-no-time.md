@@ -1,6 +1,6 @@
 # I-19. Packet samples are counted when they arrive
 
-**Open.** sFlow that is sent in batches which keep step with the epochs is counted up to a second late.
+**Fixed.**
 
 ## How it showed
 
@@ -98,6 +98,14 @@ Deleting the rule went too far. A real pmacct sends a batch every 1,000 ms, to w
 `BatchTimer` now learns a period from five equal intervals. An epoch waits for a batch that was due before its close, and if that comes off the period, its samples are in the bounds of both epochs, or keep the switch out of them.
 An agent that keeps its period pays nothing, whether or not that divides 5 s. `SflowHoldUpsTest.aBatchThatSlipsOverACloseCostsItsTwoEpochs`, `aHarmlessSlipDoesNotHideTheNext` and `aFewSamplesThatSlipOverACloseAreInBothBounds` show it.
 
-## Why it is open again
+## The fix that stands
 
-That a count cannot be known does not make it exact. Where the period is out of step, and the batch is large beside the sampling error, the batch that spans a close is now in both bounds, which widens them. Bounding every batch was rejected by reasoning: a fleet of quiet agents would degrade every answer. On real processes, batches every 600 ms went from wrong in 9 epochs of 9 to right and `degraded`. Its test in `SflowBatchesTest` demands the right count again, and is marked as expected to fail.
+That a count cannot be known does not make it exact. Bounding only the batches of a learned period that is out of step left first, irregular and in-step batches wrong.
+`SampleBatches` replaces `BatchTimer`, and learns nothing. It keeps the first samples after a close back for at most half a second. If more than one datagram holds came at once, after a silence of over 250 ms, they go into the bounds of both epochs.
+A batch that slips is one more such batch, so it no longer keeps its switch out of two epochs.
+
+Up to 18 samples still count when they arrive, as the contract defines. Every agent holds so many, and bounding them would add up over a fleet of quiet routers. A constant delay on the path remains a stated limit.
+
+In `SflowBatchesTest`, `trafficThatBeginsBetweenTwoBatchesIsInItsOwnEpoch` and `batchesNeedNoPeriod` cover it. Tests in `SflowHoldUpsTest` that allowed batches an error of 5% now demand the truth inside a bound of at most two batches.
+
+It costs an agent with a batch each second two fifths of an epoch's samples in every bound, where steady traffic used to be exact.

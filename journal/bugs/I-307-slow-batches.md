@@ -1,6 +1,6 @@
 # I-307. sFlow in batches of over 1.25 s was counted in the wrong epoch
 
-**Open.** sFlow from an agent that holds samples for over 1.25 s is counted in the wrong epoch until five equal intervals have shown its period.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,12 @@ sFlow lets an agent hold a sample for a second, so `BatchTimer` took longer peri
 
 ## Fix
 
-A longer period counts too, if each batch comes within a tenth of it. Bursts that last longer stay exact.
+Learning longer periods too left an agent's first five batches wrong. `SampleBatches` now learns no period: many samples that come at once after a silence are in the bounds of every epoch that the silence touches. See [I-19](I-19-samples-have-no-time.md).
 
 ## Test
 
-`SflowBatchesTest.soIsOneOfAnAgentThatHoldsSamplesForSeconds`. `soAreItsFirstOnes` is marked.
+`SflowBatchesTest.soIsEachOneOfAnAgentThatHoldsSamplesForSeconds` covers periods of 1.5 to 5 s from the first epoch on. `countersBetweenTheBatchesSealNoEpochEarly` adds polling.
 
 ## Cost
 
-Such an agent degrades answers, and admission refuses it fine queries. With a period of over 3 s it can also be `missing`.
+Such an agent degrades answers, and admission refuses it fine queries. Its epochs wait for the next batch, so it can be only in revisions.

@@ -92,6 +92,10 @@ abstract class JudgedCollector extends DrivenCollector {
           }
         });
     assertThat(wrong).as("complete epochs whose bytes are wrong").isEmpty();
+    assertEarlyReportsAreTrue();
+  }
+
+  void assertEarlyReportsAreTrue() {
     reportedEarly.forEach(
         (epoch, bytes) ->
             assertThat(bytes)

@@ -2,12 +2,15 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An agent that sends by a timer has samples of two epochs in one batch. */
 class SflowBatchesTest extends DrivenSflowCollector {
@@ -38,26 +41,62 @@ class SflowBatchesTest extends DrivenSflowCollector {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1_500, 1_800, 2_000, 3_000})
-  void soIsOneOfAnAgentThatHoldsSamplesForSeconds(int periodMs) {
+  @ValueSource(ints = {1_500, 1_800, 2_000, 3_000, 4_000, 5_000})
+  void soIsEachOneOfAnAgentThatHoldsSamplesForSeconds(int periodMs) {
     sendSteadyTraffic(1, 5, ms -> ms % periodMs == 100);
+    assertAllInBound();
+  }
 
-    for (long epoch = 6; epoch <= 9; epoch++) {
-      assertThat(collector.isComplete(epoch)).as(collector.problem(epoch)).isTrue();
-      assertInBound(epoch, 500);
-    }
+  private void assertAllInBound() {
+    assertThat(missing(9)).isEmpty();
+    LongStream.rangeClosed(1, 9).forEach(epoch -> assertInBound(epoch, 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 3_000, 4_000})
+  void countersBetweenTheBatchesSealNoEpochEarly(int periodMs) {
+    List<byte[]> held = new ArrayList<>();
+    run(
+        "",
+        1,
+        10,
+        ms -> {
+          agent.enter(1, 5);
+          held.addAll(agent.unsent);
+          agent.unsent.clear();
+          if (ms % periodMs == 600) {
+            agent.unsent.addAll(held);
+            held.clear();
+          }
+          pollEverySecond(ms, 2);
+        });
+    assertAllInBound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5})
+  void batchesNeedNoPeriod(int seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Long> timesMs =
+        Stream.iterate(0L, ms -> ms < 60_000, ms -> ms + STEP_MS * random.nextLong(6, 21)).toList();
+    sendSteadyTraffic(1, 5, timesMs::contains);
+    assertAllInBound();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-307: slow batches are counted when they arrive until their period has shown",
-      withExceptions = AssertionError.class)
-  void soAreItsFirstOnes() {
-    sendSteadyTraffic(1, 5, ms -> ms % 3_000 == 100);
-
-    if (collector.isComplete(1)) {
-      assertInBound(1, 500);
-    }
+  void aFloodThatEndsTheBatchesJustAfterACloseIsCountedButForItsFirstMoment() {
+    run(
+        "",
+        1,
+        6,
+        ms -> {
+          agent.enter(1, ms < 25_100 ? 5 : 50);
+          holding = ms < 25_100 && ms % 1_000 != 200;
+        });
+    assertThat(missing(6)).isEmpty();
+    assertInBound(4, 500);
+    assertInBound(5, 2 * 5 + 98 * 50);
+    assertThat(packetsIn(5)).isEqualTo(97 * 50);
   }
 
   @Test
@@ -69,9 +108,6 @@ class SflowBatchesTest extends DrivenSflowCollector {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-19: batches that keep step with the epochs are counted when they arrive",
-      withExceptions = AssertionError.class)
   void trafficThatBeginsBetweenTwoBatchesIsInItsOwnEpoch() {
     run(
         "",
@@ -81,8 +117,8 @@ class SflowBatchesTest extends DrivenSflowCollector {
           agent.enter(1, ms < 24_500 ? 5 : 50);
           holding = ms % 1_000 != 200;
         });
-    if (collector.isComplete(4)) {
-      assertInBound(4, 90 * 5 + 10 * 50);
-    }
+    assertThat(missing(6)).isEmpty();
+    assertInBound(4, 90 * 5 + 10 * 50);
+    assertInBound(5, 100 * 50);
   }
 }

@@ -368,8 +368,9 @@ class SflowCollectorTest extends DrivenCollector {
     byte[][] cut =
         Collections.nCopies(samples, Sflow.sample(7, 7, rate, 0, cutHeader()))
             .toArray(byte[][]::new);
-    send(6_000, Sflow.datagram(2, cut));
-    send(10_000, Sflow.datagram(3));
+    send(5_000, Sflow.datagram(2));
+    send(6_000, Sflow.datagram(3, cut));
+    send(11_100, Sflow.datagram(4));
     assertThat(collector.isComplete(1)).isTrue();
     assertThat(collector.sampling(1).lostPackets()).isEqualTo(100L * lost);
     assertThat(given).hasSize(samples - lost);

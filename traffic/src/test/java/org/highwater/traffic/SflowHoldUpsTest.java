@@ -1,7 +1,6 @@
 package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -170,7 +169,6 @@ class SflowHoldUpsTest extends JudgedCollector {
       byte[] datagram = Sflow.datagram(tick, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4));
       send(arrivalMs.applyAsLong(10L * tick), datagram);
     }
-    assertCompleteEpochsAreTrue();
   }
 
   private static long pausedAt(long ms, long fromMs, long untilMs) {
@@ -180,6 +178,7 @@ class SflowHoldUpsTest extends JudgedCollector {
   @Test
   void aHarmlessPauseOfAnAgentDoesNotHideTheNext() {
     sampleSteadily(ms -> pausedAt(pausedAt(ms, 21_000, 22_000), 23_800, 25_200));
+    assertCompleteEpochsAreTrue();
     assertThat(complete).containsOnlyKeys(1L, 2L, 3L, 6L, 7L, 8L, 9L);
   }
 
@@ -187,6 +186,8 @@ class SflowHoldUpsTest extends JudgedCollector {
   void anAgentThatSendsBatchesIsMissedEachTimeThatOneIsLate() {
     sampleSteadily(
         ms -> pausedAt(pausedAt(ms / 1_000 * 1_000 + 990, 19_000, 20_800), 29_000, 30_700));
+    runUntil(nowMs + 150);
+    assertCompleteEpochsHaveTheirSamples(100, 1_000);
     assertThat(complete).containsOnlyKeys(1L, 2L, 7L, 8L, 9L);
   }
 
@@ -194,6 +195,8 @@ class SflowHoldUpsTest extends JudgedCollector {
   void aLongPauseOfAnAgentThatSendsBatchesDoesNotHideTheNext() {
     sampleSteadily(
         ms -> pausedAt(pausedAt(ms / 1_000 * 1_000 + 990, 18_000, 21_990), 28_000, 30_990));
+    runUntil(nowMs + 150);
+    assertCompleteEpochsHaveTheirSamples(100, 1_000);
     assertThat(complete).containsOnlyKeys(1L, 2L, 7L, 8L, 9L);
   }
 
@@ -352,7 +355,7 @@ class SflowHoldUpsTest extends JudgedCollector {
    * Steady traffic gives a sample every 10 ms. The agent sends those that it has at each of these
    * times, by the batch's number.
    *
-   * @return the epochs from 2 to 11 that are not complete
+   * @return the epochs from 1 to 11 that are not complete
    */
   private List<Long> sendInBatches(int rate, LongUnaryOperator timeMs) {
     return sendInBatches(rate, Long.MAX_VALUE, timeMs);
@@ -373,34 +376,38 @@ class SflowHoldUpsTest extends JudgedCollector {
         send(ms, Sflow.datagram(sequence + polls, Sflow.sample(7, 7, rate, 0, Sflow.RAW_TCP_V4)));
       }
     }
-    // A beat takes some batches to show.
-    complete.remove(1L);
-    return LongStream.range(2, 12).filter(epoch -> !complete.containsKey(epoch)).boxed().toList();
+    return LongStream.range(1, 12).filter(epoch -> !complete.containsKey(epoch)).boxed().toList();
   }
 
-  /** Each may be wrong by the 250 ms that clocks are allowed. */
-  private void assertCompleteEpochsHaveTheirSamples() {
+  /** Each is exact but for the two batches that span its start and its close. */
+  private void assertCompleteEpochsHaveTheirSamples(int rate, int longestBatchMs) {
     complete.forEach(
-        (epoch, bytes) ->
-            assertThat(bytes)
-                .as("epoch %d", epoch)
-                .isCloseTo(flowed.get(epoch), withinPercentage(5)));
+        (epoch, bytes) -> {
+          long doubtful =
+              collector.countedLoss(epoch).dropped().packets()
+                  + collector.sampling(epoch).lostPackets();
+          assertThat(flowed.get(epoch))
+              .as("epoch %d", epoch)
+              .isBetween(bytes, bytes + 40 * doubtful);
+          assertThat(doubtful).isLessThanOrEqualTo(2L * rate * longestBatchMs / 10);
+        });
+    assertEarlyReportsAreTrue();
   }
 
   @ParameterizedTest
   @CsvSource({"1000, 5", "1000, 470", "1000, 990", "500, 5", "500, 470", "10, 5"})
   void countersCostNoEpochIfTheBatchesSuitTheEpochs(int everyMs, int pollMs) {
     assertThat(sendInBatches(1, pollMs, batch -> 130 + batch * everyMs)).isEmpty();
-    assertCompleteEpochsHaveTheirSamples();
+    assertCompleteEpochsHaveTheirSamples(1, everyMs);
   }
 
   /** The last batch before the close at 25 s comes after it, and perhaps after some counters. */
   @ParameterizedTest
   @CsvSource({"700, 500, 100", "850, 200, 20", "100, 950, 5", "680, 420, 99999", "970, 40, 99999"})
-  void aBatchThatSlipsOverACloseCostsItsTwoEpochs(int firstMs, int lateMs, int pollMs) {
+  void aBatchThatSlipsOverACloseIsInBothBounds(int firstMs, int lateMs, int pollMs) {
     LongUnaryOperator timeMs = batch -> firstMs + batch * 1_000 + (batch == 24 ? lateMs : 0);
-    assertThat(sendInBatches(1, pollMs, timeMs)).containsExactly(4L, 5L);
-    assertCompleteEpochsHaveTheirSamples();
+    assertThat(sendInBatches(1, pollMs, timeMs)).isEmpty();
+    assertCompleteEpochsHaveTheirSamples(1, 1_000 + lateMs);
   }
 
   @ParameterizedTest
@@ -408,8 +415,8 @@ class SflowHoldUpsTest extends JudgedCollector {
   void aHarmlessSlipDoesNotHideTheNext(int harmless, int pollMs) {
     LongUnaryOperator timeMs =
         batch -> 700 + batch * 1_000 + (batch == harmless || batch == 24 ? 400 : 0);
-    assertThat(sendInBatches(1, pollMs, timeMs)).containsExactly(4L, 5L);
-    assertCompleteEpochsHaveTheirSamples();
+    assertThat(sendInBatches(1, pollMs, timeMs)).isEmpty();
+    assertCompleteEpochsHaveTheirSamples(1, 1_400);
   }
 
   @Test

@@ -150,6 +150,7 @@ final class FlowIntake extends StreamIntake {
     boolean passed =
         passedMs >= router.dueMs()
             && samples.hasPassedHeldSamples()
+            && !samples.awaitsBatch(drainedMs)
             && drainedMs >= stalls.settledMs()
             && drainedMs >= Math.min(stalls.firstRecordByMs(), lastMomentMs);
     return passed ? null : new Doubt(Counter.EXPORTER_SILENCES, id, patienceMs);

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes a stream of packet samples: sFlow, or IPFIX's elements 313 and 315. A sample belongs to the
- * time that it states, or else to the moment of its arrival. The stream has passed an epoch once a
- * datagram has arrived after the epoch was due, and no backlog follows it.
+ * time that it states, or else to the moment of its arrival, unless {@link SampleBatches} doubts
+ * that. The stream has passed an epoch once a datagram has arrived after the epoch was due, and no
+ * backlog follows it.
  */
-final class SampleIntake extends StreamIntake {
+final class SampleIntake extends StreamIntake implements SampleBatches.Sink {
   /** What one datagram holds. Admission leaves room for the loss of so many. */
   static final int FEW_SAMPLES = 18;
 
@@ -34,7 +35,7 @@ final class SampleIntake extends StreamIntake {
 
   private final ExportStream stream;
   private final SampleSilences silences = new SampleSilences();
-  private final BatchTimer batches = new BatchTimer();
+  private final SampleBatches batches = new SampleBatches(this);
   private final RecordAges ages = new RecordAges(() -> spoil(Counter.EXPORTER_STALLS));
 
   /** The ages at which samples that state their time have arrived. */
@@ -71,6 +72,7 @@ final class SampleIntake extends StreamIntake {
   }
 
   private void judgeSilence(long drainedMs) {
+    batches.decide(drainedMs);
     Silence silence = silences.take(drainedMs);
     // A stream that carries flows, or no traffic, is not judged here.
     if (silence != null && passedMs >= silence.fromMs()) {
@@ -86,12 +88,18 @@ final class SampleIntake extends StreamIntake {
   @Override
   @Nullable Doubt silence(long drainedMs) {
     judgeSilence(drainedMs);
+    if (awaitsBatch(drainedMs)) {
+      return new Doubt(Counter.EXPORTER_SILENCES, id, router.delay.patienceMs() + Epochs.LENGTH_MS);
+    }
     return passedMs >= router.dueMs()
             && hasPassedHeldSamples()
             && !silences.isUndecided(router.dueMs())
-            && !batches.isOverdue(Epochs.closeMs(epochs.first()), drainedMs)
         ? null
         : new Doubt(Counter.EXPORTER_SILENCES, id, router.delay.patienceMs());
+  }
+
+  boolean awaitsBatch(long drainedMs) {
+    return batches.isAwaited(Epochs.closeMs(epochs.first()), drainedMs);
   }
 
   @Override
@@ -129,9 +137,6 @@ final class SampleIntake extends StreamIntake {
 
   @Override
   @Nullable Doubt doubt(long drainedMs) {
-    if (batches.hasSurplus(Epochs.closeMs(epochs.first()))) {
-      return new Doubt(Counter.EXPORTER_STALLS, id, 0);
-    }
     PortBalances ports = stream.portBalances();
     if (ports == null) {
       return null;
@@ -151,25 +156,19 @@ final class SampleIntake extends StreamIntake {
     silences.sampled();
     long timeMs = stampMs() - ageMs(one);
     lastJumboMs = isJumbo(one) ? timeMs : lastJumboMs;
-    long last = Epochs.at(timeMs);
-    long dueMs = timeMs == arrival.latestMs() ? batches.dueMs(timeMs, rate) : timeMs;
     Counter fault = scalingFault(one, rate);
     if (fault != null) {
       refuse(fault, rate);
-    } else if (Epochs.at(dueMs) < last) {
-      // It may belong to either epoch.
-      losses.sampler(last, rate);
-      router.counters.add(Counter.SAMPLES_LOST);
-      router.log.note(Counter.EXPORTER_STALLS, id, timeMs);
-      losses.loseSamples(
-          Math.max(epochs.first(), Epochs.at(dueMs)),
-          last,
-          1,
-          isJumbo(one) ? 1 : 0,
-          Counter.EXPORTER_STALLS);
-    } else if (timeMs == arrival.latestMs() && batches.spansClose()) {
-      boundInBothEpochs(one, last, rate);
-    } else if (last < epochs.first()) {
+    } else if (one.timeMs[0] <= 0 && !silences.holdsStampedDatagrams()) {
+      batches.add(one, rate, arrival);
+    } else {
+      place(one, timeMs, rate);
+    }
+  }
+
+  @Override
+  public void place(RecordBatch one, long timeMs, int rate) {
+    if (Epochs.at(timeMs) < epochs.first()) {
       router.counters.add(Counter.RECORDS_LATE);
       losses.markIncompleteThrough(epochs.first() - 1, Counter.RECORDS_LATE);
     } else {
@@ -177,13 +176,16 @@ final class SampleIntake extends StreamIntake {
     }
   }
 
-  private void boundInBothEpochs(RecordBatch one, long last, int rate) {
-    router.counters.add(Counter.SAMPLES_LOST);
+  @Override
+  public void bound(RecordBatch one, long firstEpoch, long lastEpoch, int rate) {
+    router.counters.add(Counter.SAMPLES_IN_BATCHES);
+    router.log.note(Counter.SAMPLES_IN_BATCHES, id, arrival.latestMs());
     if (rate == 1) {
-      epochs.declare(last - 1, last, InputLoss.dropped(1, one.bytes[0]));
+      epochs.declare(firstEpoch, lastEpoch, InputLoss.dropped(1, one.bytes[0]));
     } else {
-      losses.sampler(last, rate);
-      losses.unplacedSample(Math.max(epochs.first(), last - 1), last, isJumbo(one));
+      long first = Math.max(epochs.first(), firstEpoch);
+      losses.sampler(first, rate);
+      losses.unplacedSample(first, lastEpoch, isJumbo(one));
     }
   }
 

@@ -88,11 +88,11 @@ public enum Counter {
   DATAGRAMS_TOO_MANY_EXPORTERS,
   /** A datagram was lost, repeated or overtaken, or the exporter restarted. */
   SEQUENCE_GAPS,
-  /**
-   * The most packet samples that these causes can have cost, and those that may belong to either
-   * side of a close.
-   */
+  /** The most packet samples that these causes can have cost. */
   SAMPLES_LOST,
+
+  /** Samples of a batch that spans a close, which are in the bounds of both epochs. */
+  SAMPLES_IN_BATCHES,
   /**
    * An sFlow agent says that it dropped samples or skips their numbers, or only its sample_pool
    * shows it.

@@ -90,6 +90,8 @@ public final class LossLog {
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";
       case PORTS_UNBALANCED ->
           "sample that port on ingress only, at the rate that its samples state. If it is not at the edge, or its samples name its bundle or its members, leave it out of edge_interfaces and restart the switch";
+      case SAMPLES_IN_BATCHES ->
+          "a batch of samples may be of the epoch before its arrival, so it widens the bounds of both; have the agent send at least every 200 ms";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
       case EXPORTER_DROPS ->
           "the agent drops samples, or does not sample at the rate that it states; have it sample fewer packets";
