@@ -1,6 +1,6 @@
 # PF-18. A switch that was cut off for minutes came back to sums, but not to distinct counts
 
-**Open.** If a certificate is revoked, a switch retired or a coordinator removed while a switch is cut off, the distinct counts of the epochs until its return never get that switch, though its sums reach a revision. So it is after a cut of over a day, or one that begins in a cluster's first minute. A list that is replaced during a cut does the same to that list's queries. No answer is wrong.
+**Open.** A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded`, and a window that it would degrade keeps a gap for it.
 
 ## How it showed
 
@@ -14,17 +14,33 @@ Pairs that were sampled by different secrets cannot be counted together. The sec
 
 ## Fix
 
-Each minute's secret is now derived by SHA-256 from a secret of the day, and that is announced a day ahead. Announcing an hour of secrets was weighed, but would add 1.4 kB to every update of the plan, at every switch.
+Each minute's secret is derived from a secret of the day, which is announced a day ahead. That left revocations and changes of lists.
 
-A revocation during the cut has no fix. The new secret must be one that the revoked node cannot work out, and that node may know all that the cut-off switch was told. Nor can a switch label traffic by a list that has not reached it.
+Such a report is now [counted with a bound that allows for it](../../docs/accuracy.md#outdated-reports), in a revision after the answer over the other switches. So no first answer is any wider, and a flood at that switch is no longer lost.
+
+- Pairs under two secrets count once or twice. Epsilon goes by the keys that are really in doubt, so the revision is `ok` if there are none.
+- Labels are renumbered by their text as frames are decoded. Only a label that gained or lost addresses gets a margin, so a change of limits costs nothing. The state keeps superseded versions for this.
+
+A pane goes into the first answers of up to five minutes. Counting every such report there would degrade those, and lower the intervals that alerts go by. So a window takes it only if a window of such epochs would be `ok`.
+
+## What remains, and why no fix is possible
+
+**Secrets.** The new secret must be one that the revoked node cannot work out, and that node may know all that the cut-off switch knows. Let a source reach 0.7 T destinations at each of two switches.
+The revoked node can choose those at the cut-off switch so that none is sampled, and so that they are either the other switch's or all new. The reports are the same, and the true count is 0.7 T or 1.4 T. So no answer over both can have an epsilon under a third.
+If the others went on sampling by the old secret too, that node could hide from all of them.
+
+**Lists.** A switch that counts by label keeps no trace of which of a label's addresses had the traffic. If half of them move to another label, that one gained anything from nothing to all of it.
+
+So an answer can have that switch, or be within epsilon, and not always both. A single epoch gets one revision of each kind. A window's later first answers can only be one of the two, and stay `ok`.
+
+A switch also stays missing if its version of a list is older than the 60, or the 6 MB, that are kept.
 
 ## Test
 
-`SecretRotationTest.aSwitchThatIsCutOffForMinutesStillHasTheSecret` fails without the fix. `theSecretsAreStillReplacedEveryDay` has the healthy case, and `alsoIfACertificateIsRevokedMeanwhile` is marked as expected to fail.
-So is `OutagesTest.alsoIfTheListWasReplacedMeanwhile`: after a simulated cut of 30 s, the switch is in no revision of the four epochs that it checks. The test before it has the same cut with no change of the list, and passes.
-The cut of 150 s was run again on real processes, and passed.
+`OutdatedReportsTest` holds these revisions to the oracle, with 40 random changes of a list under eight kinds of query. `OutagesTest` has the cuts.
+`OutdatedReportsTest.andThatIntervalIsAsNarrowAsWasAsked` is marked as expected to fail. It replaces a marked test in `SecretRotationTest`, which asked for the secret to outlive a revocation.
 
 ## Cost
 
-Whoever reads a switch's plan once, and is never revoked, knows the secrets for up to two days, and not two minutes. A secret that is worked out from answers is still good for only a minute.
-Switches of different builds sample different pairs, so the wire's version is now `highwater/5` ([PF-22](PF-22-builds-sample-differently.md)). The log's command has one more field.
+Whoever reads a switch's plan once, and is never revoked, knows the secrets for up to two days. Superseded lists add up to 6 MB to the state.
+The latest revision of such an epoch can be `degraded` where the one before was `ok`.

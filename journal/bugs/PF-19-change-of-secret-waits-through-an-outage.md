@@ -1,6 +1,6 @@
 # PF-19. A change of secret that waited through an outage left distinct counts without data
 
-**Open.** If the majority is lost within about 100 ms of a revocation, a retirement or a coordinator's removal, the distinct counts of the outage's epochs can be `no_data` for good. Their sums are whole, and no answer is wrong.
+**Fixed.** Distinct counts are answered by the secret that the switches really used, and say so.
 
 ## How it showed
 
@@ -15,24 +15,21 @@ The command was saved only when the majority returned, and took its first epoch 
 
 ## Fix
 
-A regular change now takes effect [a day later](PF-18-cut-off-switch-loses-the-secret.md), so only an outage of that length is affected.
+A regular change takes effect [a day later](PF-18-cut-off-switch-loses-the-secret.md), which left only the change after a revocation.
 
-No code was tried for the change after a revocation, which must take effect at once. The state has no later timestamp by which to see that the command is stale.
-Confirming the secret once the switches have it, as for a list, would only move the window to the confirmation: that is [PF-3](PF-3-outage-after-a-list-change.md).
-Answering by the secret that the seals name would close it, but would keep a secret in use that a revoked node knows, against [the promise](../../docs/security.md#the-hash-secret).
+For that one, the merge now goes by the seals. If every switch has the old secret, their pairs agree with each other, so revision 0 has them all and is as accurate as ever.
+If some had heard, revision 0 has those, and the others follow as in PF-18.
+
+Confirming the secret once the switches have it, as for a list, would only have moved the window to the confirmation. A second entry that shows the first was saved in time would only have narrowed it.
+
+This way was first rejected, as keeping a secret in use that a revoked node knows. But the switches have used it whatever the coordinators do, and an outage a moment earlier always gave such answers, with no word of it. Every switch still changes as soon as it can hear.
+An answer by a replaced secret says so in its `reason`.
 
 ## Test
 
-`SecretRotationTest.aRegularChangeThatWaitsThroughAnOutageLeavesItsEpochsAlone` fails without the fix. `soDoesOneThatFollowsARevocation` is marked as expected to fail.
-The regular case was run again on real processes, and passed.
+`OutagesTest.anOutageJustAfterARevocationLeavesDistinctCountsWhole`, with and without a window, and `OutdatedReportsTest.aSecretThatNoSwitchHeardOfCostsNothingAndTheAnswerSaysSo`.
+They replace a marked test in `SecretRotationTest`, which asked for the state's schedule to stay as it was, and did not look at an answer.
 
 ## Cost
 
-That of PF-18.
-
-## Later
-
-The reply to a revocation, a retirement or a removal now waits until the switches have the new secret, for at most 1 s. An outage that begins after the reply, as in the trials above, should then cost nothing. Those trials were not repeated.
-The window itself is the same, and the marked test still fails.
-
-A second entry just after the change would show that it was saved in time. But its absence shows nothing, so that only narrows the window to one commit. It was not built.
+The revoked node could choose traffic that the outage's distinct counts miscount. Before, nothing of that traffic was counted at all.

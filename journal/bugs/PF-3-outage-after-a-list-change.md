@@ -1,6 +1,6 @@
 # PF-3. An outage just after a list's change left its queries without data
 
-**Open.** Each replacement of a list has a moment, before its reply, in which its first epoch is on its way to the switches. If every coordinator that knows it fails just then, the list's queries lack those switches until the outage ends.
+**Fixed.** A switch that has not heard when a version begins measures by both, so it is in the first answer whichever holds.
 
 ## How it showed
 
@@ -15,40 +15,24 @@ A version's first epoch was fixed when it was saved, whether or not any switch g
 
 ## Fix
 
-A new version is [pending](../../docs/protocol.md#the-plan) until the switches have its content, and the one before stays in force. A second command then fixes its first epoch, which leaves for the switches at once.
-The reply waits until they have confirmed that too. As before, only switches whose seals name an answer's version are in it.
-At first a change dropped the pending version before it. A list that changed faster than it was sent then stayed at its old version, though every change was acknowledged. Pending versions now wait in order, and one is dropped only for another of the same epoch, as before the fix.
+A new version is [pending](../../docs/protocol.md#the-plan) until the switches have its content, and the one before stays in force. A second command then fixes its first epoch. That left a window of one commit and one message.
 
-What remains is one commit and one message, whatever the list's size. It is always before the reply, since [PF-13](PF-13-reply-names-an-epoch-that-moves.md) was fixed.
+**No exchange of messages can close it, while a switch measures an epoch by one version.** Let the coordinators fail for good before the change, and two switches both keep the old version. Move that failure later, one delivered message at a time.
+Each step changes what only one switch has heard, so at some step one has the new version and the other the old.
 
-**No exchange of messages can close it, while a switch measures an epoch by one version.** Take two switches, which hear only from coordinators, and a run in which both change versions at some epoch.
-Let the coordinators fail for good before the change was asked for, and both switches keep the old version. Now move that failure later, one delivered message at a time. Each step changes what only one switch has heard.
-So at the first step where either has the new version in that epoch, the other still has the old. An answer is by one version, and lacks one of them. More rounds only move that step.
-Choosing the version afterwards, by what most switches did, would lose the fewer of them, but would still lose some.
+So a switch now also measures by each pending version, from the first epoch that it could have until the switch hears (`ListAlternatives`). Edits have always done so. The log starts versions in order, so n pending ones make at most n alternatives of a measurement, however many lists it reads.
+The seal names each alternative, and its reports have ids of their own. A coordinator learns from the seal which to take, and decodes that switch's frames again.
 
-**The fix that is left is to measure by both versions.** A prototype of about 50 lines passed the marked test, and was not kept.
-Each of a list's measurements had two ids, and an epoch used the one that the parity of the list's version number chose. A switch that held a pending version also measured by it, under the other id, and named both versions in its seal. The merge needed no other change, and the tuner knew both ids.
-In the simulation, the epochs of the outage then had every switch and the new label. The two other tests of a list in `OutagesTest` passed too, and nothing else was run.
+An earlier prototype chose a measurement's id by the parity of its list's version. That changed the meaning of every stored report, and covered only one list and one version.
+Postponing the version after the outage would have lost the switches that did hear.
 
-Reading the code shows what it lacks:
-
-- It changes the meaning of an id, so it needs a new wire version. An older switch would count as a contributor, with its reports under an id that the merge skips.
-- The second measurements are not admitted. On a full switch, each change of a list could degrade answers inside their envelopes, where today's bug needs every coordinator to fail at one moment. So it needs room for both, or a 422 for the change.
-- A seal and the classifier have room for 24 lists, and each pending version would take one more.
-- It covers only a query with one list, and only that list's next version. A query with several pending lists would need each combination.
+Nothing is reserved for a second measurement, so it counts as beyond its envelope, and a switch that runs short degrades it first. One that the classifier has no room for is left out, and the switch then counts as in [PF-18](PF-18-cut-off-switch-loses-the-secret.md).
 
 ## Test
 
-`OutagesTest.aListThatWasReplacedJustBeforeAnOutageCostsNoSwitch` failed before the fix. `PendingChangesTest` and `DeliveryTest` cover the state and the API, and `aListThatChangesFasterThanItIsSentStillTakesEveryChange` in the first failed while pending versions were dropped.
-`OutagesTest.aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch` shows the rest, and is marked as expected to fail.
-On real processes the scenario `list-outage` passed at all five delays (seed 7406). `lab chaos --kinds list-outage` is new: with seed 11 it broke `LIST_SWITCHES` on 71beb445, and passed with the fix.
+`OutagesTest.aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch`, which was marked as expected to fail.
+`OutdatedReportsTest.switchesThatHoldPendingVersionsAreInTheFirstAnswerWhicheverHolds` holds eight kinds of query to the oracle, with two versions pending.
 
 ## Cost
 
-With 3 coordinators and 5 idle switches on three shared cores, replacing a small list took a median of about 105 ms, where it took about 40 ms. A reply waits for as long as its list takes to send, and some seconds just after a switch has failed.
-Lists have the new field `pending`. [K-13](K-13-first-epochs-lack-switches.md) has the changes of format.
-
-## Later
-
-A cheaper remedy was weighed, and not built. After the outage, the switches' statuses show that most never heard of the first epoch, so the log could postpone it, as no reply has named it yet.
-Every merge of the outage's epochs would have to wait for that decision, and the switches that did hear would be missing instead.
+Replacing a small list takes a median of about 105 ms, where it took about 40 ms before versions were pending. While an outage or a cut keeps a version pending, its queries are measured and reported twice.

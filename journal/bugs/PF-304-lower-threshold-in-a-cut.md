@@ -1,6 +1,6 @@
 # PF-304. Lowering a threshold during a switch's cut loses that switch's late reports
 
-**Open.** A switch that is cut off while a query is edited to ask for more, however little, or to another kind of threshold, is missing from that query until it hears of the edit.
+**Open.** A switch that is cut off during an edit stays missing if the edit changes the filter or a distinct count's duplicate filter. After a large tightening its revision is `degraded`, and a window keeps a gap for it.
 
 ## How it showed
 
@@ -14,12 +14,19 @@ A switch was cut off for 20 s, and a share went from 0.01 to 0.0099. Seven queri
 
 ## Fix
 
-None was built. Counting every such report would give true answers, but could make them `degraded` inside their envelopes. Counting it only where the answer stays within epsilon needs the merge's result, and the contributors are fixed before the merge. So it takes a second merge, without that switch, whenever the first is too wide.
+A report of the same measurement now counts whatever the edit asked, in a revision after the answer over the other switches ([PF-18](PF-18-cut-off-switch-loses-the-secret.md) has the rule). Each switch declares its own error, so the bound needs nothing new.
+`ReportFit` finds the version that the switch ran among those that the state keeps, so this holds after a long cut too.
+
+## What remains, and why no fix is possible
+
+An epoch cannot be measured twice. A switch that filtered for TCP has counted nothing of UDP, and one that sampled for a threshold of 2,000 has not sampled enough for 500. To be ready for every edit it would have to keep every packet.
+A distinct count whose threshold or epsilon moves far gets another duplicate filter, which makes it another measurement. No bound for a mix of filters has been worked out, so that part is not shown to be impossible.
 
 ## Test
 
-`OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle` is marked as expected to fail.
+`OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle`, which was marked as expected to fail, and the first three of `OutdatedReportsTest`.
+`OutdatedReportsTest.aSwitchThatMissedANewFilterIsCounted` is marked as expected to fail.
 
 ## Cost
 
-None.
+One more revision of each such epoch.

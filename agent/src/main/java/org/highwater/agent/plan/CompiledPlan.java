@@ -11,7 +11,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.agent.classify.Classifier;
@@ -20,7 +19,6 @@ import org.highwater.core.bound.PairSampling;
 import org.highwater.core.bound.SingletonSuppression;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.list.PrefixList;
-import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Field;
@@ -92,7 +90,7 @@ public final class CompiledPlan {
 
   public final boolean sumsReadRouting;
 
-  /** The ids of the versions of prefix lists that it was compiled with, rising. */
+  /** The ids of the versions of prefix lists in force, and then those of its alternatives. */
   public final List<Long> listIds;
 
   /** The sums' ids, then the distinct counts'. */
@@ -101,11 +99,11 @@ public final class CompiledPlan {
   /** For queries that use no prefix list. */
   public CompiledPlan(
       List<PlannedQuery> queries, ToIntFunction<PlannedQuery> levelOf, int switches) {
-    this(queries, levelOf, switches, List.of());
+    this(queries, levelOf, switches, Map.of(), List.of());
   }
 
   /**
-   * @param versions of all the prefix lists that the queries use, with their contents
+   * @param lists by name, all that the queries use
    * @param queries whose filters include the switches that will run it
    * @param levelOf the sampling level that a distinct query needs
    * @param switches how many are enrolled
@@ -114,10 +112,9 @@ public final class CompiledPlan {
       List<PlannedQuery> queries,
       ToIntFunction<PlannedQuery> levelOf,
       int switches,
-      List<ListVersion> versions) {
-    listIds = versions.stream().map(ListVersion::id).toList();
-    Map<String, PrefixList> lists =
-        versions.stream().collect(Collectors.toMap(ListVersion::name, ListVersion::content));
+      Map<String, PrefixList> lists,
+      List<Long> listIds) {
+    this.listIds = listIds;
     early = EarlySlot.among(queries);
     List<Filter> distinctFilters =
         queries.stream()

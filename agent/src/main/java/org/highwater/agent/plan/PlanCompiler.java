@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
@@ -131,11 +132,8 @@ public final class PlanCompiler {
       return requireNonNull(lastCompiled);
     }
 
-    List<ListVersion> lists =
-        plan.listsUsedIn(epoch).stream()
-            .map(list -> list.withContent(contentOf.apply(list)))
-            .filter(list -> list.content() != null)
-            .toList();
+    List<ListVersion> lists = withContents(plan.listsUsedIn(epoch), contentOf);
+    List<ListVersion> pending = withContents(ListAlternatives.pendingIn(plan, epoch), contentOf);
     List<PlannedQuery> active = plan.withLists(lists).activeIn(epoch);
     List<String> held = lists.stream().map(ListVersion::name).toList();
     List<PlannedQuery> own =
@@ -148,13 +146,14 @@ public final class PlanCompiler {
             entryIdsOf(active),
             active.stream().map(PlannedQuery::envelope).toList(),
             entryIdsOf(own),
-            lists.stream().map(ListVersion::id).toList(),
+            Stream.concat(lists.stream(), pending.stream()).map(ListVersion::id).toList(),
             plan.switches());
     lastCompiled = compiledPlans.containsKey(contents) ? compiledPlans.get(contents).get() : null;
     if (lastCompiled == null) {
       // Sampling levels follow from all of the queries, so that every switch has the same.
       lastCompiled =
-          new CompiledPlan(own, levels.within(active, plan.switches()), plan.switches(), lists);
+          new ListAlternatives(own, lists, pending)
+              .compile(levels.within(active, plan.switches()), plan.switches());
       compiledPlans.values().removeIf(compiled -> compiled.refersTo(null));
       compiledPlans.put(contents, new WeakReference<>(lastCompiled));
     }
@@ -179,6 +178,15 @@ public final class PlanCompiler {
       listBuffers.put(list.id(), new WeakReference<>(buffer));
     }
     return buffer;
+  }
+
+  /** Less those that the switch lacks. */
+  private static List<ListVersion> withContents(
+      List<ListVersion> lists, Function<ListVersion, @Nullable PrefixList> contentOf) {
+    return lists.stream()
+        .map(list -> list.withContent(contentOf.apply(list)))
+        .filter(list -> list.content() != null)
+        .toList();
   }
 
   private static List<Long> entryIdsOf(List<PlannedQuery> queries) {

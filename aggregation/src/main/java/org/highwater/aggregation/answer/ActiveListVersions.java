@@ -12,7 +12,6 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.KeyPart;
-import org.highwater.wire.frame.EpochTrailer;
 
 /**
  * The versions of prefix lists that one query's answer for one epoch is made by. Switches report
@@ -30,16 +29,11 @@ public final class ActiveListVersions {
     names.forEach(name -> plan.list(name, epoch).ifPresent(list -> versions.put(name, list)));
   }
 
-  boolean isEmpty() {
+  private boolean isEmpty() {
     return names.isEmpty();
   }
 
-  /** Whether a switch measured by exactly these versions. If not, it can be no contributor. */
-  boolean wereUsedFor(EpochTrailer seal) {
-    return areAllAmong(seal.lists());
-  }
-
-  /** The same, given the ids of the versions that the switch measures by. */
+  /** Whether a switch measures by exactly these versions, given the ids of its own. */
   public boolean areAllAmong(List<Long> ids) {
     return versions.size() == names.size()
         && versions.values().stream().allMatch(list -> ids.contains(list.id()));

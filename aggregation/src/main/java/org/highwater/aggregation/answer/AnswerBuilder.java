@@ -21,13 +21,11 @@ import org.highwater.core.bound.SampledSumBound;
 import org.highwater.core.bound.SumBound;
 import org.highwater.core.bound.ThresholdRange;
 import org.highwater.core.catalog.Catalog;
-import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.wire.frame.EpochTrailer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what an epoch's contributors declared and reported into answers. No I/O. */
@@ -104,6 +102,28 @@ public final class AnswerBuilder {
           losses.margin().epsilonAt(other, threshold, from));
     }
 
+    /**
+     * The same question of a distinct count whose pairs were hashed in so many ways. It keeps its
+     * cutoff, so that keys which may be above the threshold are still found.
+     */
+    public Question hashedIn(long ways) {
+      if (ways <= 1 || bound == null) {
+        return this;
+      }
+      Bound repeated = new Bound.Repeated(bound, ways);
+      return new Question(
+          wanted,
+          basis,
+          declared,
+          losses,
+          total,
+          threshold,
+          most,
+          repeated,
+          cutoff,
+          losses.margin().epsilonAt(repeated, threshold, cutoff));
+    }
+
     /** The contributors that make the answer's totals estimates. */
     public DeviceSet inexact() {
       return basis.sampled().behind(wanted.query().query()).plus(losses.inexactTotals());
@@ -121,18 +141,23 @@ public final class AnswerBuilder {
       long packets,
       SampledContributors sampled,
       List<Contributor> withLosses,
-      DeviceSet leftOut) {
+      DeviceSet leftOut,
+      OutdatedReports outdated) {
     public Basis(
         DeviceSet devices,
         long bytes,
         long packets,
         SampledContributors sampled,
         List<Contributor> withLosses) {
-      this(devices, bytes, packets, sampled, withLosses, DeviceSet.EMPTY);
+      this(devices, bytes, packets, sampled, withLosses, DeviceSet.EMPTY, OutdatedReports.NONE);
     }
 
     Basis leavingOut(DeviceSet others) {
-      return new Basis(devices, bytes, packets, sampled, withLosses, others);
+      return new Basis(devices, bytes, packets, sampled, withLosses, others, outdated);
+    }
+
+    public Basis with(OutdatedReports some) {
+      return new Basis(devices, bytes, packets, sampled, withLosses, leftOut, some);
     }
 
     public static Basis of(List<Contributor> contributions) {
@@ -240,19 +265,26 @@ public final class AnswerBuilder {
   /**
    * Nearly always one group: they differ only by a switch with an old plan, another version of a
    * prefix list, sampled input, or unknown fields.
+   *
+   * @param worst the least fit of a report that counts
    */
   public Map<List<Contributor>, List<PlannedQuery>> byContributors(
-      List<PlannedQuery> queries, List<Contributor> complete) {
+      List<PlannedQuery> queries, List<Contributor> complete, ReportFit.Fit worst) {
     long oldest = complete.stream().mapToLong(each -> each.seal().planVersion()).min().orElse(0);
-    List<Contributor> unusual = complete.stream().filter(each -> !isPlain(each.seal())).toList();
+    List<Contributor> unusual =
+        complete.stream()
+            .filter(each -> !ReportFit.isPlain(each.seal(), catalog.plan(), epoch))
+            .toList();
     // By the few that are left out, or one unusual switch would have every query walk the fleet.
     Map<BitSet, List<PlannedQuery>> byLeftOut = new LinkedHashMap<>();
     for (PlannedQuery each : queries) {
-      ActiveListVersions lists = new ActiveListVersions(each, catalog.plan(), epoch);
+      ReportFit fit = new ReportFit(each, catalog.plan(), epoch);
       BitSet leftOut = new BitSet();
       for (Contributor from :
-          lists.isEmpty() && oldest >= each.measuredSinceVersion() ? unusual : complete) {
-        if (!measured(from, each) || !lists.wereUsedFor(from.seal())) {
+          each.listNames().isEmpty() && oldest >= each.measuredSinceVersion()
+              ? unusual
+              : complete) {
+        if (fit.of(from).compareTo(worst) > 0) {
           leftOut.set(from.device());
         }
       }
@@ -266,36 +298,12 @@ public final class AnswerBuilder {
     return groups;
   }
 
-  private boolean isPlain(EpochTrailer seal) {
-    return seal.planBaseVersion() == catalog.plan().baseVersion()
-        && seal.samplingRate() == 1
-        && seal.unknownFields() == UnknownFields.NONE
-        && hasSecret(seal);
-  }
-
-  /** Pairs that were sampled by different secrets cannot be counted together. */
-  private boolean hasSecret(EpochTrailer seal) {
-    return seal.secretVersion() == catalog.plan().secrets().inForce(epoch).version();
-  }
-
-  /**
-   * A switch is no contributor to a query that it did not know, that needs every packet, or that
-   * reads a field which its input did not show in some uncounted or sampled packets.
-   */
-  private boolean measured(Contributor from, PlannedQuery planned) {
-    EpochTrailer seal = from.seal();
-    Query query = planned.query();
-    boolean needsEveryPacket =
-        query.measure().isDistinct() && query.filter().includesDevice(from.device());
-    int unknown =
-        seal.unknownFields()
-            | (seal.sampling().isSampled() ? seal.loss().unreadFields() : UnknownFields.NONE);
-    return seal.planBaseVersion() == catalog.plan().baseVersion()
-        && seal.planVersion() >= planned.measuredSinceVersion()
-        && (hasSecret(seal) || !query.measure().isDistinct())
-        && (seal.samplingRate() == 1 || !needsEveryPacket)
-        && (unknown == UnknownFields.NONE
-            || (unknown & UnknownFields.readBy(query, from.device())) == 0);
+  /** An answer that is within its bound still says so if a replaced secret chose its pairs. */
+  private static @Nullable String reason(OutdatedReports outdated, Finding finding) {
+    return finding.reason() == null && outdated.hasReplacedSecret()
+        ? outdated.describe()
+            + "; whoever knew the old secret could have chosen traffic that it miscounts"
+        : finding.reason();
   }
 
   private Answer answer(Question question, Finding finding, Answer.@Nullable Traffic traffic) {
@@ -314,7 +322,7 @@ public final class AnswerBuilder {
         epoch,
         wanted.revision(),
         status,
-        finding.reason(),
+        reason(basis.outdated(), finding),
         now,
         wanted.revision() == 0 && now > Epochs.closeMs(epoch) + Epochs.DEADLINE_MS,
         basis.devices(),
@@ -388,7 +396,7 @@ public final class AnswerBuilder {
     boolean bytes = query.measure().kind() == Measure.Kind.BYTES;
     Long total = total(query, basis, declared);
     double threshold = query.threshold().value() * (total == null ? 1 : total);
-    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    CountedLosses losses = new CountedLosses(query, basis.withLosses(), basis.outdated());
     LossMargin margin = losses.margin();
     ThresholdRange range = ThresholdRange.exactly(threshold);
     Bound bound;
@@ -414,16 +422,17 @@ public final class AnswerBuilder {
       epsilon = margin.epsilonAt(bound, range, cutoff);
     }
     return new Question(
-        wanted,
-        basis,
-        declared,
-        losses,
-        total,
-        range,
-        Math.floor(bound.most()),
-        bound,
-        cutoff,
-        epsilon);
+            wanted,
+            basis,
+            declared,
+            losses,
+            total,
+            range,
+            Math.floor(bound.most()),
+            bound,
+            cutoff,
+            epsilon)
+        .hashedIn(basis.outdated().hashings());
   }
 
   /** The lowest cutoff of a degraded answer. */
@@ -457,7 +466,7 @@ public final class AnswerBuilder {
     Query query = wanted.query().query();
     Long total = total(query, basis, declared);
     double threshold = query.threshold().value() * (total == null ? 1 : total);
-    CountedLosses losses = new CountedLosses(query, basis.withLosses());
+    CountedLosses losses = new CountedLosses(query, basis.withLosses(), basis.outdated());
     ThresholdRange range = ThresholdRange.exactly(threshold);
     return new Question(wanted, basis, declared, losses, total, range, 0, null, 0, Double.NaN);
   }

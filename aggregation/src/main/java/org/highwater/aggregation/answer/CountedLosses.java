@@ -17,9 +17,14 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.Range;
 import org.highwater.core.query.Threshold;
 
-/** The packets that an answer's contributors could not read, as far as they matter to its query. */
+/**
+ * The packets that an answer's contributors could not read, or labelled by older prefix lists, as
+ * far as they matter to its query.
+ */
 final class CountedLosses {
   private final Query query;
+  private final OutdatedReports outdated;
+  private final boolean listsMatter;
   private final BitSet inexactTotals = new BitSet();
 
   /** Of the switches that the filter includes, and the fields that the query reads. */
@@ -33,9 +38,14 @@ final class CountedLosses {
   private double worstAmount = -1;
   private double worstPackets;
 
-  CountedLosses(Query query, List<Contributor> withLosses) {
+  CountedLosses(Query query, List<Contributor> withLosses, OutdatedReports outdated) {
     this.query = query;
+    this.outdated = outdated;
+    listsMatter = outdated.missed(List.of()) + outdated.misplaced(List.of()) > 0;
     withLosses.forEach(each -> add(each.device(), each.seal().loss()));
+    if (listsMatter && query.threshold().basis() == Threshold.Basis.MATCHED) {
+      inexactTotals.or(outdated.devices().toBitSet());
+    }
   }
 
   private void add(int device, InputLoss loss) {
@@ -80,6 +90,20 @@ final class CountedLosses {
 
   /** Holds for this key, which is as an answer shows it. */
   LossMargin marginOf(List<Object> key) {
+    LossMargin ofInput = marginOfInput(key);
+    if (!listsMatter) {
+      return ofInput;
+    }
+    double share =
+        query.threshold().basis() == Threshold.Basis.MATCHED ? query.threshold().value() : 0;
+    return new LossMargin(
+        ofInput.missed() + outdated.missed(key),
+        ofInput.misplaced() + outdated.misplaced(key),
+        ofInput.thresholdRise() + share * outdated.missed(List.of()),
+        ofInput.thresholdFall() + share * outdated.misplaced(List.of()));
+  }
+
+  private LossMargin marginOfInput(List<Object> key) {
     if (ofEither.isNone()) {
       return LossMargin.NONE;
     }
@@ -126,6 +150,18 @@ final class CountedLosses {
 
   /** For the reason of a degraded answer. */
   String describe() {
+    if (!listsMatter) {
+      return describeInput();
+    }
+    return String.format(
+        Locale.ROOT,
+        "up to %.0f %s were labelled by an older version of a prefix list%s",
+        Math.max(outdated.missed(List.of()), outdated.misplaced(List.of())),
+        query.measure().kind() == Measure.Kind.BYTES ? "bytes" : "packets",
+        ofEither.isNone() ? "" : "; also, " + describeInput());
+  }
+
+  private String describeInput() {
     if (packets(ofEither) == 0) {
       return String.format(
           Locale.ROOT,

@@ -27,6 +27,13 @@ public final class DegradedReasons {
         : ofSum(planned, declared);
   }
 
+  /** The figures alone, for an answer that has another cause. */
+  static String traffic(PlannedQuery planned, ErrorSummary declared) {
+    return format(
+        "its traffic was %d against an envelope of %.0f",
+        AnswerBuilder.traffic(planned, declared).total(), envelopeOf(planned));
+  }
+
   static String beyondAllowance(int allowed) {
     return format(
         "the budget of listed keys was exceeded: more than %d keys are above the threshold, which is"

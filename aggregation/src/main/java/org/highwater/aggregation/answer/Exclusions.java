@@ -54,7 +54,10 @@ public final class Exclusions {
     }
     Question fewer =
         AnswerBuilder.ask(
-            all.wanted(), without.apply(excluded).leavingOut(excluded), all.declared(), deltaPart);
+            all.wanted(),
+            without.apply(excluded).leavingOut(excluded).with(all.basis().outdated()),
+            all.declared(),
+            deltaPart);
     if (fewer.epsilon() <= query.epsilon()) {
       exclusions.increment();
       return fewer;

@@ -95,9 +95,25 @@ public final class KeyListing {
     }
     KeyTable.Top top = observations.top(question.cutoff(), (int) query.listedOf(maxKeys));
     List<ListedKey> keys = listing.withIntervals(top);
-    return query.hasLimit() && keys.size() == query.limit()
-        ? listing.byRank(top, keys)
+    if (query.hasLimit() && keys.size() == query.limit()) {
+      return listing.byRank(top, keys);
+    }
+    return question.bound() instanceof Bound.Repeated
+        ? listing.byIntervals(top, keys, maxKeys)
         : listing.byCutoff(top, keys, maxKeys);
+  }
+
+  /**
+   * For a bound whose zone of doubt is wider than was asked. Only a key that really lies in it
+   * costs accuracy.
+   */
+  private Finding byIntervals(KeyTable.Top top, List<ListedKey> keys, int maxKeys) {
+    double stated = threshold.stated();
+    double epsilon =
+        keys.stream()
+            .mapToDouble(key -> part(stated - key.lower(), stated))
+            .reduce(part(upperBelow(top) - stated, stated), Math::max);
+    return finding(keys, epsilon, top, top.cutoff() > question.cutoff() ? maxKeys : null);
   }
 
   private Finding byCutoff(KeyTable.Top top, List<ListedKey> keys, int maxKeys) {
@@ -194,6 +210,14 @@ public final class KeyListing {
       return cutAt < ListingCutoff.MAX_KEYS
           ? DegradedReasons.beyondAllowance(cutAt)
           : DegradedReasons.why(planned, question.declared(), true);
+    }
+    OutdatedReports outdated = question.basis().outdated();
+    if (!outdated.devices().isEmpty()) {
+      return outdated.describe()
+          + "; "
+          + (margin.isNone()
+              ? DegradedReasons.traffic(planned, question.declared())
+              : question.losses().describe());
     }
     String reason =
         bound instanceof SampledSumBound

@@ -19,6 +19,7 @@ import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.aggregation.window.Panes;
 import org.highwater.core.answer.Answer;
@@ -66,6 +67,14 @@ final class Assembler {
     final ErrorSummary declared = new ErrorSummary();
     long words;
     double unsampledPairs;
+    boolean hasOutdated;
+
+    void add(Declaration more) {
+      sets.add(more.getContributors());
+      declared.add(ErrorSummary.parse(more.getDeclared()));
+      words += more.getWords();
+      unsampledPairs += more.getUnsampledPairs();
+    }
   }
 
   /** Queries with the same measurement and contributors share a scan, unless one has a window. */
@@ -163,14 +172,25 @@ final class Assembler {
 
   private Scans plan(Map<Long, AnswerBuilder.Wanted> wanted) {
     Map<Long, Total> totals = new TreeMap<>();
+    Map<Long, Total> withOutdated = new HashMap<>();
+    declarations.forEach(
+        from ->
+            from.getWithOutdatedList()
+                .forEach(
+                    each ->
+                        withOutdated.computeIfAbsent(each.getQuery(), _ -> new Total())
+                                .hasOutdated =
+                            true));
     for (Declarations from : declarations) {
+      Map<Long, Declaration> wider = new HashMap<>();
+      from.getWithOutdatedList().forEach(each -> wider.put(each.getQuery(), each));
       for (Declaration each : from.getDeclarationsList()) {
-        if (wanted.containsKey(each.getQuery())) {
-          Total total = totals.computeIfAbsent(each.getQuery(), query -> new Total());
-          total.sets.add(each.getContributors());
-          total.declared.add(ErrorSummary.parse(each.getDeclared()));
-          total.words += each.getWords();
-          total.unsampledPairs += each.getUnsampledPairs();
+        long query = each.getQuery();
+        if (wanted.containsKey(query)) {
+          totals.computeIfAbsent(query, _ -> new Total()).add(each);
+        }
+        if (withOutdated.containsKey(query)) {
+          withOutdated.get(query).add(wider.getOrDefault(query, each));
         }
       }
     }
@@ -179,12 +199,22 @@ final class Assembler {
     List<Scan.Builder> planned = new ArrayList<>();
     List<Total> scanned = new ArrayList<>();
     for (Map.Entry<Long, Total> entry : totals.entrySet()) {
-      AnswerBuilder.Wanted each = wanted.get(entry.getKey());
+      AnswerBuilder.Wanted each = requireNonNull(wanted.get(entry.getKey()));
       Total total = entry.getValue();
       AnswerBuilder.Basis basis =
           bases.computeIfAbsent(
               total.sets, sets -> AnswerBuilder.Basis.of(contributors(declarations, sets)));
-      if (!AnswerBuilder.improves(requireNonNull(each), basis.devices())) {
+      Total wider = withOutdated.get(entry.getKey());
+      if (wider != null) {
+        List<Contributor> all = contributors(declarations, wider.sets);
+        ReportFit fit = new ReportFit(each.query(), merge.catalog.plan(), merge.request.getEpoch());
+        AnswerBuilder.Basis ofAll = AnswerBuilder.Basis.of(all).with(fit.outdatedAmong(all));
+        if (takesOutdated(each, basis, total, ofAll, wider)) {
+          total = wider;
+          basis = ofAll;
+        }
+      }
+      if (!AnswerBuilder.improves(each, basis.devices())) {
         continue;
       }
       AnswerBuilder.Question question = ask(each, basis, total, declarations);
@@ -203,7 +233,11 @@ final class Assembler {
                 hasWindow ? entry.getKey() : 0);
         index = indexes.computeIfAbsent(key, unused -> planned.size());
         if (index == planned.size()) {
-          planned.add(Scan.newBuilder().setQuery(entry.getKey()).setCutoff(Long.MAX_VALUE));
+          planned.add(
+              Scan.newBuilder()
+                  .setQuery(entry.getKey())
+                  .setWithOutdated(total.hasOutdated)
+                  .setCutoff(Long.MAX_VALUE));
           scanned.add(total);
         }
         Scan.Builder scan = planned.get(index).setLevel(question.declared().level());
@@ -214,6 +248,28 @@ final class Assembler {
       (hasWindow ? ofWindows : questions).add(new Asked(question, index));
     }
     return divide(planned, scanned);
+  }
+
+  /**
+   * Outdated reports may widen a bound, so they follow in a revision of their own, once the others
+   * have had their answer. But a pane goes into the first answers of later windows, so it takes
+   * them only if that costs those nothing.
+   */
+  private static boolean takesOutdated(
+      AnswerBuilder.Wanted wanted,
+      AnswerBuilder.Basis current,
+      Total ofCurrent,
+      AnswerBuilder.Basis all,
+      Total ofAll) {
+    if (!wanted.query().query().hasWindow()) {
+      return current.devices().isEmpty() || !AnswerBuilder.improves(wanted, current.devices());
+    }
+    DeviceSet previous = wanted.previous();
+    return (previous != null && !current.devices().containsAll(previous))
+        || Panes.wouldBeOk(wanted, all, ofAll.declared)
+        || (!all.outdated().widenBound()
+            && (current.devices().isEmpty()
+                || !Panes.wouldBeOk(wanted, current, ofCurrent.declared)));
   }
 
   /** Deals the scans' partitions over the group's shards, in turn. */

@@ -23,6 +23,7 @@ import java.util.function.Supplier;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.KeyTable;
+import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
@@ -157,12 +158,16 @@ final class Merge {
     }
     BitSet misfits = new BitSet();
     answers
-        .byContributors(List.copyOf(queries.values()), whole.stream().map(Contributor::of).toList())
+        .byContributors(
+            List.copyOf(queries.values()),
+            whole.stream().map(Contributor::of).toList(),
+            ReportFit.Fit.OUTDATED)
         .forEach(
             (eligible, alike) -> {
               BitSet counted = new BitSet();
               alike.stream()
-                  .filter(query -> !eligible.isEmpty() || !hasPremisesThatExpire(query))
+                  // If no report counts, the plan may have forgotten the epoch's lists.
+                  .filter(query -> !eligible.isEmpty() || query.listNames().isEmpty())
                   .map(query -> published.getOrDefault(query.number(), DeviceSet.EMPTY))
                   .distinct()
                   .forEach(ids -> counted.or(ids.toBitSet()));
@@ -170,13 +175,6 @@ final class Merge {
               misfits.or(counted);
             });
     return whole.stream().filter(each -> misfits.get(each.device())).toList();
-  }
-
-  /**
-   * If no report counts for such a query, the plan may have forgotten the epoch's secret or lists.
-   */
-  private static boolean hasPremisesThatExpire(PlannedQuery query) {
-    return query.query().measure().isDistinct() || !query.listNames().isEmpty();
   }
 
   private boolean isInAnAnswer(int device) {

@@ -9,8 +9,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.highwater.aggregation.answer.Contributor;
+import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
@@ -52,6 +54,9 @@ final class Scanner {
 
   /** By query. Workers add to it, each before the assembler can ask about that query. */
   private final Map<Long, RowScan> scans = new ConcurrentHashMap<>();
+
+  /** The same with the outdated reports, for the queries that have any. */
+  private final Map<Long, RowScan> scansWithOutdated = new ConcurrentHashMap<>();
 
   /** By group. */
   private final Map<Integer, Scans> requests = new HashMap<>();
@@ -159,36 +164,72 @@ final class Scanner {
   private Declarations.Builder declarations(
       List<PlannedQuery> queries, List<Contributor> contributors, Senders all) {
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
+    Map<Long, Integer> current = new HashMap<>();
     merge
         .answers
-        .byContributors(queries, contributors)
+        .byContributors(queries, contributors, ReportFit.Fit.CURRENT)
         .forEach(
             (eligible, alike) -> {
-              BitSet ids = new BitSet();
-              eligible.forEach(each -> ids.set(each.device()));
-              Senders senders = all.only(ids::get);
-              int set = message.getContributorsCount();
-              message.addContributors(SwitchSets.write(ids));
-              Map<Long, RowScan> byMeasurement = new HashMap<>();
-              for (PlannedQuery query : alike) {
-                RowScan rows =
-                    byMeasurement.computeIfAbsent(
-                        query.measurement().id(), _ -> merge.scanOf(query, senders));
-                scans.put(query.number(), rows);
-                message.addDeclarations(
-                    Declaration.newBuilder()
-                        .setQuery(query.number())
-                        .setContributors(set)
-                        .setDeclared(rows.declared().toBytes())
-                        .setWords(rows.words())
-                        .setUnsampledPairs(rows.unsampledPairs()));
-              }
+              message.addAllDeclarations(declareSet(alike, eligible, all, scans, message));
+              alike.forEach(query -> current.put(query.number(), eligible.size()));
             });
+    BiFunction<List<PlannedQuery>, List<Contributor>, List<PlannedQuery>> lacking =
+        (some, more) ->
+            some.stream()
+                .filter(query -> requireNonNull(current.get(query.number())) < more.size())
+                .toList();
+    merge
+        .answers
+        .byContributors(lacking.apply(queries, contributors), contributors, ReportFit.Fit.OUTDATED)
+        .forEach(
+            (eligible, alike) ->
+                message.addAllWithOutdated(
+                    declareSet(
+                        lacking.apply(alike, eligible),
+                        eligible,
+                        all,
+                        scansWithOutdated,
+                        message)));
     return message;
   }
 
+  /**
+   * Prepares the scans of queries that have these contributors, and adds that set to the message.
+   */
+  private List<Declaration> declareSet(
+      List<PlannedQuery> queries,
+      List<Contributor> eligible,
+      Senders all,
+      Map<Long, RowScan> prepared,
+      Declarations.Builder message) {
+    BitSet ids = new BitSet();
+    eligible.forEach(each -> ids.set(each.device()));
+    Senders senders = all.only(ids::get);
+    int set = message.getContributorsCount();
+    message.addContributors(SwitchSets.write(ids));
+    Map<Long, RowScan> byMeasurement = new HashMap<>();
+    List<Declaration> declarations = new ArrayList<>();
+    for (PlannedQuery query : queries) {
+      RowScan rows =
+          byMeasurement.computeIfAbsent(
+              query.measurement().id(), _ -> merge.scanOf(query, senders));
+      prepared.put(query.number(), rows);
+      declarations.add(
+          Declaration.newBuilder()
+              .setQuery(query.number())
+              .setContributors(set)
+              .setDeclared(rows.declared().toBytes())
+              .setWords(rows.words())
+              .setUnsampledPairs(rows.unsampledPairs())
+              .build());
+    }
+    return declarations;
+  }
+
   private RowScan rowsOf(Scan scan) {
-    RowScan rows = requireNonNull(scans.get(scan.getQuery()));
+    RowScan current = requireNonNull(scans.get(scan.getQuery()));
+    RowScan rows =
+        scan.getWithOutdated() ? scansWithOutdated.getOrDefault(scan.getQuery(), current) : current;
     BitSet excluded = SwitchSets.read(scan.getExcluded());
     return excluded.isEmpty()
         ? rows

@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.pages.Pages;
@@ -17,11 +18,13 @@ import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.aggregation.store.SwitchQuota;
 import org.highwater.aggregation.work.Workers;
 import org.highwater.core.plan.Measurement;
+import org.highwater.wire.frame.EpochTrailer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one epoch at one coordinator, and which frames have yet to be decoded. Each frame is
- * decoded into it at most once. Used by one thread, which runs {@link Task}s on others.
+ * decoded into it once, and again if its seal then names other versions of prefix lists. Used by
+ * one thread, which runs {@link Task}s on others.
  */
 public final class EpochRows {
 
@@ -37,6 +40,9 @@ public final class EpochRows {
     int tasksRunning;
     int reports;
     boolean lostForLackOfRoom;
+
+    /** Null until its seal has come. */
+    Schema.@Nullable Reading reading;
   }
 
   /** Decodes some frames. It touches nothing that the owning thread changes. */
@@ -54,6 +60,10 @@ public final class EpochRows {
   private final ChunkPool pool;
   private final Arena arena;
   private final Map<Integer, SwitchQuota> quotas = new HashMap<>();
+
+  /** For frames that are decoded again, which must not count twice against one quota. */
+  private final Map<Integer, SwitchQuota> secondQuotas = new HashMap<>();
+
   private final List<MeasurementRows> measurements;
   private final List<Progress> progress = new ArrayList<>();
 
@@ -200,9 +210,12 @@ public final class EpochRows {
       List<StoredFrame> frames = from.frames();
       if (done.framesTaken < frames.size() && !from.isDamaged()) {
         List<StoredFrame> fresh = List.copyOf(frames.subList(done.framesTaken, frames.size()));
-        SwitchQuota quota = quotas.computeIfAbsent(from.quotaNumber(), id -> new SwitchQuota(pool));
+        Schema.Reading reading = Objects.requireNonNullElse(done.reading, Schema.Reading.USUAL);
+        SwitchQuota quota =
+            (reading.equals(Schema.Reading.USUAL) ? quotas : secondQuotas)
+                .computeIfAbsent(from.quotaNumber(), id -> new SwitchQuota(pool));
         done.sender = done.sender < 0 ? senders.getAndIncrement() : done.sender;
-        task.inputs.add(new RowWriter.Input(from, done.sender, fresh, quota));
+        task.inputs.add(new RowWriter.Input(from, done.sender, fresh, quota, reading));
         done.framesTaken = frames.size();
         done.tasksRunning++;
         taken += fresh.stream().mapToInt(StoredFrame::length).sum();
@@ -265,7 +278,18 @@ public final class EpochRows {
     while (progress.size() <= contribution.index()) {
       progress.add(new Progress());
     }
-    return progress.get(contribution.index());
+    Progress done = progress.get(contribution.index());
+    EpochTrailer seal = contribution.seal();
+    if (done.reading == null && seal != null) {
+      done.reading = schema.readingOf(seal);
+      if (done.framesTaken > 0 && !done.reading.equals(Schema.Reading.USUAL)) {
+        // Its rows so far keep their sender, which no merge counts.
+        done.sender = -1;
+        done.framesTaken = 0;
+        queue.add(contribution);
+      }
+    }
+    return done;
   }
 
   /** Whether some of its frames are queued or being decoded. */

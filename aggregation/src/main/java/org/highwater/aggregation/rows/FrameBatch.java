@@ -62,7 +62,7 @@ final class FrameBatch {
   }
 
   /** Copies a frame, and indexes the blocks that the schema knows. */
-  Frame add(StoredFrame stored, int input, Schema schema, Block block) {
+  Frame add(StoredFrame stored, int input, Schema schema, Schema.Reading reading, Block block) {
     bytes = ByteArrays.grow(bytes, size + stored.length() + Long.BYTES, size);
     stored.copyTo(bytes, size);
     size += stored.length();
@@ -70,7 +70,7 @@ final class FrameBatch {
     for (long shards = frame.sections(); shards != 0; shards &= shards - 1) {
       block.open(frame, Long.numberOfTrailingZeros(shards));
       while (block.skipToNext()) {
-        int measurement = schema.indexOf(block.measurement());
+        int measurement = schema.indexOf(block.measurement(), reading);
         if (measurement >= 0) {
           ByteSource body = block.reports();
           blocks

@@ -3,14 +3,18 @@ package org.highwater.aggregation.rows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.aggregation.store.SwitchQuota;
 import org.highwater.core.bound.PairSampling;
+import org.highwater.core.plan.ListReading;
 import org.highwater.core.plan.Measurement;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.frame.Block;
+import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.frame.Summary;
 import org.highwater.wire.frame.UnpackedPairs;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +32,7 @@ final class RowWriter {
     private final int sender;
     private final List<StoredFrame> frames;
     private final SwitchQuota quota;
+    private final Schema.Reading reading;
 
     int reports;
 
@@ -41,7 +46,13 @@ final class RowWriter {
 
     private long newWords;
 
-    Input(Contribution from, int sender, List<StoredFrame> frames, SwitchQuota quota) {
+    Input(
+        Contribution from,
+        int sender,
+        List<StoredFrame> frames,
+        SwitchQuota quota,
+        Schema.Reading reading) {
+      this.reading = reading;
       this.from = from;
       this.sender = sender;
       this.frames = frames;
@@ -59,6 +70,10 @@ final class RowWriter {
       if (newWords >= RowBuffers.FULL_WORDS) {
         takeFromQuota(0);
       }
+    }
+
+    private @Nullable ListReading relabelled(int measurement) {
+      return reading.relabelled().isEmpty() ? null : reading.relabelled().get(measurement);
     }
 
     private void takeFromQuota(int steps) {
@@ -144,9 +159,13 @@ final class RowWriter {
       return;
     }
     try {
-      UnpackedPairs pairs = scratch.batch.add(frame, number, schema, block).pairs(this::cutOf);
+      UnpackedPairs pairs =
+          scratch
+              .batch
+              .add(frame, number, schema, input.reading, block)
+              .pairs(id -> cutOf(schema.indexOf(id, input.reading)));
       for (int place = 0; place < pairs.measurements(); place++) {
-        int index = schema.indexOf(pairs.id(place));
+        int index = schema.indexOf(pairs.id(place), input.reading);
         if (index >= 0) {
           addPairs(index, pairs, place, input);
         }
@@ -157,8 +176,7 @@ final class RowWriter {
     }
   }
 
-  private long cutOf(long measurementId) {
-    int index = schema.indexOf(measurementId);
+  private long cutOf(int index) {
     return index < 0 ? Long.MAX_VALUE : distinctCount(index).cut();
   }
 
@@ -186,10 +204,17 @@ final class RowWriter {
     DistinctCount count = distinctCount(index);
     RowBuffers buffers = count.buffers();
     int end = pairs.first(place + 1);
+    ListReading lists = input.relabelled(index);
     for (int from = pairs.first(place), to; from < end; from = to) {
       to = pairs.endOfKind(from, end);
       RowFormat format = formatOf(index, pairs, from, to, input.sender);
-      writePairs(buffers, format, pairs, from, to, input.sender);
+      if (lists == null) {
+        writePairs(buffers, format, pairs, from, to, input.sender);
+      } else {
+        for (int pair = from; pair < to; pair++) {
+          writeRelabelled(buffers, format, pairs, pair, input.sender, schema.layout(index), lists);
+        }
+      }
       input.count(to - from, (long) format.stride * (to - from));
     }
     int levelsBehind = Math.max(0, count.majorityLevel() - pairs.level(place));
@@ -228,6 +253,27 @@ final class RowWriter {
     }
   }
 
+  private static void writeRelabelled(
+      RowBuffers buffers,
+      RowFormat format,
+      UnpackedPairs pairs,
+      int pair,
+      int sender,
+      KeyLayout layout,
+      ListReading lists) {
+    ByteBuffer key =
+        ByteBuffer.allocate((format.keyWords + 1) * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    for (int word = 0; word < format.keyWords; word++) {
+      key.putLong(pairs.keyWord(pair, word));
+    }
+    if (layout.relabel(key.array(), format.keyBytes, lists)) {
+      int at = buffers.extend(format, 1);
+      long[] rows = buffers.wordsOf(format);
+      format.write(rows, at, key.getLong(0), pairs.coupon(pair), sender);
+      key.rewind().asLongBuffer().get(1, rows, at + 1, format.keyWords - 1);
+    }
+  }
+
   /** Writes the blocks of the batch, and empties it. */
   private void writeBlocks() {
     for (int index = 0; index < schema.size(); index++) {
@@ -253,7 +299,7 @@ final class RowWriter {
           if (isDistinct) {
             addSummaryOfPairs(schema.measurement(index), input);
           } else {
-            addSums(input);
+            addSums(index, input);
           }
         }
       } catch (BadFrameException e) {
@@ -278,14 +324,23 @@ final class RowWriter {
     input.count(0, scratch.ofBlocks.declareBlock(input.sender, (int) block.scale(), summary));
   }
 
-  private void addSums(Input input) {
+  private int addSums(int index, Input input, SumColumns columns, int report, int most) {
+    int added = columns.add(block, report, most, input.sender);
+    ListReading lists = input.relabelled(index);
+    if (lists != null) {
+      columns.relabel(added, schema.layout(index), lists);
+    }
+    return added;
+  }
+
+  private void addSums(int index, Input input) {
     int v4 = 0;
     while (v4 < block.v4Reports()) {
-      v4 += scratch.v4Reports.add(block, v4, block.v4Reports() - v4, input.sender);
+      v4 += addSums(index, input, scratch.v4Reports, v4, block.v4Reports() - v4);
     }
     int v6 = 0;
     while (block.reports().remaining() > 0) {
-      v6 += scratch.v6Reports.add(block, v4 + v6, Integer.MAX_VALUE, input.sender);
+      v6 += addSums(index, input, scratch.v6Reports, v4 + v6, Integer.MAX_VALUE);
     }
     int declared = scratch.ofBlocks.declareBlock(input.sender, 0, block.summary());
     input.count(

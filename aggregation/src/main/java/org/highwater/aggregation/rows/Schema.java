@@ -9,9 +9,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
+import org.highwater.core.plan.ListReading;
+import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.KeyLayout;
 
 /** The measurements of one epoch, numbered from 0. Blocks of any other are not decoded. */
@@ -24,6 +27,12 @@ public final class Schema {
   private final Long2IntOpenHashMap indexes = new Long2IntOpenHashMap();
 
   private final Partitioner partitioner;
+  private final Plan plan;
+  private final long epoch;
+
+  /** The indexes of the measurements that use a prefix list. */
+  private final BitSet withLists = new BitSet();
+
   private final long couponSeed;
 
   /** By measurement, and then by shape. Like keys share theirs, so that they stay in the cache. */
@@ -31,7 +40,22 @@ public final class Schema {
 
   private final BitSet distinct = new BitSet();
 
+  /** By the ids of lists in a seal. Only the thread that owns the rows uses it. */
+  private final Map<List<Long>, Reading> readings = new HashMap<>();
+
+  /**
+   * How the frames of a switch that used other versions of prefix lists differ from the usual.
+   *
+   * @param indexes by a reported id, its measurement; -1 if those reports are to be skipped
+   * @param relabelled by measurement, the lists whose label numbers are of older versions
+   */
+  record Reading(Map<Long, Integer> indexes, Map<Integer, ListReading> relabelled) {
+    static final Reading USUAL = new Reading(Map.of(), Map.of());
+  }
+
   public Schema(Plan plan, long epoch) {
+    this.plan = plan;
+    this.epoch = epoch;
     partitioner = partitionerOf(plan, epoch);
     couponSeed = Hashing.draw(partitioner.seed(), -1);
     indexes.defaultReturnValue(-1);
@@ -54,6 +78,7 @@ public final class Schema {
                       .mapToObj(
                           shape -> new RowFormat(shape, RowFormat.isV6(shape) ? v6Bytes : v4Bytes))
                       .toList()));
+      withLists.set(index, !measurements.get(index).filter().listsRead().isEmpty());
       distinct.set(index, measurements.get(index).measure().isDistinct());
     }
   }
@@ -66,7 +91,40 @@ public final class Schema {
   /** Whether rows that were decoded by this schema will do for that plan. */
   boolean covers(Plan plan, long epoch) {
     return partitioner.equals(partitionerOf(plan, epoch))
+        && listsOf(this.plan).equals(listsOf(plan))
         && plan.activeIn(epoch).stream().allMatch(query -> indexOf(query.measurement().id()) >= 0);
+  }
+
+  /** The ids of the versions that its measurements are by. */
+  private List<Long> listsOf(Plan some) {
+    return withLists.stream()
+        .boxed()
+        .flatMap(index -> measurements.get(index).filter().listNames().stream())
+        .distinct()
+        .flatMap(name -> some.list(name, epoch).stream())
+        .map(ListVersion::id)
+        .toList();
+  }
+
+  Reading readingOf(EpochTrailer seal) {
+    return readings.computeIfAbsent(seal.lists(), this::readingOf);
+  }
+
+  private Reading readingOf(List<Long> listIds) {
+    Map<Long, Integer> moved = new HashMap<>();
+    Map<Integer, ListReading> relabelled = new HashMap<>();
+    for (int index : withLists.stream().toArray()) {
+      Measurement measurement = measurements.get(index);
+      ListReading lists = ListReading.of(measurement, plan, epoch, listIds).orElse(null);
+      if (lists != null && lists.reportedId() != measurement.id()) {
+        moved.put(lists.reportedId(), index);
+        moved.put(measurement.id(), -1);
+      } else if (lists != null
+          && measurement.key().stream().anyMatch(part -> lists.older().containsKey(part.list()))) {
+        relabelled.put(index, lists);
+      }
+    }
+    return moved.isEmpty() && relabelled.isEmpty() ? Reading.USUAL : new Reading(moved, relabelled);
   }
 
   /** For the coins that count coupons. It is secret, and the same in every merge of the epoch. */
@@ -104,6 +162,11 @@ public final class Schema {
   /** Returns -1 for a measurement that no query of the epoch has. */
   public int indexOf(long measurementId) {
     return indexes.get(measurementId);
+  }
+
+  int indexOf(long reportedId, Reading reading) {
+    Integer moved = reading.indexes().isEmpty() ? null : reading.indexes().get(reportedId);
+    return moved == null ? indexOf(reportedId) : moved;
   }
 
   Measurement measurement(int index) {

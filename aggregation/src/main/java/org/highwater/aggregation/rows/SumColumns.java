@@ -1,8 +1,10 @@
 package org.highwater.aggregation.rows;
 
+import org.highwater.core.plan.ListReading;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.ByteSource;
 import org.highwater.wire.frame.Block;
+import org.highwater.wire.frame.KeyLayout;
 
 /**
  * The reports of one sum and one family of keys, between their blocks and their rows. A closing
@@ -75,6 +77,17 @@ final class SumColumns {
     }
     addOnes(block, keyBytes, ones, sender);
     return ones;
+  }
+
+  /**
+   * Renumbers the labels of the last so many reports. One whose label is gone counts as nothing.
+   */
+  void relabel(int reports, KeyLayout key, ListReading lists) {
+    for (int report = size - reports; report < size; report++) {
+      if (!key.relabel(batch.bytes(), keysAt[report] + usualFormat.keyBytes, lists)) {
+        amounts[report] = 0;
+      }
+    }
   }
 
   /** Takes so many reports whose count of 1 is left out. */

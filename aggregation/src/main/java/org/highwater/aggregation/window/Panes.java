@@ -4,19 +4,32 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.AnswerBuilder.Basis;
 import org.highwater.aggregation.answer.AnswerBuilder.Question;
 import org.highwater.aggregation.answer.AnswerBuilder.Wanted;
+import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.answer.ListDoubt;
+import org.highwater.aggregation.answer.OutdatedReports;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PaneFloor;
+import org.highwater.core.flow.Hashing;
+import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.wire.message.Pane;
 import org.highwater.wire.message.PaneCounts;
 import org.highwater.wire.message.Part;
+import org.highwater.wire.message.PooledSeal;
 import org.highwater.wire.message.Scan;
 
 /** Makes one epoch's pane from what a merge found. */
@@ -49,6 +62,29 @@ public final class Panes {
         threshold -> PaneFloor.ofSum(query, planned.envelope(), threshold / epochs) + 1);
   }
 
+  /** Whether a window would be within its query's epsilon, if each of its epochs were like this. */
+  public static boolean wouldBeOk(Wanted wanted, Basis basis, ErrorSummary declared) {
+    Query query = wanted.query().query();
+    Question ofPane = ask(wanted, basis, declared);
+    ErrorSummary all = new ErrorSummary();
+    List<Contributor> seals = new ArrayList<>();
+    List<ListDoubt> doubts = new ArrayList<>();
+    List<PooledSeal> pooled = PooledSeals.of(basis, query.filter());
+    for (int epoch = 0; epoch < query.windowEpochs(); epoch++) {
+      all.addPane(
+          ofPane.declared(),
+          ofPane.cutoff() - 1,
+          ofPane.declared().level(),
+          query.measure().isDistinct());
+      pooled.forEach(seal -> seals.add(PooledSeals.read(seal)));
+      doubts.addAll(basis.outdated().doubts());
+    }
+    Basis window =
+        Basis.of(seals).with(OutdatedReports.ofPanes(DeviceSet.EMPTY, Set.of(), false, doubts));
+    return AnswerBuilder.ask(wanted, window, all).hashedIn(basis.outdated().hashings()).epsilon()
+        <= query.epsilon();
+  }
+
   /**
    * All of a pane but its terms and its restart epoch.
    *
@@ -66,6 +102,22 @@ public final class Panes {
             .addAllSeals(PooledSeals.of(question.basis(), planned.query().filter()))
             .setTraffic(AnswerBuilder.traffic(planned, declared).total())
             .setDeclared(declared.toBytes());
+    OutdatedReports outdated = question.basis().outdated();
+    pane.setOutdated(outdated.devices().toString())
+        .addAllUnheard(outdated.unheard())
+        .setHasReplacedSecret(outdated.hasReplacedSecret())
+        .setMissedByLists(outdated.missed(List.of()))
+        .setMisplacedByLists(outdated.misplaced(List.of()));
+    for (long version : new TreeSet<>(outdated.secretVersions())) {
+      // A secret that the plan has forgotten is taken to differ from every other.
+      pane.addSecretDigests(
+          digestOf(
+              answers.catalog().plan().secrets().schedule().stream()
+                  .filter(secret -> secret.version() == version)
+                  .mapToLong(HashSecrets.Secret::valueForWindows)
+                  .findAny()
+                  .orElse(version)));
+    }
     if (partitions.stream().anyMatch(Part::getFailed)) {
       return pane;
     }
@@ -82,6 +134,25 @@ public final class Panes {
         .setLevel(counts.getLevel())
         .setMemoryBytes(writer.memoryBytes())
         .setTrimmed(counts.getFloor() >= question.cutoff() || counts.getLevel() > declared.level());
+  }
+
+  static OutdatedReports outdatedIn(Collection<Pane> panes) {
+    List<Pane> some = panes.stream().filter(pane -> !pane.getOutdated().isEmpty()).toList();
+    return OutdatedReports.ofPanes(
+        some.stream()
+            .map(Pane::getOutdated)
+            .distinct()
+            .map(DeviceSet::parse)
+            .reduce(DeviceSet.EMPTY, DeviceSet::plus),
+        some.stream().flatMap(pane -> pane.getUnheardList().stream()).collect(Collectors.toSet()),
+        some.stream().anyMatch(Pane::getHasReplacedSecret),
+        some.stream()
+            .map(pane -> new ListDoubt(pane.getMissedByLists(), pane.getMisplacedByLists()))
+            .toList());
+  }
+
+  static long digestOf(long secret) {
+    return Hashing.digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
   }
 
   static <T> T parse(Parser<T> parser, ByteString bytes) {

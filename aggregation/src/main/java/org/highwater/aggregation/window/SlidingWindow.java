@@ -112,7 +112,9 @@ final class SlidingWindow {
         .withWindow(start, gaps(contributors, start, epoch))
         .withPane(
             new SavedPane(pane.build().toByteArray(), revisions),
-            answer.reason() == null ? null : window.explain(answer.reason()),
+            answer.status() == Answer.Status.DEGRADED
+                ? window.explain(requireNonNull(answer.reason()))
+                : answer.reason(),
             AnswerBuilder.traffic(planned, ofEpoch.declared()),
             union(
                 counted.values().stream().map(Pane::getInexact).distinct().map(DeviceSet::parse)));

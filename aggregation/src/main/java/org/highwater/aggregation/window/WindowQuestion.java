@@ -20,7 +20,6 @@ import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.window.RunningTotals.Total;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.bound.Bound;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
@@ -34,29 +33,6 @@ import org.slf4j.LoggerFactory;
  * of a single epoch apply to the sum. docs/windows.md has the proof.
  */
 final class WindowQuestion implements KeyListing.Observations {
-  /** A pair may count once under each of so many secrets. */
-  private record CountedRepeatedly(Bound counted, long times) implements Bound {
-    @Override
-    public double lower(long observed) {
-      return Math.floor(counted.lower(observed) / times);
-    }
-
-    @Override
-    public double upper(long observed) {
-      return counted.upper(observed);
-    }
-
-    @Override
-    public double estimate(long observed) {
-      return counted.estimate(observed);
-    }
-
-    @Override
-    public double most() {
-      return counted.most();
-    }
-  }
-
   private record Ranked(Total total, long observed) {}
 
   final Question question;
@@ -90,7 +66,11 @@ final class WindowQuestion implements KeyListing.Observations {
     secrets =
         panes.values().stream()
             .filter(pane -> !pane.getContributors().isEmpty())
-            .mapToLong(pane -> pane.getTerms().getSecretDigest())
+            .flatMap(
+                pane ->
+                    pane.getSecretDigestsCount() == 0
+                        ? Stream.of(pane.getTerms().getSecretDigest())
+                        : pane.getSecretDigestsList().stream())
             .distinct()
             .count();
     Basis pooled = Basis.of(seals);
@@ -98,11 +78,12 @@ final class WindowQuestion implements KeyListing.Observations {
         ask(
             wanted,
             new Basis(
-                contributors,
-                pooled.bytes(),
-                pooled.packets(),
-                pooled.sampled(),
-                pooled.withLosses()));
+                    contributors,
+                    pooled.bytes(),
+                    pooled.packets(),
+                    pooled.sampled(),
+                    pooled.withLosses())
+                .with(Panes.outdatedIn(panes.values())));
   }
 
   private Question ask(Wanted wanted, Basis basis) {
@@ -115,10 +96,7 @@ final class WindowQuestion implements KeyListing.Observations {
         return plain;
       }
       thinned = thinnedBound(atLevel);
-      Bound bound = thinned == null ? atLevel : thinned;
-      return thinned == null && secrets <= 1
-          ? plain
-          : plain.boundedBy(secrets > 1 ? new CountedRepeatedly(bound, secrets) : bound);
+      return (thinned == null ? plain : plain.boundedBy(thinned)).hashedIn(secrets);
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(WindowQuestion.class)
           .error("No bound could be computed for query {}", planned.number(), e);

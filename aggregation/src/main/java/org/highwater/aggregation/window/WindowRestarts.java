@@ -1,6 +1,5 @@
 package org.highwater.aggregation.window;
 
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.QueryJson;
@@ -50,7 +49,7 @@ final class WindowRestarts {
         .setEpsilon(query.epsilon())
         .setDelta(query.delta())
         .setExactPairs(planned.measurement().exactPairs())
-        .setSecretDigest(Hashing.digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array()))
+        .setSecretDigest(Panes.digestOf(secret))
         .build();
   }
 

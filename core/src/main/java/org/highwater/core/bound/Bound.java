@@ -17,4 +17,30 @@ public interface Bound {
 
   /** No key's true value is larger. */
   double most();
+
+  /**
+   * The bound of a distinct count whose pairs were hashed in several ways. A pair then counts from
+   * once to so many times.
+   */
+  record Repeated(Bound counted, long times) implements Bound {
+    @Override
+    public double lower(long observed) {
+      return Math.floor(counted.lower(observed) / times);
+    }
+
+    @Override
+    public double upper(long observed) {
+      return counted.upper(observed);
+    }
+
+    @Override
+    public double estimate(long observed) {
+      return counted.estimate(observed);
+    }
+
+    @Override
+    public double most() {
+      return counted.most();
+    }
+  }
 }

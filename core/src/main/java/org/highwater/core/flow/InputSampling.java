@@ -23,11 +23,29 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
    */
   public static final double MAX_LOST_PART = 0.1;
 
+  /** Chernoff's bound fails with a chance of e to minus this, which is far below any delta. */
+  private static final int CERTAIN_NATS = 50;
+
   /** The switch saw every packet. */
   public static final InputSampling NONE = new InputSampling(1, 0, 0, 0);
 
   public boolean isSampled() {
     return rate > 1;
+  }
+
+  /** The most traffic that records of so many packets and bytes can stand for. */
+  public InputLoss.Amount mostBehind(InputLoss.Amount read) {
+    return isSampled()
+        ? new InputLoss.Amount(
+            mostBehind(read.packets(), rate),
+            mostBehind(read.bytes(), (double) rate * largestPacketBytes))
+        : read;
+  }
+
+  /** The largest mean of a sum of independent samples that came out as this. */
+  private static long mostBehind(long sum, double largestSample) {
+    double spare = CERTAIN_NATS * largestSample;
+    return (long) Math.ceil(sum + spare + Math.sqrt(spare * (spare + 2.0 * sum)));
   }
 
   /** The two switches taken together. */

@@ -3,6 +3,8 @@ package org.highwater.core.list;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.BiConsumer;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
@@ -61,6 +63,21 @@ public final class LabelTable {
   /** The address is given as in a {@link Prefix}. */
   public int labelOf(boolean isV6, long high, long low) {
     return isV6 ? v6.labelOf(high, low) : v4.labelOf((int) low);
+  }
+
+  /** Gives the numbers in both tables wherever an interval of either starts. */
+  void compareWith(LabelTable other, BiConsumer<Integer, Integer> hereAndThere) {
+    for (LabelTable each : List.of(this, other)) {
+      for (int at = 0; at < each.v4.size; at++) {
+        int start = (int) (each.v4.entries[at] >>> 31);
+        hereAndThere.accept(v4.labelOf(start), other.v4.labelOf(start));
+      }
+      for (int at = 0; at < each.v6.size; at++) {
+        long high = each.v6.highs[at];
+        long low = each.v6.lowAt(at);
+        hereAndThere.accept(v6.labelOf(high, low), other.v6.labelOf(high, low));
+      }
+    }
   }
 
   /** Takes prefixes in {@link Prefix#WIDEST_FIRST_BY_ADDRESS} order. */

@@ -9,6 +9,9 @@ public final class ListLimits {
   /** A switch's classifier has a bit for each address's label in each list, in one word. */
   public static final int MAX_LISTS = 24;
 
+  /** The sets of versions that a switch measures by beside those in force. */
+  public static final int MAX_ALTERNATIVES = 24;
+
   /** In all lists together. Every switch may have to hold a {@link LabelTable} for each. */
   public static final int MAX_PREFIXES_IN_ALL = 200_000;
 

@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.function.ObjIntConsumer;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -83,6 +85,8 @@ public final class PrefixList {
 
   /** A table is several times the size of the list, so it lasts only while somebody uses it. */
   private WeakReference<LabelTable> table = new WeakReference<>(null);
+
+  private final Map<PrefixList, SoftReference<ListChange>> changes = new WeakHashMap<>();
 
   /** Labels can be a hundred times its size, and a version is kept for a minute after its end. */
   private WeakReference<List<String>> labels = new WeakReference<>(null);
@@ -324,6 +328,19 @@ public final class PrefixList {
       table = new WeakReference<>(built);
     }
     return built;
+  }
+
+  /** Worked out at the first call, and kept while memory is not short. */
+  public ListChange changeFrom(PrefixList earlier) {
+    synchronized (changes) {
+      SoftReference<ListChange> kept = changes.get(earlier);
+      ListChange change = kept == null ? null : kept.get();
+      if (change == null) {
+        change = new ListChange(earlier, this);
+        changes.put(earlier, new SoftReference<>(change));
+      }
+      return change;
+    }
   }
 
   private void forEachPrefix(ObjIntConsumer<Prefix> action) {

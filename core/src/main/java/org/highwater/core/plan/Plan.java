@@ -30,12 +30,26 @@ public record Plan(
     HashSecrets secrets,
     int switches,
     List<PlannedQuery> queries,
-    List<ListVersion> lists) {
+    List<ListVersion> lists,
+    Superseded superseded) {
+
   public static final Plan NONE = new Plan(0, 0, 0, 0, 0, List.of());
 
   public Plan {
     queries = List.copyOf(queries);
     lists = List.copyOf(lists);
+  }
+
+  /** With nothing superseded, as a switch has it. */
+  public Plan(
+      long version,
+      long baseVersion,
+      long validFromEpoch,
+      HashSecrets secrets,
+      int switches,
+      List<PlannedQuery> queries,
+      List<ListVersion> lists) {
+    this(version, baseVersion, validFromEpoch, secrets, switches, queries, lists, Superseded.NONE);
   }
 
   /** Without prefix lists, and with one secret for all epochs. */
@@ -55,6 +69,20 @@ public record Plan(
     return lists.stream()
         .filter(list -> list.isActiveIn(epoch) && list.name().equals(name))
         .findFirst();
+  }
+
+  /** The version of a prefix list that has one of these ids, even if it is superseded. */
+  public Optional<ListVersion> listAmong(String name, List<Long> ids) {
+    return Stream.concat(lists.stream(), superseded.lists().stream())
+        .filter(list -> list.name().equals(name) && ids.contains(list.id()))
+        .findFirst();
+  }
+
+  /** Oldest first, with the superseded ones. */
+  public List<PlannedQuery> versionsOf(long number) {
+    return Stream.concat(superseded.queries().stream(), queries.stream())
+        .filter(entry -> entry.number() == number)
+        .toList();
   }
 
   /** The versions that hold in an epoch and that some query of that epoch uses. */
@@ -139,7 +167,8 @@ public record Plan(
 
   /** The same version with other queries, to work out what they would cost. */
   public Plan withQueries(List<PlannedQuery> others) {
-    return new Plan(version, baseVersion, validFromEpoch, secrets, switches, others, lists);
+    return new Plan(
+        version, baseVersion, validFromEpoch, secrets, switches, others, lists, superseded);
   }
 
   /** The same plan with this in place of the newest version of a prefix list. */
@@ -150,7 +179,8 @@ public record Plan(
   }
 
   public Plan withLists(List<ListVersion> others) {
-    return new Plan(version, baseVersion, validFromEpoch, secrets, switches, queries, others);
+    return new Plan(
+        version, baseVersion, validFromEpoch, secrets, switches, queries, others, superseded);
   }
 
   /** The size of the lists' versions that were added after this version of the plan. */

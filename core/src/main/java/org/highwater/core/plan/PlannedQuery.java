@@ -137,6 +137,22 @@ public record PlannedQuery(
         measuredSinceVersion);
   }
 
+  public PlannedQuery withMeasurement(Measurement other) {
+    return new PlannedQuery(
+        number,
+        query,
+        other,
+        envelope,
+        firstEpoch,
+        lastEpoch,
+        addedVersion,
+        changedVersion,
+        entryId,
+        queryVersion,
+        isPendingEdit,
+        measuredSinceVersion);
+  }
+
   public PlannedQuery withEpochs(long first, long last) {
     return new PlannedQuery(
         number,

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 
@@ -196,6 +197,30 @@ public record Filter(
         ? this
         : new Filter(
             srcIp, dstIp, srcPort, dstPort, proto, flagMask, flagValue, device, columns, all, not);
+  }
+
+  public Filter withListsRenamed(UnaryOperator<String> names) {
+    UnaryOperator<List<ListCondition>> renamed =
+        conditions ->
+            conditions.stream()
+                .map(
+                    each ->
+                        new ListCondition(each.field(), names.apply(each.list()), each.labels()))
+                .sorted(ListCondition.ORDER)
+                .toList();
+    return new Filter(
+        srcIp,
+        dstIp,
+        srcPort,
+        dstPort,
+        proto,
+        flagMask,
+        flagValue,
+        device,
+        columns,
+        renamed.apply(lists),
+        new Negations(
+            not.srcIp(), not.dstIp(), not.flagMask(), not.flagValue(), renamed.apply(not.lists())));
   }
 
   /** The prefix lists that it needs, each once. */

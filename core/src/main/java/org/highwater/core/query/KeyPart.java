@@ -1,5 +1,7 @@
 package org.highwater.core.query;
 
+import java.util.function.UnaryOperator;
+
 /**
  * One field of a key. Addresses are grouped by a prefix length for each family; other fields have
  * both lengths 0.
@@ -23,6 +25,10 @@ public record KeyPart(Field field, int v4Length, int v6Length, boolean asPrefix,
 
   public static KeyPart label(Field address, String list) {
     return new KeyPart(address, 0, 0, false, list);
+  }
+
+  public KeyPart withListRenamed(UnaryOperator<String> names) {
+    return isLabel() ? label(field, names.apply(list)) : this;
   }
 
   public boolean isLabel() {

@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.plan.PlanCompiler;
@@ -49,8 +50,14 @@ final class Pipeline {
    * What came out, and the most that any switch used of each budget.
    *
    * @param closingBytes of all frames that were made at the close
+   * @param revisions merges the epoch again
    */
-  record Result(List<Answer> answers, int countersPeak, int reportBytes, long closingBytes) {}
+  record Result(
+      List<Answer> answers,
+      Supplier<List<Answer>> revisions,
+      int countersPeak,
+      int reportBytes,
+      long closingBytes) {}
 
   private Pipeline() {}
 
@@ -172,6 +179,7 @@ final class Pipeline {
     meters.forEach(meter -> meter.seal(InputQuality.EXACT));
     return new Result(
         held.merge(),
+        held::merge,
         meters.stream().mapToInt(meter -> meter.stats().getCountersPeak()).max().orElseThrow(),
         meters.stream().mapToInt(meter -> meter.stats().getReportBytes()).max().orElseThrow(),
         held.bytes() - bytesBefore);

@@ -245,15 +245,25 @@ class SlidingWindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W-2: a window cannot match pairs across an exposed secret",
-      withExceptions = AssertionError.class)
   void aDistinctCountStaysOkThroughARevocation() {
     WindowRun run = new WindowRun(SCANS, 1e4, 8);
     run.play(scan(1, 0, 2_501));
     run.rotateSecret(true);
 
     assertThat(run.play(scan(1, 0, 2_501)).status()).isEqualTo(Answer.Status.OK);
+    assertThat(run.wrong()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "W-2: a window cannot match pairs across an exposed secret",
+      withExceptions = AssertionError.class)
+  void alsoWithAKeyThatWouldPassTheThresholdIfItsPairsWereNew() {
+    WindowRun run = new WindowRun(SCANS, 1e4, 8);
+    run.play(scan(1, 0, 1_400));
+    run.rotateSecret(true);
+
+    assertThat(run.play(scan(1, 0, 1_400)).status()).isEqualTo(Answer.Status.OK);
   }
 
   @ParameterizedTest

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
@@ -38,6 +39,9 @@ public final class PrefixListState {
   /** More than an hour of them, if every list changed in every epoch and always began late. */
   private static final int MAX_LATE_STARTS = 20_000;
 
+  /** Five minutes of them, if a list changes in every epoch. */
+  private static final int MAX_SUPERSEDED = 60;
+
   /**
    * When a change is made, and to how large a cluster.
    *
@@ -60,7 +64,11 @@ public final class PrefixListState {
   /** Oldest first. Replaced at each change. */
   private volatile List<LateStart> lateStarts;
 
-  PrefixListState(List<SavedList> saved, List<LateStart> lateStarts) {
+  /** The last versions to have left the plan, in that order. Replaced at each change. */
+  private volatile List<StoredList> superseded;
+
+  PrefixListState(List<SavedList> saved, List<SavedList> superseded, List<LateStart> lateStarts) {
+    this.superseded = superseded.stream().map(StoredList::load).toList();
     versions = saved.stream().map(StoredList::load).toList();
     this.lateStarts = List.copyOf(lateStarts);
   }
@@ -197,6 +205,13 @@ public final class PrefixListState {
       noteLateStart(pending.version(), firstEpoch);
     }
     List<StoredList> next = endingWith(pending.version().name(), firstEpoch - 1);
+    // A switch may have heard that a version begins, and not that this one displaces it.
+    Stream<StoredList> displaced =
+        versions.stream()
+            .filter(list -> list.version().name().equals(pending.version().name()))
+            .filter(
+                list -> !list.version().isPending() && list.version().firstEpoch() >= firstEpoch);
+    superseded = Stream.concat(superseded.stream(), displaced).toList();
     next.add(pending.with(pending.version().startingWith(firstEpoch)));
     versions.stream()
         .filter(list -> list.version().name().equals(pending.version().name()))
@@ -342,7 +357,27 @@ public final class PrefixListState {
     return from;
   }
 
+  List<StoredList> superseded() {
+    return superseded;
+  }
+
+  /** Keeps the newest superseded versions of the lists in use, as far as there is room. */
+  void keepSuperseded(Predicate<String> isUsed) {
+    List<StoredList> kept = new ArrayList<>();
+    long room = ListLimits.MAX_BYTES_IN_ALL;
+    for (StoredList list : superseded.reversed()) {
+      ListVersion version = list.version();
+      if (kept.size() < MAX_SUPERSEDED && version.bytes() <= room && isUsed.test(version.name())) {
+        kept.addFirst(list);
+        room -= version.bytes();
+      }
+    }
+    superseded = List.copyOf(kept);
+  }
+
   void forgetBefore(long epoch) {
+    Stream<StoredList> ended = versions.stream().filter(list -> list.version().lastEpoch() < epoch);
+    superseded = Stream.concat(superseded.stream(), ended).toList();
     versions = versions.stream().filter(list -> list.version().lastEpoch() >= epoch).toList();
   }
 
@@ -358,6 +393,7 @@ public final class PrefixListState {
                 .filter(list -> list.getLastEpoch() == PlannedQuery.STANDING)
                 .map(list -> list.toBuilder().setFirstEpoch(firstEpoch).build())
                 .toList(),
+            List.of(),
             List.of());
     requireWithinLimits(restored.planned(), firstEpoch, ListLimits.MAX_BYTES_HELD);
     restored.planned().forEach(list -> requireNonNull(list.content()).entries());
@@ -376,6 +412,7 @@ public final class PrefixListState {
 
   void replaceBy(PrefixListState other) {
     versions = other.versions;
+    superseded = other.superseded;
   }
 
   List<SavedList> save() {

@@ -24,6 +24,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Superseded;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
@@ -117,7 +118,9 @@ public final class QueryState {
     lastNumber = saved.getLastNumber();
     edits = saved.getEdits();
     costlyListVersion = saved.getCostlyListVersion();
-    lists = new PrefixListState(saved.getListsList(), saved.getLateStartsList());
+    lists =
+        new PrefixListState(
+            saved.getListsList(), saved.getSupersededListsList(), saved.getLateStartsList());
     saved.getRefusedList().forEach(receipt -> refused.put(RetryKey.of(receipt), receipt));
     saved.getQueriesList().forEach(query -> put(StoredQuery.load(query)));
     pending.addAll(saved.getPendingList());
@@ -408,7 +411,14 @@ public final class QueryState {
     countInPlan(stored);
     plan =
         new Plan(
-            version, baseVersion, validFromEpoch, plan.secrets(), switches, queries, plan.lists());
+            version,
+            baseVersion,
+            validFromEpoch,
+            plan.secrets(),
+            switches,
+            queries,
+            plan.lists(),
+            plan.superseded());
     return stored;
   }
 
@@ -650,7 +660,7 @@ public final class QueryState {
       RotateSecret command, long earliestEpoch, long finalizedBelowEpoch, long nowMs) {
     raiseVersion(nowMs);
     rotation.rotate(command, version, earliestEpoch, finalizedBelowEpoch);
-    setPlan(plan.queries());
+    setPlan(plan.queries(), plan.superseded().queries());
   }
 
   /**
@@ -693,6 +703,10 @@ public final class QueryState {
       } else if (query.versions().size() > 2) {
         put(query.forgetting(Math.min(oldestEpoch, validFromEpoch), cancelledBeforeMs));
       }
+    }
+    if (plan.superseded().queries().stream()
+        .anyMatch(entry -> entry.queryVersion() > 1 && entry.lastEpoch() < oldestEpoch)) {
+      replan();
     }
   }
 
@@ -783,6 +797,7 @@ public final class QueryState {
         .setEdits(edits)
         .addAllRefused(refused.values())
         .addAllLists(lists.save())
+        .addAllSupersededLists(lists.superseded().stream().map(StoredList::save).toList())
         .addAllLateStarts(lists.lateStarts())
         .setCostlyListVersion(costlyListVersion)
         .addAllPending(pending)
@@ -815,6 +830,7 @@ public final class QueryState {
     planBytes = 0;
     reservedCosts.clear();
     List<PlannedQuery> entries = new ArrayList<>();
+    List<PlannedQuery> superseded = new ArrayList<>();
     for (StoredQuery query : byNumber.values()) {
       int before = entries.size();
       for (QueryVersion each : query.versions()) {
@@ -824,12 +840,14 @@ public final class QueryState {
       }
       if (entries.size() > before) {
         countInPlan(query);
+        superseded.addAll(query.measuredAlikeBefore(entries.get(before)));
       }
     }
-    setPlan(entries);
+    lists.keepSuperseded(name -> entries.stream().anyMatch(entry -> entry.uses(name)));
+    setPlan(entries, superseded);
   }
 
-  private void setPlan(List<PlannedQuery> planned) {
+  private void setPlan(List<PlannedQuery> planned, List<PlannedQuery> superseded) {
     plan =
         new Plan(
             version,
@@ -838,6 +856,8 @@ public final class QueryState {
             rotation.secrets(),
             switches,
             planned,
-            lists.planned());
+            lists.planned(),
+            new Superseded(
+                superseded, lists.superseded().stream().map(StoredList::version).toList()));
   }
 }

@@ -288,6 +288,7 @@ final class StateParts {
         .setQueries(
             saved.toBuilder()
                 .clearSecrets()
+                .clearSupersededLists()
                 .clearRefused()
                 .clearPending()
                 .clearLists()

@@ -119,6 +119,19 @@ public record StoredQuery(
     return with(kept);
   }
 
+  /** The unbroken run of versions just before this one that have its measurement, oldest first. */
+  public List<PlannedQuery> measuredAlikeBefore(PlannedQuery entry) {
+    List<PlannedQuery> run = new ArrayList<>();
+    for (QueryVersion each : versions.reversed()) {
+      PlannedQuery earlier = each.planned();
+      if (earlier.queryVersion() == entry.queryVersion() - run.size() - 1
+          && earlier.measurement().id() == entry.measurement().id()) {
+        run.add(earlier);
+      }
+    }
+    return run.reversed();
+  }
+
   public StoredQuery withPendingEdit(QueryVersion edit) {
     List<QueryVersion> all = new ArrayList<>(versions);
     all.add(edit.with(edit.planned().following(newest().planned())));

@@ -17,6 +17,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Superseded;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Command;
@@ -151,7 +152,8 @@ class ReplicasAgreeTest {
         .usingRecursiveComparison()
         .usingOverriddenEquals()
         .withEqualsForType((one, other) -> one.encoded().equals(other.encoded()), PrefixList.class)
-        .ignoringOverriddenEqualsForTypes(Plan.class, StoredList.class, ListVersion.class)
+        .ignoringOverriddenEqualsForTypes(
+            Plan.class, Superseded.class, StoredList.class, ListVersion.class)
         .ignoringFieldsOfTypes(
             Store.class, AnswerTable.class, RecentEvents.class, RereadEvents.class)
         .ignoringFields("answers.revisions.recentSets")

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecretRotationTest {
   private static final long FIRST_EPOCH = Epochs.at(Replica.START_MS);
@@ -100,37 +99,9 @@ class SecretRotationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-18: a switch that is cut off cannot hear of the secret after a revocation",
-      withExceptions = AssertionError.class)
-  void alsoIfACertificateIsRevokedMeanwhile() {
-    runWithRotations(15);
-    HashSecrets known = secrets();
-    replica.request(Command.newBuilder().setRevokeCertificate("ab"));
-    runWithRotations(3);
-    long epoch = Epochs.at(replica.nowMs);
-
-    assertThat(secrets().inForce(epoch)).isEqualTo(known.inForce(epoch));
-  }
-
-  @Test
   void aRegularChangeThatWaitsThroughAnOutageLeavesItsEpochsAlone() {
     replica.apply(rotation());
     replica.run(12);
-    assertThatAWaitingChangeLeavesTheOutageAlone();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "PF-19: the secret after a revocation begins by its command's old timestamp",
-      withExceptions = AssertionError.class)
-  void soDoesOneThatFollowsARevocation() {
-    runWithRotations(15);
-    replica.request(Command.newBuilder().setRevokeCertificate("ab"));
-    assertThatAWaitingChangeLeavesTheOutageAlone();
-  }
-
-  private void assertThatAWaitingChangeLeavesTheOutageAlone() {
     HashSecrets known = secrets();
     byte[] waiting = rotation().setTimestampMs(replica.nowMs).build().toByteArray();
     replica.nowMs += 90_000;

@@ -19,9 +19,6 @@ public final class UnknownFieldTracker {
   /** IPv6's hop-by-hop, routing, fragment, authentication and destination options headers. */
   private static final Set<Integer> EXTENSION_HEADERS = Set.of(0, 43, 44, 51, 60);
 
-  /** Chernoff's bound fails with a chance of e to minus this, which is far below any delta. */
-  private static final int CERTAIN_NATS = 50;
-
   private static final class Entry {
     int unknown;
     int lacking;
@@ -46,17 +43,8 @@ public final class UnknownFieldTracker {
     if (read.isNone() || !sampling.isSampled()) {
       return read;
     }
-    return InputLoss.partlyRead(
-        read.unreadFields(),
-        mostBehind(read.partlyRead().packets(), sampling.rate()),
-        mostBehind(
-            read.partlyRead().bytes(), (double) sampling.rate() * sampling.largestPacketBytes()));
-  }
-
-  /** The largest mean of a sum of independent samples that came out as this. */
-  private static long mostBehind(long sum, double largestSample) {
-    double spare = CERTAIN_NATS * largestSample;
-    return (long) Math.ceil(sum + spare + Math.sqrt(spare * (spare + 2.0 * sum)));
+    InputLoss.Amount most = sampling.mostBehind(read.partlyRead());
+    return InputLoss.partlyRead(read.unreadFields(), most.packets(), most.bytes());
   }
 
   /**

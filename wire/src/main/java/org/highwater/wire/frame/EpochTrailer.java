@@ -12,8 +12,9 @@ import org.highwater.core.flow.UnknownFields;
  * @param bytes of all its records, exactly
  * @param sampling its rate is 1 if it saw every packet; 0 if it saw the epoch only in part, and
  *     must be left out
- * @param lists the ids of the versions of prefix lists that it measured by. It ran no query that
- *     uses any other list
+ * @param lists the ids of the versions of prefix lists that it measured by, and then those of its
+ *     {@linkplain org.highwater.core.plan.ListReading alternatives}. It ran no query that uses any
+ *     other list
  * @param secretVersion names the hash secret that it sampled pairs by
  * @param unknownFields the {@link UnknownFields} of some of its packets. It must be left out of the
  *     queries that read one

@@ -123,7 +123,7 @@ public final class Frame {
     if (versionAndLists % 2 == 0) {
       return seal;
     }
-    int lists = source.varintUpTo(ListLimits.MAX_LISTS);
+    int lists = source.varintUpTo(ListLimits.MAX_LISTS + ListLimits.MAX_ALTERNATIVES);
     return seal.withLists(Stream.generate(() -> version - source.varint()).limit(lists).toList());
   }
 

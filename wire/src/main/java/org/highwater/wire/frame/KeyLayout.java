@@ -6,7 +6,9 @@ import java.util.List;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.list.LabelTable;
 import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.ListReading;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Prefix;
@@ -199,6 +201,32 @@ public final class KeyLayout {
           .fixed(Header.dstPort(header), width[DST_PORT]);
       sink.fixed(Header.proto(header), width[PROTO]);
     }
+  }
+
+  /**
+   * Gives the labels of a packed key their numbers in the versions that hold. Returns false if one
+   * of them is gone.
+   *
+   * @param end where the key ends
+   */
+  public boolean relabel(byte[] packed, int end, ListReading lists) {
+    for (KeyPart part : parts) {
+      ListReading.Older older = lists.older().get(part.list());
+      if (older != null) {
+        int at = end - Arrays.stream(widths[0], placeOf(part), PLACES).sum();
+        int number =
+            older
+                .change()
+                .laterNumber((int) ByteSource.fixedAt(packed, at, PrefixList.NUMBER_BYTES));
+        if (number == LabelTable.NONE) {
+          return false;
+        }
+        for (int i = 0; i < PrefixList.NUMBER_BYTES; i++) {
+          packed[at + i] = (byte) (number >>> (Byte.SIZE * i));
+        }
+      }
+    }
+    return true;
   }
 
   /**

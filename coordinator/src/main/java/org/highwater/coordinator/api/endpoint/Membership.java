@@ -159,8 +159,9 @@ final class Membership {
   }
 
   /**
-   * Holds a reply until the switches have the hash secret that follows a dismissal, so that an
-   * outage after it costs no distinct count. The dismissal holds anyway, so the wait is brief.
+   * Holds a reply until the switches have the hash secret that follows a dismissal, so that they do
+   * not go on with the old one through an outage after it. The dismissal holds anyway, so the wait
+   * is brief.
    */
   private Reply onceSecretIsReplaced(Reply reply) {
     return onceSecretIsReplaced(reply, System.nanoTime());

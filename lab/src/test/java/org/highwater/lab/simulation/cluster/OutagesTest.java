@@ -24,6 +24,7 @@ import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
+import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.model.AdmissionCodec;
@@ -276,12 +277,10 @@ class OutagesTest {
     assertThat(missingAfterAnEditInACut(epochs, query -> query.withName("other"))).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "PF-304: a report by a looser plan is not counted, however small its error",
-      withExceptions = AssertionError.class)
-  void soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle() {
-    assertThat(missingAfterAnEditInACut(4, query -> query.withThreshold(0.099))).isEmpty();
+  @ParameterizedTest
+  @ValueSource(ints = {4, 40})
+  void soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle(int epochs) {
+    assertThat(missingAfterAnEditInACut(epochs, query -> query.withThreshold(0.099))).isEmpty();
   }
 
   @Test
@@ -309,9 +308,23 @@ class OutagesTest {
     return missingFrom(EPOCH + 1, EPOCH + 8);
   }
 
+  @Test
+  void aWindowHasASwitchThatWasCutOffWhileItsThresholdWasLoweredALittle() {
+    assertThat(
+            missingAfterAnEditInACut(
+                4, ", 'window_seconds': 60", query -> query.withThreshold(0.099)))
+        .isEmpty();
+    assertThat(cluster.seen.revisions(1, EPOCH + 8).getFirst().answer().gaps()).isEmpty();
+  }
+
   private List<String> missingAfterAnEditInACut(int epochs, UnaryOperator<Query> edit) {
+    return missingAfterAnEditInACut(epochs, "", edit);
+  }
+
+  private List<String> missingAfterAnEditInACut(
+      int epochs, String moreFields, UnaryOperator<Query> edit) {
     start(Scenario.STANDARD);
-    submit("src_ip");
+    submit("src_ip", moreFields);
     timeline.runUntil(Epochs.startMs(EPOCH));
     List<Host> away = cluster.switches.subList(0, 1);
     cut(away, cluster.coordinatorHosts(), 1);
@@ -538,9 +551,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-3: the switches may not hear that a list's first epoch has been fixed",
-      withExceptions = AssertionError.class)
   void aListThatGotItsFirstEpochJustBeforeAnOutageCostsNoSwitch() {
     Runnable change =
         () -> {
@@ -558,11 +568,57 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-18: a switch cannot label traffic by a list that has not reached it",
-      withExceptions = AssertionError.class)
   void alsoIfTheListWasReplacedMeanwhile() {
     assertThat(missingAfterASwitchIsCutOff(() -> putList("acme"))).isEmpty();
+  }
+
+  @Test
+  void aSwitchThatIsCutOffDuringARevocationReachesTheRevisionsOfADistinctCount() {
+    startWithADistinctCount("");
+    List<Host> away = cluster.switches.subList(0, 1);
+    cut(away, cluster.coordinatorHosts(), 1);
+    cut(cluster.coordinatorHosts(), away, 1);
+    revoke();
+    timeline.runUntil(Epochs.closeMs(EPOCH + 3));
+    cut(away, cluster.coordinatorHosts(), -1);
+    cut(cluster.coordinatorHosts(), away, -1);
+    timeline.runUntil(timeline.nowMs() + 20_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 4)).isEmpty();
+    assertThat(cluster.seen.revisions(1, EPOCH + 2).getLast().answer().reason())
+        .contains("switch 0 had not heard of the new hash secret");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'window_seconds': 15"})
+  void anOutageJustAfterARevocationLeavesDistinctCountsWhole(String window) {
+    startWithADistinctCount(window);
+    revoke();
+    cluster.coordinatorHosts().forEach(host -> host.pause(18_000));
+    timeline.runUntil(timeline.nowMs() + 40_000);
+
+    assertThat(cluster.seen.plan().secrets().inForce(EPOCH + 1).firstEpoch()).isEqualTo(EPOCH + 1);
+    for (long epoch = EPOCH + 1; epoch <= EPOCH + 3; epoch++) {
+      Answer first = cluster.seen.revisions(1, epoch).getFirst().answer();
+      assertThat(first.contributors()).isEqualTo(cluster.enrolled());
+      assertThat(first.gaps()).isEmpty();
+      assertThat(first.status()).isEqualTo(Answer.Status.OK);
+    }
+  }
+
+  private void startWithADistinctCount(String moreFields) {
+    start(Scenario.STANDARD);
+    submitJson(
+        "{'key': ['src_ip'], 'measure': {'distinct': ['dst_ip']}, 'threshold': {'absolute': 25}, 'epsilon': 0.25%s}"
+            .formatted(moreFields));
+    timeline.runUntil(Epochs.startMs(EPOCH) + 1_500);
+  }
+
+  private void revoke() {
+    commit(Command.newBuilder().setRevokeCertificate("ab"));
+    commit(
+        Command.newBuilder()
+            .setRotateSecret(RotateSecret.newBuilder().setExposures(1).setSecret(7)));
   }
 
   /** The cut lasts 30 s, and the change comes just after it has begun. */
@@ -1118,6 +1174,10 @@ class OutagesTest {
     String json =
         "{'key': ['%s'], 'measure': 'bytes', 'threshold': {'share': 0.1}, 'epsilon': 0.1%s}"
             .formatted(key, moreFields);
+    submitJson(json);
+  }
+
+  private void submitJson(String json) {
     commit(
         Command.newBuilder()
             .setSubmit(
