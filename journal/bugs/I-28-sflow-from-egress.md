@@ -1,6 +1,6 @@
 # I-28. sFlow samples from egress were counted a second time
 
-**Open.** Without counters, sFlow that samples both ways counts a packet twice if its samples name only their own port, or if all traffic between two bundles flows one way.
+**Fixed.**
 
 ## How it showed
 
@@ -79,9 +79,15 @@ One that names a bundle in one direction and its member in the other is still `m
 That is now built. A sample that names a bundle vouches for its sampler's own port once that port's counters have agreed with at least 30 such samples over 5 s, and while they show no fault.
 The marked test passes, and `aSamplerThatItsOwnCountersContradictIsNotTakenForAMember` is its control. Without counters the samples still fit two counts, and the switch is `missing`.
 
-## Why it is open again
+## Where nothing shows the direction
 
 That a count cannot be known does not make it exact. A sample from egress without an input is now in the bound, if its device forwards. Without counters, so is one that leaves by its input port, and a bundle's member that samples both directions keeps the switch `missing`.
 So a router with one port must poll its counters. `SflowTwinHistoriesTest` shows these.
 
-Its two marked tests send the same bytes as `aHostsOwnPacketsCountBothWays` and `twoMembersOfABundleEachCountTheirOwnPackets`, which are healthy and must contribute.
+Two faults still sent the same bytes as a healthy agent, but their samples do show the risk:
+
+- Two samplers name one input that is neither's port. They may be members of the input's bundle, or one of the output's. Without counters the switch is `missing`.
+- A sample from egress names no input, at a device where packets enter by another port. It may be a host's own packet, or a forwarded one. It is in the bound.
+
+The switch prints `samples_packets_once: true` for both, and so does `source check`. Samples that refute that line still spoil their epochs.
+`aPacketBetweenTwoBundlesIsNotCountedTwice` and `aPacketWhoseOtherPortIsNeverKnownIsNotCountedTwice` fail without this. Their healthy twins count in full with the line, which is the cost.

@@ -1,6 +1,6 @@
 # K-25. A periodic sampler gets the bound of a random one
 
-**Open.** Traffic that keeps step with a sampler that takes every nth packet can fall outside its bound.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,13 @@ Algorithm 1 is taken as random.
 
 ## Fix
 
-None was built. The only certain bound lets any key have all the packets between two samples, which degrades every answer. Keeping such routers out would drop a vendor's default setting, which must contribute.
+The only certain bound lets any key have all the packets between two samples, which degrades every answer. Whether traffic keeps step is a fact about the link, so the operator states it.
+A sampled record keeps the switch `missing` if element 35, 49 or 304, or NetFlow v5's header, says that the sampler is periodic, unless the source has `traffic_is_aperiodic: true`. The switch and `source check` print that line.
 
 ## Test
 
-Marked in `MiscountingExportersTest`.
+`MiscountingExportersTest.aPeriodicSamplerInStepWithItsTrafficHidesNoKey`. Its controls state the line, or make the sampler random.
 
 ## Cost
 
-None.
+Such routers need one more line. A sampler that does not state its algorithm is still taken to be random.

@@ -126,6 +126,30 @@ class ExportSurveyTest extends ScriptedRouter {
   }
 
   @Test
+  void membersOfABundleWithoutCountersAreStatedToSampleOnce() {
+    survey = new ExportSurvey("sflow://0.0.0.0:6343");
+    ScriptedSflowAgent agent = new ScriptedSflowAgent(1);
+    agent.sample(1, 1_000, 2_000, 1);
+    send(1_000, agent.flush(1_000).getFirst());
+    assertThat(advice().yaml()).doesNotContain("samples_packets_once");
+
+    agent.sample(2, 1_000, 2_000, 1);
+    send(1_100, agent.flush(1_100).getFirst());
+    assertThat(advice().yaml()).contains("\n  samples_packets_once: true").doesNotContain("TO FIX");
+  }
+
+  @Test
+  void aPeriodicSamplersTrafficIsStatedToBeAperiodic() {
+    run(
+        10,
+        ms -> {
+          export(1, OPTIONS, about(149, 1).with(34, 1_000).with(35, 1).with(36, 60));
+          export(1, FLOWS, flow(VICTIM, 1));
+        });
+    assertThat(advice().yaml()).contains("\n  traffic_is_aperiodic: true").doesNotContain("TO FIX");
+  }
+
+  @Test
   void anotherProtocolIsNamedAsDamage() {
     send(1_000, Sflow.datagram(0));
     assertThat(advice().yaml()).contains("datagrams_damaged").doesNotContain("streams:");

@@ -2,10 +2,12 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,22 +130,39 @@ class MiscountingExportersTest extends ScriptedRouter {
     assertPackets(50_000);
   }
 
-  /** Every second packet is to the victim, and the sampler always picks the other. */
-  @Test
-  @ExpectedToFail(
-      value = "K-25: a sampler that says that it is periodic gets the bound of a random one",
-      withExceptions = AssertionError.class)
-  void aPeriodicSamplerInStepWithItsTrafficHidesNoKey() {
+  private void sampleOneInTwo(int element, LongUnaryOperator modeAt) {
     samplingRate = 0;
     run(
         30,
         ms -> {
-          export(1, OPTIONS, about(149, 1).with(304, 1).with(305, 1).with(306, 1));
+          export(
+              1,
+              OPTIONS,
+              about(149, 1).with(element, modeAt.applyAsLong(ms)).with(305, 1).with(306, 1));
           export(1, FLOWS, flow(OTHER, 1_000));
         });
-    if (collector.isComplete(EPOCH)) {
-      assertThat(counted(EPOCH, VICTIM) + collector.sampling(EPOCH).lostPackets()).isPositive();
-    }
+  }
+
+  /** Every second packet is to the victim, and the sampler always picks the other. */
+  @ParameterizedTest
+  @CsvSource({"304", "35", "49"})
+  void aPeriodicSamplerInStepWithItsTrafficHidesNoKey(int element) {
+    sampleOneInTwo(element, ms -> 1);
+    assertThat(collector.isComplete(EPOCH)).isFalse();
+    assertThat(collector.problem(EPOCH)).contains(StatedFact.TRAFFIC_IS_APERIODIC.line());
+  }
+
+  @Test
+  void itCountsWhereTheTrafficIsStatedToBeAperiodic() {
+    facts.add(StatedFact.TRAFFIC_IS_APERIODIC);
+    sampleOneInTwo(304, ms -> 1);
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(100_000);
+  }
+
+  @Test
+  void soDoesOneThatIsMadeRandom() {
+    sampleOneInTwo(49, ms -> ms < 10_000 ? 1 : 2);
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(100_000);
   }
 
   /** From 10 s on it ignores one packet of two, which it would say after ten minutes. */

@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -188,6 +189,9 @@ class RouterSamplersTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"304, 1, 100", "304, 3, 100", "304, 4, 100", "390, 3, 1"})
   void packetSamplersAndASelectorOfAllFlowsAreCounted(int element, int value, int rate) {
+    if (value == 1) {
+      facts.add(StatedFact.TRAFFIC_IS_APERIODIC);
+    }
     run(
         40,
         ms -> {

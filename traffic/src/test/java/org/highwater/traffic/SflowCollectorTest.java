@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +252,7 @@ class SflowCollectorTest extends DrivenCollector {
   })
   void onlyOneAgentsSubAgentsShareTheirIngressPorts(
       String edgePorts, String first, int agent, String second, int times) {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     int address = 0x0a000000 + agent;
     startSflow(edgePorts, big().ints(4, 5, 1, address, 1, 0, 0, 1).add(sampleAt("8/8/9")).bytes());
     send(5_000, big().ints(4, 5, 1, address, 1, 1, 0, 0).bytes());

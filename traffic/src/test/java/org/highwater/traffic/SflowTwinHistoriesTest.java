@@ -8,12 +8,12 @@ import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What no receiver of sFlow can know. In each test a faulty agent and a sound one, on different
@@ -277,18 +277,13 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-28: without counters, a packet between two bundles counts twice",
-      withExceptions = AssertionError.class)
   void aPacketBetweenTwoBundlesIsNotCountedTwice() {
     Route across = new Route(1, 2, 1_000, 2_000);
     assertCountedOnceOrMissing("", across, across);
+    assertThat(collector.problem(4)).contains(StatedFact.SAMPLES_PACKETS_ONCE.line());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-28: a packet counts twice if each of its samples names only its own port",
-      withExceptions = AssertionError.class)
   void aPacketWhoseOtherPortIsNeverKnownIsNotCountedTwice() {
     assertCountedOnceOrMissing(
         "", new Route(1, 2, 1, NO_INTERFACE), new Route(1, 2, NO_INTERFACE, 2));
@@ -312,22 +307,30 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
     assertThat(collector.problem(4)).startsWith("records_unknown_direction");
   }
 
-  @Test
-  void aHostsOwnPacketsCountBothWays() {
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void aHostsOwnPacketsCountBothWaysIfItHasOnePortOrThatIsStated(int out, boolean stated) {
+    if (stated) {
+      facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
+    }
     run(
         "",
         1,
         8,
         ms -> {
           sampleEntering(new Route(1, NO_INTERFACE, 1, NO_INTERFACE));
-          sampleLeaving(new Route(NO_INTERFACE, 2, NO_INTERFACE, 2));
+          sampleLeaving(new Route(NO_INTERFACE, out, NO_INTERFACE, out));
         });
     assertThat(missing(8)).isEmpty();
     assertThat(packetsIn(4)).isEqualTo(200);
   }
 
-  @Test
-  void twoMembersOfABundleEachCountTheirOwnPackets() {
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void twoMembersOfABundleEachCountTheirOwnPacketsIfPolledOrStated(boolean polled) {
+    if (!polled) {
+      facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
+    }
     run(
         "",
         1,
@@ -335,6 +338,11 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         ms -> {
           sampleEntering(new Route(1, 9, 1_000, 2_000));
           sampleEntering(new Route(2, 9, 1_000, 2_000));
+          if (polled) {
+            agent.count(1, 1);
+            agent.count(2, 1);
+            pollEverySecond(ms, 1, 2);
+          }
         });
     assertThat(missing(8)).isEmpty();
     assertThat(packetsIn(4)).isEqualTo(200);

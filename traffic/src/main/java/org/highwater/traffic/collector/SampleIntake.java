@@ -215,7 +215,7 @@ final class SampleIntake extends StreamIntake implements SampleBatches.Sink {
     long epoch = Epochs.at(stampMs() - ageMs(one));
     Counter fault = scalingFault(one, rate);
     silences.sampled();
-    router.counters.add(why);
+    note(why);
     if (fault != null) {
       refuse(fault, rate);
     } else if (rate == 1) {

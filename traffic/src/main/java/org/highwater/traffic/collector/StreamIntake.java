@@ -5,6 +5,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.EpochLossTracker;
@@ -117,6 +118,11 @@ abstract class StreamIntake implements ExportSink {
   @Override
   public void inTransit(long input, long output) {
     router.edgePorts.leftOut(input, output, arrival.latestMs(), arrival.latestMs());
+  }
+
+  @Override
+  public boolean mayAssume(StatedFact fact) {
+    return settings.states(fact);
   }
 
   @Override

@@ -93,6 +93,12 @@ public enum Counter {
 
   /** Samples of a batch that spans a close, which are in the bounds of both epochs. */
   SAMPLES_IN_BATCHES,
+
+  /**
+   * Records of a sampler that takes every nth packet, whose error has no bound unless that is
+   * stated.
+   */
+  RECORDS_SAMPLED_PERIODICALLY,
   /**
    * An sFlow agent says that it dropped samples or skips their numbers, or only its sample_pool
    * shows it.

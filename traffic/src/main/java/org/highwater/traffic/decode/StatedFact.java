@@ -8,6 +8,12 @@ import java.util.Locale;
  * missing, and the switch prints the {@link #line}.
  */
 public enum StatedFact {
+  /** An sFlow agent samples no packet both as it enters and as it leaves. */
+  SAMPLES_PACKETS_ONCE,
+
+  /** The traffic does not keep step with a sampler that takes every nth packet. */
+  TRAFFIC_IS_APERIODIC,
+
   /** Elements 23 and 24 count what the router forwarded of a flow, and not its replies. */
   OUT_COUNTS_ARE_FORWARDED;
 

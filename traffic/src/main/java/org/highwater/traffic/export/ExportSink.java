@@ -3,6 +3,7 @@ package org.highwater.traffic.export;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.ipfix.LossTotals;
 
 /**
@@ -101,6 +102,20 @@ public interface ExportSink {
 
   /** Records that were given with the first rate may have been sampled at the second. */
   default void rateChanged(int before, int after) {}
+
+  /**
+   * Whether a fact may be relied on. It is asked only where the next record's count rests on it.
+   */
+  default boolean mayAssume(StatedFact fact) {
+    return true;
+  }
+
+  /** The next record was picked by a sampler that says that it takes every nth packet. */
+  default void sampledPeriodically() {
+    if (!mayAssume(StatedFact.TRAFFIC_IS_APERIODIC)) {
+      lose(Counter.RECORDS_SAMPLED_PERIODICALLY);
+    }
+  }
 
   /** The rate that this sink gives to records whose exporter has stated none. */
   default int promisedRate() {

@@ -299,6 +299,9 @@ final class FlowStream implements ExportStream {
       return;
     }
     Place place = facts.place(edges, input, leaving, sink);
+    if (rate > 1 && place != Place.TRANSIT && rates.mayBePeriodic(template, bytes, at)) {
+      sink.sampledPeriodically();
+    }
     if (place != null && template.describesTraffic()) {
       if (clock.isAhead(template, bytes, at, sink.latestArrivalMs())) {
         sink.stampedAhead();

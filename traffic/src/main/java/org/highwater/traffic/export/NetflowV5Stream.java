@@ -81,6 +81,9 @@ final class NetflowV5Stream implements ExportStream {
     int sampling = u16(datagram, 22);
     int rate = sampling == sink.promisedRate() ? sampling : sampling & 0x3fff;
     sink.exported(u32(datagram, 8) * 1000);
+    if (rate > 1 && rate != sampling && sampling >>> 14 == SamplingRates.PERIODIC) {
+      sink.sampledPeriodically();
+    }
     if (rate != lastRate) {
       sink.rateChanged(lastRate, rate);
       lastRate = rate;

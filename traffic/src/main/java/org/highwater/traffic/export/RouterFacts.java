@@ -1,8 +1,10 @@
 package org.highwater.traffic.export;
 
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.highwater.traffic.decode.Counter;
@@ -26,6 +28,9 @@ final class RouterFacts {
 
   /** The scopes that pick whole flows, which they may do on top of any sampling of packets. */
   final Set<Long> flowSelectors = new HashSet<>();
+
+  /** The scopes that take every nth packet, each with the time at which it last said so. */
+  final Map<Long, Long> periodicSamplers = new HashMap<>();
 
   /** Whether a template of records in any domain has had a place for a sampler. */
   boolean samplersAreNamed;

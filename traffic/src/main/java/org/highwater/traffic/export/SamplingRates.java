@@ -32,6 +32,9 @@ final class SamplingRates {
   /** The selectorAlgorithms that pick 1 packet in n (RFC 5477): by count, n of N, and by chance. */
   private static final Set<Long> ONE_IN_N = Set.of(1L, 3L, 4L);
 
+  /** The mode or algorithm that takes every nth packet, in every format. */
+  static final int PERIODIC = 1;
+
   /** A rate that is no coarser may be meant as it stands, even if it looks byte-swapped. */
   private static final int COARSEST_USUAL_RATE = 65_536;
 
@@ -146,6 +149,7 @@ final class SamplingRates {
     } else if (router.flowSelectors.size() < MAX_SCOPES) {
       router.flowSelectors.add(selectorScope(options, bytes, at));
     }
+    learnMode(options, bytes, at, rate, sink.earliestArrivalMs());
     Element sampler = samplerElement(options);
     if (sampler != null) {
       put(bySampler, options.value(sampler, bytes, at), rate, unanimous, sink);
@@ -164,6 +168,34 @@ final class SamplingRates {
       put(byOtherScope, fixed ? 0 : options.scope(bytes, at), rate, ofDomain, sink);
     }
     return rate;
+  }
+
+  private void learnMode(Template options, byte[] bytes, int at, int rate, long nowMs) {
+    Map<Long, Long> periodic = router.periodicSamplers;
+    long scope = selectorScope(options, bytes, at);
+    for (Element name : List.of(Element.SAMPLER_ID, Element.INGRESS_INTERFACE)) {
+      scope = Hashing.chain(scope, options.value(name, bytes, at));
+    }
+    periodic.remove(scope);
+    periodic
+        .values()
+        .removeIf(
+            statedMs ->
+                StatedTimeouts.hasLapsed(nowMs - statedMs, StatedTimeouts.LONGEST_INTERVAL_MS));
+    if (rate > 1 && saysPeriodic(options, bytes, at) && periodic.size() < MAX_SCOPES) {
+      periodic.put(scope, nowMs);
+    }
+  }
+
+  /** Whether a sampled record says so, or any of its router's samplers. */
+  boolean mayBePeriodic(Template template, byte[] bytes, int at) {
+    return !router.periodicSamplers.isEmpty() || saysPeriodic(template, bytes, at);
+  }
+
+  private static boolean saysPeriodic(Template template, byte[] bytes, int at) {
+    return template.value(Element.SELECTOR_ALGORITHM, bytes, at) == PERIODIC
+        || template.value(Element.SAMPLING_ALGORITHM, bytes, at) == PERIODIC
+        || template.value(Element.SAMPLER_MODE, bytes, at) == PERIODIC;
   }
 
   /**

@@ -9,6 +9,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.sflow.FlowSample;
 import org.highwater.traffic.sflow.GatewayRecord;
@@ -185,7 +186,12 @@ final class SflowStream implements ExportStream {
     sink.hasPort(sample.sampler());
     sink.hasPort(sample.input());
     sink.hasPort(sample.output());
-    Direction direction = directions.of(sample, subAgent, packets.wasUnicast());
+    Direction direction =
+        directions.of(
+            sample,
+            subAgent,
+            packets.wasUnicast(),
+            () -> sink.mayAssume(StatedFact.SAMPLES_PACKETS_ONCE));
     if (direction == Direction.TURNING) {
       balances.lost(1);
     } else if (!directions.wasSeenLeaving(sample)) {

@@ -92,6 +92,9 @@ public final class LossLog {
           "sample that port on ingress only, at the rate that its samples state. If it is not at the edge, or its samples name its bundle or its members, leave it out of edge_interfaces and restart the switch";
       case SAMPLES_IN_BATCHES ->
           "a batch of samples may be of the epoch before its arrival, so it widens the bounds of both; have the agent send at least every 200 ms";
+      case RECORDS_SAMPLED_PERIODICALLY ->
+          "the exporter samples every nth packet, so it may miss all of a flow that keeps step with it. Have it sample at random,"
+              + " or if many flows mix on its links, add 'traffic_is_aperiodic: true' to its source";
       case SAMPLERS_TOO_MANY -> "one sub-agent samples over 4,096 ports; sample only the edge";
       case EXPORTER_DROPS ->
           "the agent drops samples, or does not sample at the rate that it states; have it sample fewer packets";
@@ -112,7 +115,7 @@ public final class LossLog {
               + " its options every 60 s or sooner, or promise the rate as sampling_rate";
       case RECORDS_UNKNOWN_DIRECTION ->
           "traffic may have been seen leaving, and would count twice; sample or export one-way flows on"
-              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out. An sFlow agent should also poll its counters";
+              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out. An sFlow agent should also poll its counters. If it samples only ingress, or forwards nothing, add 'samples_packets_once: true' to its source";
       case LISTENER_CLOCK_STEPS -> "this host's clock was stepped; have it slewed instead";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
       case EXPORTER_DECLARED_LOSSES ->

@@ -5,6 +5,7 @@ import static org.highwater.traffic.sflow.FlowSample.isIndex;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.highwater.traffic.decode.EdgeInterfaces;
 
 /**
@@ -61,8 +62,8 @@ public final class SampleDirections {
 
     boolean samplesEgress;
 
-    /** Whether other ports' samples have been counted, as if those were this one's members. */
-    boolean takenForBundle;
+    /** The first other port whose samples were counted, as if it were this one's member; or 0. */
+    long firstMember;
 
     /** The input that its last sample from ingress named, which may be its bundle. */
     long entersAs;
@@ -76,8 +77,11 @@ public final class SampleDirections {
   private final Map<Long, Port> ports = new HashMap<>();
   private boolean namedAnInput;
 
-  /** Whether a packet has entered that was not for the device itself. */
+  /** Whether it may: packets have entered by two ports, or one that was not for the device. */
   private boolean forwards;
+
+  /** Until then, the port by which packets have entered; or 0. */
+  private long onlyInput;
 
   public SampleDirections(EdgeInterfaces edges, PortBalances balances) {
     this.balances = balances;
@@ -95,8 +99,10 @@ public final class SampleDirections {
    * Takes the next sample.
    *
    * @param unicast whether its packet is for one IP address
+   * @param samplesOnce whether the operator has stated that no packet is sampled twice
    */
-  public Direction of(FlowSample sample, long subAgent, boolean unicast) {
+  public Direction of(
+      FlowSample sample, long subAgent, boolean unicast, BooleanSupplier samplesOnce) {
     long input = sample.input();
     namedAnInput |= sample.inputPort() != 0;
     if (isIndex(input) && sample.sampler() == input) {
@@ -131,9 +137,19 @@ public final class SampleDirections {
     port.ingressCredit = 1;
     port(sample.sampler()).entersAs = input;
     port(sample.sampler()).leavesAs = sample.output();
-    forwards |= sample.inputPort() != 0 && sample.output() != NO_INTERFACE;
+    if (sample.inputPort() != 0) {
+      forwards |= sample.output() != NO_INTERFACE || (onlyInput != 0 && onlyInput != input);
+      onlyInput = input;
+    }
     if (isIndex(sample.sampler()) && sample.sampler() != input) {
-      port.takenForBundle = true;
+      port.firstMember = port.firstMember == 0 ? sample.sampler() : port.firstMember;
+      // Either of two may as well be a member of the output, which only their counters would show.
+      if (port.firstMember != sample.sampler()
+          && input != NO_INTERFACE
+          && !balances.arePolled()
+          && !samplesOnce.getAsBoolean()) {
+        return Direction.PERHAPS_ENTERING;
+      }
       if (balances.confirm(sample.sampler())) {
         // So it is a member, which samples from egress may name in place of its bundle.
         Port member = port(sample.sampler());
@@ -141,15 +157,26 @@ public final class SampleDirections {
         member.ingressCredit = 1;
       }
 
-    } else if (sample.sampler() == input && port.takenForBundle) {
+    } else if (sample.sampler() == input && port.firstMember != 0) {
       // It samples for itself after all, so those samples were from egress.
-      port.takenForBundle = false;
+      port.firstMember = 0;
       return Direction.PERHAPS_ENTERING;
     }
-    // Without counters, nothing would show that a packet which turns round is sampled twice.
-    boolean mayRepeat =
-        port.samplesEgress || (input == NO_INTERFACE ? forwards : !balances.arePolled());
-    return sample.wasTakenAtItsOutput() && mayRepeat ? Direction.TURNING : Direction.ENTERING;
+    return sample.wasTakenAtItsOutput()
+            && (port.samplesEgress || (mayHaveEntered(sample) && !samplesOnce.getAsBoolean()))
+        ? Direction.TURNING
+        : Direction.ENTERING;
+  }
+
+  /**
+   * Whether a sample that was taken at its output may be its packet's second. Without counters,
+   * nothing would show that of a packet which turns round. One that seems to be the device's own
+   * may have entered, unless all else was for the device too, and came by this one port.
+   */
+  private boolean mayHaveEntered(FlowSample sample) {
+    boolean byAnotherPort = forwards || (onlyInput != 0 && onlyInput != sample.sampler());
+    return (sample.inputPort() == 0 && byAnotherPort)
+        || (sample.input() != NO_INTERFACE && !balances.arePolled());
   }
 
   /**

@@ -2,9 +2,11 @@ package org.highwater.traffic.survey;
 
 import java.net.InetSocketAddress;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.highwater.core.flow.Hashing;
@@ -17,6 +19,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
@@ -36,6 +39,9 @@ final class RouterSurvey {
 
   final SortedSet<Long> interfaces = new TreeSet<>();
   final SortedSet<Integer> rates = new TreeSet<>();
+
+  /** Those that some count has rested on. */
+  final Set<StatedFact> assumed = EnumSet.noneOf(StatedFact.class);
 
   /** The longest that a flow's first packet has waited for its export. */
   long longestHoldMs;
@@ -194,6 +200,12 @@ final class RouterSurvey {
     @Override
     public void fromSoftflowd() {
       isSoftflowd = true;
+    }
+
+    @Override
+    public boolean mayAssume(StatedFact fact) {
+      assumed.add(fact);
+      return true;
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.survey.RouterSurvey.StreamSurvey;
 
@@ -32,6 +33,7 @@ public final class SourceAdvice {
     describeInterfaces(router.interfaces);
     describeRates(router.rates);
     describeUnconfirmedRate(router);
+    router.assumed.forEach(this::describeAssumption);
     List<StreamSurvey> ofFlows = streams.stream().filter(each -> each.carriesFlows).toList();
     if (!ofFlows.isEmpty()) {
       describeTimeouts(ofFlows, router);
@@ -81,6 +83,19 @@ public final class SourceAdvice {
                 + interfaces
                 + ". If any is a core link, list the edge's here.");
     lines.add("  edge_interfaces: all");
+  }
+
+  private void describeAssumption(StatedFact fact) {
+    lines.add(
+        "  # CONFIRM: "
+            + switch (fact) {
+              case SAMPLES_PACKETS_ONCE ->
+                  "its samples show no direction, so it must sample only ingress, or forward nothing.";
+              case TRAFFIC_IS_APERIODIC ->
+                  "it samples every nth packet, so no traffic may keep step with that. Prefer a random sampler.";
+              default -> "its exports cannot show this.";
+            });
+    lines.add("  " + fact.line());
   }
 
   private void describeRates(SortedSet<Integer> rates) {
