@@ -1,7 +1,8 @@
 # K-11. Late reports can miss their revision
 
-**Open.** A late report never reaches a revision if all coordinators that hold a report which it needs die before they have written it, or lose their disks, and that report's switch has died too or has had no room to keep it. A small epoch is written while it is merged, and synced within half a second of its first answer. A larger one is written after that answer, as fast as the disk allows.
-Nor does it if the coordinators run short of memory first, or if all holders restart after that switch's certificate was revoked, or if a start is forced or a backup restored before its revision. On full links a revision can be late while the only copy of a report is on a coordinator that is away, or waits for a link. [Once, on starved cores,](../runs/promises-at-the-end.md) a healthy switch never reached two epochs of an outage, and the cause is not known. [Another](../runs/fault-tests-of-the-report-path.md) never reached the epoch in which an outage ended.
+**Open.** If every copy of an earlier contributor's report is lost, a late report's revision can be `degraded` inside its envelope, and after a forced start or a restore it gets none.
+
+On full links a revision can also be late, while its report waits for a link.
 
 ## How it showed
 
@@ -105,3 +106,18 @@ Now each aggregator appends an epoch's frames to a file as soon as a merge begin
 - A file for each write would have meant many syncs later, since frames keep arriving. So writes append to one file until it is synced.
 
 Copying lazily held frames sooner, when a switch falls silent, was weighed. It gains almost no time: a healthy idle switch is silent for most of an epoch too.
+
+## Extensions
+
+The second design is now built, so a late report needs no earlier one. If the aggregators hold a switch that an answer lacks, but not all that it has, they wait until no report has come for 5 s. Then they merge the late switches alone, and add them to the published answer (`AnswerExtension`) or to a window's pane.
+That covers a loss of power, large epochs, slow or lost disks, revoked certificates and a holder that is away. An evicted epoch now takes frames again, so it covers a shortage of memory too.
+
+`LostReportsTest` destroys a contributor and every disk of reports, under seven kinds of query, and holds each revision to exact counts. `norIfTheyAllLosePowerInThatMoment` passes.
+
+**What remains cannot be fixed.**
+
+- **The bound is wider.** Let the lost switch have had either 0 or 0.8 T of a key, and the late one 0.5 T. The published answer is the same in both cases. An `ok` revision must leave the key out in the first, and list it in the second.
+  Only more copies before the first answer would help, and the deadline forbids waiting for them without limit. `suchARevisionIsOkInsideTheEnvelope` is the marked test.
+- **A forced start or a restore** makes another cluster, as above.
+
+An extension is final: if the lost report turns up later, no revision can have more contributors, so the wider bound stays. `MergeRequest` has a new field.

@@ -1,23 +1,24 @@
 # K-202. A revision is lost if a light switch and its home die before its spare copy is made
 
-**Open.** If a contributor and its home both die within about a second of an answer that lacks another switch, that epoch can get no revision.
+**Fixed.**
 
 ## How it showed
 
-Found by a model that read what the journal admitted, in [K-11](K-11-late-reports-miss-their-revision.md).
+Found by a model that read what the journal admitted, in [K-11](K-11-late-reports-miss-their-revision.md). If a contributor and its home both died just after an answer that lacked another switch, that epoch got no revision.
 
 ## Cause
 
-A light switch is [copied](../lazy-spare-copies.md) only once a merge begins without some switch, and no answer waits for that copy.
+A light switch is [copied](../lazy-spare-copies.md) only once a merge begins without some switch, and no answer waited for that copy.
 
 ## Fix
 
-None was built. Copying every frame at once is what the links of a large fleet could not carry, and waiting for the copies would put the deadline at their mercy.
+If a merge lacks a switch that is in service, each aggregator declares its reports only once their first copies are acknowledged (`ReportNode.awaitsCopies`). The wait ends 1 s after the close, well before the cutoff, and there is none in an overload.
+If the copy is later still, the late switch now [extends the answer](K-11-late-reports-miss-their-revision.md#extensions).
 
 ## Test
 
-None of its own: in the simulation the copy arrives before the answer. K-11's marked tests show the same loss of every copy.
+`LostReportsTest.firstAnswersWaitForSlowSpareCopiesSoThatOneHolderMayDie` holds the copies up for 700 ms, and asks for `ok` revisions.
 
 ## Cost
 
-None.
+Such first answers come a round trip and up to a heartbeat later.

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.answer;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -57,8 +59,14 @@ public final class AnswerBuilder {
    * One answer that is wanted.
    *
    * @param previous the contributors of the revision before; null for revision 0
+   * @param base that revision, if the merge has only the switches that are to be added to it
    */
-  public record Wanted(PlannedQuery query, int revision, @Nullable DeviceSet previous) {}
+  public record Wanted(
+      PlannedQuery query, int revision, @Nullable DeviceSet previous, @Nullable Answer base) {
+    public Wanted(PlannedQuery query, int revision, @Nullable DeviceSet previous) {
+      this(query, revision, previous, null);
+    }
+  }
 
   /**
    * What follows from the contributors' declarations, before any key is counted.
@@ -84,6 +92,11 @@ public final class AnswerBuilder {
 
     public boolean isAnswerable() {
       return !Double.isNaN(epsilon);
+    }
+
+    Question withCutoff(long from) {
+      return new Question(
+          wanted, basis, declared, losses, total, threshold, most, bound, from, epsilon);
     }
 
     /** The same question of a distinct count, with another bound. */
@@ -230,13 +243,14 @@ public final class AnswerBuilder {
 
   private Answer answer(
       Question question, KeyListing.Observations keys, int maxKeys, KeyListing.KeyTexts texts) {
+    KeyThresholds thresholds =
+        KeyThresholds.in(catalog.plan(), epoch, question.wanted().query().query());
     Finding finding =
-        KeyListing.find(
-            question,
-            keys,
-            maxKeys,
-            texts,
-            KeyThresholds.in(catalog.plan(), epoch, question.wanted().query().query()));
+        question.wanted().base() == null
+            ? KeyListing.find(question, keys, maxKeys, texts, thresholds)
+            : new AnswerExtension(
+                    question, KeyListing.candidates(question, keys, texts), thresholds)
+                .find(maxKeys);
     if (Double.isNaN(finding.epsilon())) {
       throw new ArithmeticException("an interval is not a number");
     }
@@ -259,7 +273,11 @@ public final class AnswerBuilder {
 
   /** A revision must have strictly more contributors than the one before. */
   public static boolean improves(Wanted wanted, DeviceSet devices) {
-    return wanted.previous() == null || devices.isStrictSupersetOf(wanted.previous());
+    DeviceSet previous = wanted.previous();
+    if (previous == null || wanted.base() == null) {
+      return previous == null || devices.isStrictSupersetOf(previous);
+    }
+    return devices.intersect(previous).isEmpty() && !wanted.base().leftOut().containsAll(devices);
   }
 
   /**
@@ -307,41 +325,46 @@ public final class AnswerBuilder {
   }
 
   private Answer answer(Question question, Finding finding, Answer.@Nullable Traffic traffic) {
-    Basis basis = question.basis();
-    DeviceSet missing = catalog.enrolled().minus(basis.devices());
     Wanted wanted = question.wanted();
+    Query query = wanted.query().query();
+    DeviceSet contributors = question.basis().devices();
+    DeviceSet inexact = question.inexact();
+    Long total = question.total();
+    Answer base = wanted.base();
+    if (base != null) {
+      contributors = contributors.plus(base.contributors());
+      inexact = inexact.plus(base.sampled());
+      total = total == null ? null : AnswerExtension.sum(total, requireNonNull(base.total()));
+    }
     long now = Math.max(unixMs.getAsLong(), Epochs.closeMs(epoch));
     Answer.Status status =
-        basis.devices().isEmpty()
+        contributors.isEmpty()
             ? Answer.Status.NO_DATA
             : finding.reason() == null ? Answer.Status.OK : Answer.Status.DEGRADED;
-    Query query = wanted.query().query();
     ActiveListVersions lists = new ActiveListVersions(wanted.query(), catalog.plan(), epoch);
     return new Answer(
         wanted.query().number(),
         epoch,
         wanted.revision(),
         status,
-        reason(basis.outdated(), finding),
+        reason(question.basis().outdated(), finding),
         now,
         wanted.revision() == 0 && now > Epochs.closeMs(epoch) + Epochs.DEADLINE_MS,
-        basis.devices(),
-        missing,
-        question.total(),
-        query.threshold().byLabel() == null
-            ? question.threshold().stated()
-            : query.threshold().stated(),
+        contributors,
+        catalog.enrolled().minus(contributors),
+        total,
+        query.threshold().stated() * (total == null ? 1 : total),
         finding.epsilon(),
         query.delta(),
         finding.keys(),
-        traffic,
+        base == null ? traffic : AnswerExtension.trafficOfBoth(base, traffic),
         lists.numbers(),
-        question.inexact(),
+        inexact,
         wanted.query().queryVersion(),
         epoch,
         Map.of(),
         query.hasLimit() ? finding.unlistedUpper() : null,
-        basis.leftOut(),
+        question.basis().leftOut(),
         null);
   }
 

@@ -1,6 +1,7 @@
 package org.highwater.aggregation.answer;
 
 import java.util.Locale;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
@@ -39,6 +40,13 @@ public final class DegradedReasons {
         "the budget of listed keys was exceeded: more than %d keys are above the threshold, which is"
             + " this query's reservation and its share of what was spare, so only the largest are listed",
         allowed);
+  }
+
+  static String ofExtension(Answer base) {
+    return format(
+        "a report of the %d contributors to revision %d was no longer held, so the late switches were"
+            + " added to the bounds of that revision",
+        base.contributors().size(), base.revision());
   }
 
   private static String ofDistinctCount(PlannedQuery planned, ErrorSummary declared) {

@@ -84,9 +84,7 @@ public final class KeyListing {
       KeyThresholds thresholds) {
     Query query = question.wanted().query().query();
     if (question.bound() == null) {
-      // A duplicate filter may have held back all pairs of a small key.
-      return new Finding(
-          null, 0, List.of(), query.measure().isDistinct() ? question.threshold().stated() : 0);
+      return nothing(question);
     }
     KeyListing listing = new KeyListing(question, question.bound(), texts);
     if (query.threshold().byLabel() != null) {
@@ -116,6 +114,22 @@ public final class KeyListing {
     return finding(keys, epsilon, top, top.cutoff() > question.cutoff() ? maxKeys : null);
   }
 
+  /** Every key that reaches the question's cutoff, and a bound on all others. */
+  static Finding candidates(Question question, Observations observations, KeyTexts texts) {
+    if (question.bound() == null) {
+      return nothing(question);
+    }
+    KeyListing listing = new KeyListing(question, question.bound(), texts);
+    KeyTable.Top top = observations.top(question.cutoff(), ListingCutoff.MAX_KEYS);
+    return new Finding(null, 0, listing.withIntervals(top), listing.upperBelow(top));
+  }
+
+  private static Finding nothing(Question question) {
+    // A duplicate filter may have held back all pairs of a small key.
+    boolean isDistinct = question.wanted().query().query().measure().isDistinct();
+    return new Finding(null, 0, List.of(), isDistinct ? question.threshold().stated() : 0);
+  }
+
   private Finding byCutoff(KeyTable.Top top, List<ListedKey> keys, int maxKeys) {
     long leastListed =
         top.keys().stream().mapToLong(KeyTable.Observed::value).reduce(top.cutoff(), Math::min);
@@ -128,14 +142,15 @@ public final class KeyListing {
 
   /** A full list of the largest keys. Its bound is about their order, and not about the floor. */
   private Finding byRank(KeyTable.Top top, List<ListedKey> keys) {
+    return finding(keys, epsilonOfRanks(keys, upperBelow(top), margin.widen(threshold)), top, null);
+  }
+
+  static double epsilonOfRanks(List<ListedKey> keys, double unlistedUpper, ThresholdRange floor) {
     double leastLower = keys.stream().mapToDouble(ListedKey::lower).min().orElseThrow();
-    ThresholdRange floor = margin.widen(threshold);
     double edge = Math.max(floor.least(), leastLower);
-    double epsilon =
-        Math.max(
-            part(floor.most() - leastLower, floor.most()),
-            part(upperBelow(top) - edge, edge) / ListingCutoff.WIDTH_FACTOR);
-    return finding(keys, epsilon, top, null);
+    return Math.max(
+        part(floor.most() - leastLower, floor.most()),
+        part(unlistedUpper - edge, edge) / ListingCutoff.WIDTH_FACTOR);
   }
 
   /** Lists a key if the middle of its interval reaches its own threshold. */
@@ -172,7 +187,7 @@ public final class KeyListing {
   }
 
   /** An excess as a part of a whole, rounded up; 0 if there is no excess. */
-  private static double part(double excess, double whole) {
+  static double part(double excess, double whole) {
     return excess <= 0 ? 0 : excess / whole * SAFE_SIDE + ListingCutoff.ROUNDING;
   }
 

@@ -25,7 +25,7 @@ import org.highwater.wire.message.Gap;
  * Sends one peer spare copies of the frames in each epoch's {@link CopyQueue}. There is no queue,
  * only cursors into each stored epoch. A switch has a spare copy for each tolerated failure,
  * numbered from 0. Its first goes before any second one, since one failure is far likelier than
- * two, and then the newest epoch goes first. No answer waits for a spare copy.
+ * two, and then the newest epoch goes first.
  *
  * <p>Last come repairs. A peer that has restarted is sent again all that it held and that is held
  * here, since a revision needs every earlier contributor, and restarts in turn would lose them all.
@@ -160,6 +160,14 @@ final class Replication {
     while (!inFlight.isEmpty() && inFlight.peek().number() <= number) {
       inFlightBytes -= inFlight.poll().bytes();
     }
+  }
+
+  /** Whether the peer has acknowledged every first copy that is queued for it of this epoch. */
+  boolean hasCopied(EpochReports reports) {
+    Cursor cursor = cursors.get(reports);
+    return cursor != null
+        && cursor.next[0] == reports.toCopy().frames().size()
+        && inFlight.stream().noneMatch(each -> each.cursor() == cursor && each.copy() == 0);
   }
 
   boolean isRepairing() {

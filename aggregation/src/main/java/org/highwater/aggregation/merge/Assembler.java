@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
+import org.highwater.aggregation.answer.AnswerExtension;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
@@ -199,7 +200,7 @@ final class Assembler {
     List<Scan.Builder> planned = new ArrayList<>();
     List<Total> scanned = new ArrayList<>();
     for (Map.Entry<Long, Total> entry : totals.entrySet()) {
-      AnswerBuilder.Wanted each = requireNonNull(wanted.get(entry.getKey()));
+      AnswerBuilder.Wanted each = withBase(requireNonNull(wanted.get(entry.getKey())));
       Total total = entry.getValue();
       AnswerBuilder.Basis basis =
           bases.computeIfAbsent(
@@ -272,6 +273,16 @@ final class Assembler {
                 || !Panes.wouldBeOk(wanted, current, ofCurrent.declared)));
   }
 
+  private AnswerBuilder.Wanted withBase(AnswerBuilder.Wanted wanted) {
+    if (!merge.request.getExtension()) {
+      return wanted;
+    }
+    PlannedQuery query = wanted.query();
+    Answer base =
+        merge.host.log().answer(query.number(), merge.request.getEpoch(), wanted.revision() - 1);
+    return new AnswerBuilder.Wanted(query, wanted.revision(), wanted.previous(), base);
+  }
+
   /** Deals the scans' partitions over the group's shards, in turn. */
   private Scans divide(List<Scan.Builder> planned, List<Total> totals) {
     int shards =
@@ -325,6 +336,9 @@ final class Assembler {
                     .filter(each -> !excluded.contains(each.device()))
                     .toList());
     try {
+      if (wanted.base() != null) {
+        return AnswerExtension.ask(wanted, basis, total.declared);
+      }
       AnswerBuilder.Question question = AnswerBuilder.ask(wanted, basis, total.declared);
       return merge.host.meters().exclusions.apply(question, without);
     } catch (RuntimeException e) {
@@ -466,7 +480,10 @@ final class Assembler {
               }
               for (int place : places) {
                 Asked asked = questions.get(place);
-                int count = countFrom(asked.question().cutoff(), rising);
+                Answer base = asked.question().wanted().base();
+                int count =
+                    countFrom(asked.question().cutoff(), rising)
+                        + (base == null ? 0 : base.keys().size());
                 wanted[place] =
                     (int) Math.min(ListingCutoff.MAX_KEYS, asked.query().query().listedOf(count));
                 reserved[place] = merge.assuredKeys(asked.query(), wanted[place]);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.highwater.aggregation.answer.Exclusions;
 import org.highwater.aggregation.rows.Decoder;
@@ -134,13 +135,22 @@ public final class MergeDispatcher {
   final Precombiner precombiner;
 
   private final Host host;
+  private final LongPredicate awaitsCopies;
   private final Map<Long, Roles> running = new LinkedHashMap<>();
 
   /** When each merge was first heard of. It outlives the merge, so late messages start nothing. */
   private final Map<Long, Long> startedMs = new LinkedHashMap<>();
 
   public MergeDispatcher(Host host) {
+    this(host, _ -> false);
+  }
+
+  /**
+   * @param awaitsCopies by epoch, whether no answer may rely on this node's reports yet
+   */
+  public MergeDispatcher(Host host, LongPredicate awaitsCopies) {
     this.host = host;
+    this.awaitsCopies = awaitsCopies;
     precombiner = new Precombiner(host);
     host.decoder().setListener(this::pollScanners);
   }
@@ -184,7 +194,13 @@ public final class MergeDispatcher {
     Roles roles = new Roles(merge, precombiner);
     running.put(id, roles);
     host.decoder().startTasks();
-    roles.scanner.poll();
+    poll(roles);
+  }
+
+  private void poll(Roles roles) {
+    if (!roles.merge.isStopped() && !awaitsCopies.test(roles.merge.request.getEpoch())) {
+      roles.scanner.poll();
+    }
   }
 
   private void onScans(Roles roles, int group, Scans scans) {
@@ -221,11 +237,7 @@ public final class MergeDispatcher {
   }
 
   private void pollScanners() {
-    for (Roles roles : running.values()) {
-      if (!roles.merge.isStopped()) {
-        roles.scanner.poll();
-      }
-    }
+    running.values().forEach(this::poll);
   }
 
   /** Whether a provisional merge of the epoch has come to its last steps here. */

@@ -5,13 +5,14 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.IdentityHashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +21,6 @@ import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Placement;
@@ -30,7 +30,6 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.MergeRequest;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +55,12 @@ public final class MergeScheduler {
    * judgement, as a tenth of the 10 s in which it is due.
    */
   private static final int REVISION_DELAY_MS = 1_000;
+
+  /**
+   * An extension has a wider bound than a merge of all reports. So it waits until none has come for
+   * this long, which leaves time for a close and its own merge within the 10 s.
+   */
+  private static final int EXTENSION_DELAY_MS = Epochs.REVISION_MS / 2;
 
   /**
    * The most epochs that are merged at once, and the most merges of one epoch: the first, and one
@@ -93,7 +98,12 @@ public final class MergeScheduler {
     boolean windowsWait;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
-    @Nullable BitSet switchesThatImprovedNothing;
+    final Set<BitSet> switchesThatImprovedNothing = new HashSet<>();
+
+    /** How many switches the view had whole when last seen, and since when. */
+    int available;
+
+    long availableSinceMs;
   }
 
   private final MergeDispatcher.Host host;
@@ -302,21 +312,26 @@ public final class MergeScheduler {
       considerFirstAnswers(epoch, state, catalog, available, now);
       return;
     }
-    List<PlannedQuery> revisable =
-        available.equals(state.switchesThatImprovedNothing)
-            ? List.of()
-            : revisable(epoch, catalog, available);
+    if (state.available != available.cardinality()) {
+      state.available = available.cardinality();
+      state.availableSinceMs = now;
+    }
+    OwedRevision owed = owedRevision(epoch, catalog, available);
     state.revisableSinceMs =
-        revisable.isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
-    List<PlannedQuery> ready = withoutWaitingWindows(revisable, epoch, catalog);
+        owed.queries().isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
+    List<PlannedQuery> ready = withoutWaitingWindows(owed.queries(), epoch, catalog);
+    boolean hasWaited =
+        owed.trigger() == Trigger.EXTENSION
+            ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs()) >= EXTENSION_DELAY_MS
+            : now - state.revisableSinceMs >= REVISION_DELAY_MS
+                || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
     if (!ready.isEmpty()
-        && (now - state.revisableSinceMs >= REVISION_DELAY_MS
-            || DeviceSet.copyOf(available).containsAll(catalog.enrolled()))
+        && hasWaited
         && mesh.disks().room().takesRevisions()
         && isQuiet()
         && (!isShort() || hasRoom())) {
-      state.windowsWait = ready.size() < revisable.size();
-      start(epoch, state, Trigger.REVISION, ready, available, now);
+      state.windowsWait = ready.size() < owed.queries().size();
+      start(epoch, state, owed.trigger(), ready, owed.switches(), now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
@@ -406,24 +421,13 @@ public final class MergeScheduler {
 
   private boolean owesRevision(long epoch, Catalog catalog) {
     BitSet available = available(epoch, mesh.view().members(), catalog);
-    EpochState state = epochs.get(epoch);
-    return !available.isEmpty()
-        && (state == null || !available.equals(state.switchesThatImprovedNothing))
-        && !revisable(epoch, catalog, available).isEmpty();
+    return !available.isEmpty() && !owedRevision(epoch, catalog, available).queries().isEmpty();
   }
 
-  private List<PlannedQuery> revisable(long epoch, Catalog catalog, BitSet available) {
-    DeviceSet switches = DeviceSet.copyOf(available);
-    // Thousands of answers share a few sets.
-    IdentityHashMap<DeviceSet, Boolean> improved = new IdentityHashMap<>();
-    return catalog.plan().activeIn(epoch).stream()
-        .filter(
-            query -> {
-              AnswerLog.Published latest = host.log().latest(query.number(), epoch);
-              return latest != null
-                  && improved.computeIfAbsent(latest.contributors(), switches::isStrictSupersetOf);
-            })
-        .toList();
+  private OwedRevision owedRevision(long epoch, Catalog catalog, BitSet available) {
+    EpochState state = epochs.get(epoch);
+    Set<BitSet> inVain = state == null ? Set.of() : state.switchesThatImprovedNothing;
+    return OwedRevision.of(host.log(), catalog.plan(), epoch, available, inVain);
   }
 
   private void start(
@@ -436,7 +440,7 @@ public final class MergeScheduler {
     Attempt attempt = new Attempt();
     attempt.id = random.nextLong();
     attempt.startedMs = now;
-    attempt.isRevision = trigger == Trigger.REVISION;
+    attempt.isRevision = trigger == Trigger.REVISION || trigger == Trigger.EXTENSION;
     attempt.isProvisional = trigger == Trigger.PROVISIONAL;
     Map<String, BitSet> shares = shares(epoch, switches);
     attempt.participants = List.copyOf(shares.keySet());
@@ -458,6 +462,7 @@ public final class MergeScheduler {
             .setGroups(attempt.groupsLeft)
             .setProvisional(attempt.isProvisional)
             .setRevision(attempt.isRevision)
+            .setExtension(trigger == Trigger.EXTENSION)
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     queries.forEach(query -> request.addQueries(query.number()));
     shares.values().forEach(share -> request.addSwitches(SwitchSets.write(share)));
@@ -541,7 +546,11 @@ public final class MergeScheduler {
 
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0 && !state.windowsWait;
-    state.switchesThatImprovedNothing = inVain ? attempt.switches : null;
+    if (inVain) {
+      state.switchesThatImprovedNothing.add(attempt.switches);
+    } else {
+      state.switchesThatImprovedNothing.clear();
+    }
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     List.copyOf(state.attempts).forEach(each -> end(state, each));

@@ -6,5 +6,8 @@ enum Trigger {
   PROVISIONAL,
   CUTOFF,
   OVERDUE,
-  REVISION
+  REVISION,
+
+  /** A revision that adds late switches to answers of which some report is no longer held. */
+  EXTENSION
 }

@@ -16,10 +16,19 @@ final class CutOffSwitches {
   private final NavigableMap<Long, BitSet> gone = new TreeMap<>();
 
   private BitSet connectedBefore = new BitSet();
+  private long epochBefore;
+
+  /** A node that has just started does not know who left while it was away. */
+  void presumeConnected(BitSet switches) {
+    connectedBefore = switches;
+  }
 
   /** Returns the first epoch of which they may have stored a report; Long.MAX_VALUE if none. */
   long firstEpoch(BitSet connected, boolean reachesAll, long finishedBelow, long currentEpoch) {
-    gone.computeIfAbsent(currentEpoch, _ -> new BitSet()).or(connectedBefore);
+    // This node may have stood still since it last saw them.
+    long lastSeen = Math.max(epochBefore, finishedBelow + EARLIER_EPOCHS);
+    gone.computeIfAbsent(lastSeen, _ -> new BitSet()).or(connectedBefore);
+    epochBefore = currentEpoch;
     connectedBefore = connected;
     gone.values().forEach(switches -> switches.andNot(connected));
     gone.values().removeIf(BitSet::isEmpty);

@@ -109,6 +109,7 @@ public final class ReportNode {
   private long clocksMs;
   private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
+  private long steadyEpoch;
   private long claimedEpoch = Long.MAX_VALUE;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
@@ -147,7 +148,7 @@ public final class ReportNode {
             clock,
             time::nowMs,
             new MergeDispatcher.Meters(metrics));
-    merges = new MergeDispatcher(host);
+    merges = new MergeDispatcher(host, this::awaitsCopies);
     windows = host.windows();
     Gauge.builder("highwater.windows.memory", windows::memoryBytes)
         .description("What the panes of sliding windows are charged here")
@@ -269,7 +270,6 @@ public final class ReportNode {
    * too.
    */
   private void safeguardRevisions() {
-    int inService = catalog.enrolled().size() - awaited.outOfService();
     boolean lasts = false;
     for (EpochReports held : store.epochs().values()) {
       long sinceCloseMs = time.nowMs() - Epochs.closeMs(held.epoch());
@@ -283,10 +283,25 @@ public final class ReportNode {
               || (sinceCloseMs >= 0 && willLackASwitch(held.epoch())))) {
         held.toCopy().copyAll();
       }
-      if (sinceCloseMs >= 0 && merges.isMergingFewerThan(inService, held.epoch())) {
+      if (sinceCloseMs >= 0 && leavesOutASwitchInService(held.epoch())) {
         saved.saveAhead(held);
       }
     }
+  }
+
+  /** First answers that are likely to be revised wait for spare copies, while there is time. */
+  private boolean awaitsCopies(long epoch) {
+    EpochReports held = store.epochs().get(epoch);
+    return held != null
+        && time.nowMs() - Epochs.closeMs(epoch) < copyAllMs
+        && !mesh.areLinksPaced()
+        && !mesh.isOverloaded()
+        && leavesOutASwitchInService(epoch)
+        && !mesh.hasCopied(held);
+  }
+
+  private boolean leavesOutASwitchInService(long epoch) {
+    return merges.isMergingFewerThan(catalog.enrolled().size() - awaited.outOfService(), epoch);
   }
 
   private boolean willLackASwitch(long epoch) {
@@ -338,6 +353,7 @@ public final class ReportNode {
       // A client may be waiting for the switches to hear of it.
       ingestMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
       if (first) {
+        cutOff.presumeConnected(catalog.enrolled().toBitSet());
         followLog();
         // Its clock may be slow, so later epochs wait for the cluster's time.
         saved.restoreUpTo(currentEpoch());
@@ -456,7 +472,9 @@ public final class ReportNode {
     long known =
         Math.min(ingest.oldestUndeliveredEpoch(start), scheduler.firstOwedRevision(catalog));
     boolean reachesAll = catalog.aggregators().stream().map(Member::name).allMatch(mesh::reaches);
-    long likely = cutOff.firstEpoch(fleet.connected(), reachesAll, start, currentEpoch());
+    // A node that has just woken reads old messages, which do not show who is connected now.
+    steadyEpoch = mesh.steadyForMs() > Epochs.REVISION_MS ? currentEpoch() : steadyEpoch;
+    long likely = cutOff.firstEpoch(fleet.connected(), reachesAll, start, steadyEpoch);
     // What may not exist must not take the room that an outage would need.
     return store.roomFor(2 * Math.max(1, mesh.holders())) > 0 ? Math.min(known, likely) : known;
   }

@@ -62,8 +62,7 @@ public final class ReportStore {
     }
     evicted =
         Counter.builder("highwater.epochs.evicted")
-            .description(
-                "Epochs whose reports were dropped for lack of memory, ending their revisions")
+            .description("Epochs whose reports were dropped for lack of memory")
             .register(metrics);
     Gauge.builder("highwater.held.report.bytes", pool, ChunkPool::usedBytes)
         .description("Reports held for merging and revising, as frames and as rows")
@@ -156,6 +155,10 @@ public final class ReportStore {
   /** Drops an epoch, and takes no more of its frames. */
   public void close(long epoch) {
     closed.add(epoch);
+    drop(epoch);
+  }
+
+  private void drop(long epoch) {
     EpochReports dropped = epochs.remove(epoch);
     if (dropped != null) {
       frameBytes -= dropped.arena().bytes();
@@ -171,11 +174,14 @@ public final class ReportStore {
     return pool.limitBytes() / (2L * copies) - frameBytes;
   }
 
-  /** Makes room by dropping the oldest epoch, unless it is one that can still be on time. */
+  /**
+   * Makes room by dropping the oldest epoch, unless it is one that can still be on time. A late
+   * report of it can still extend its answers.
+   */
   public void evictOldest() {
     if (!epochs.isEmpty() && epochs.firstKey() < currentEpoch.getAsLong() - 1) {
       evicted.increment();
-      close(epochs.firstKey());
+      drop(epochs.firstKey());
     }
   }
 

@@ -4,7 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.KeyListing;
 import org.highwater.aggregation.answer.KeyTable;
@@ -123,6 +127,43 @@ public final class PaneWriter {
     floor = Math.max(floor, partition.getFloor());
     level = Math.max(level, partition.getLevel());
     keys.addAll(partition.getKeysList());
+  }
+
+  /** Adds the keys of two panes over different switches. Their floors are left to the caller. */
+  void addUp(PaneCounts one, PaneCounts other) {
+    level = Math.max(one.getLevel(), other.getLevel());
+    Map<String, PaneKey> byText = new LinkedHashMap<>();
+    one.getKeysList().forEach(key -> byText.merge(key.getText(), key, PaneWriter::both));
+    other.getKeysList().forEach(key -> byText.merge(key.getText(), key, PaneWriter::both));
+    for (PaneKey key : byText.values()) {
+      keys.add(sampling == null ? key : below(sampling.cut(key.getLevel()), key));
+    }
+  }
+
+  private static PaneKey both(PaneKey one, PaneKey other) {
+    PaneKey.Builder key =
+        one.toBuilder()
+            .setAmount(
+                one.getAmount() + Math.min(other.getAmount(), KeyTable.MAX_SUM - one.getAmount()))
+            .setLevel(Math.max(one.getLevel(), other.getLevel()))
+            .clearCouponSteps();
+    other
+        .getSampledMap()
+        .forEach(
+            (stratum, part) -> key.putSampled(stratum, part + one.getSampledOrDefault(stratum, 0)));
+    long last = 0;
+    for (long coupon :
+        LongStream.concat(coupons(one), coupons(other)).sorted().distinct().toArray()) {
+      key.addCouponSteps(coupon - last);
+      last = coupon;
+    }
+    return key.build();
+  }
+
+  private static LongStream coupons(PaneKey key) {
+    long[] coupons = new long[key.getCouponStepsCount()];
+    Arrays.setAll(coupons, i -> key.getCouponSteps(i) + (i == 0 ? 0 : coupons[i - 1]));
+    return Arrays.stream(coupons);
   }
 
   /** What a reducer sends for one of the scan's partitions. */

@@ -17,6 +17,7 @@ import org.highwater.aggregation.answer.AnswerBuilder.Question;
 import org.highwater.aggregation.answer.AnswerBuilder.Wanted;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
+import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.answer.ListDoubt;
 import org.highwater.aggregation.answer.OutdatedReports;
 import org.highwater.core.answer.DeviceSet;
@@ -153,6 +154,47 @@ public final class Panes {
 
   static long digestOf(long secret) {
     return Hashing.digest(ByteBuffer.allocate(Long.BYTES).putLong(secret).array());
+  }
+
+  /**
+   * Adds to a pane one of the same epoch, over other switches. Either may have left out its floor.
+   */
+  static void add(Pane.Builder pane, Pane other, long memoryBytes, PaneWriter writer) {
+    if ((pane.getSecretDigestsCount() == 0) != (other.getSecretDigestsCount() == 0)) {
+      pane.addSecretDigests(other.getTerms().getSecretDigest());
+    }
+    pane.addAllSecretDigests(other.getSecretDigestsList());
+    ErrorSummary declared = ErrorSummary.parse(pane.getDeclared());
+    declared.add(ErrorSummary.parse(other.getDeclared()));
+    pane.setContributors(union(pane.getContributors(), other.getContributors()))
+        .setInexact(union(pane.getInexact(), other.getInexact()))
+        .addAllSeals(other.getSealsList())
+        .setOutdated(union(pane.getOutdated(), other.getOutdated()))
+        .addAllUnheard(other.getUnheardList())
+        .setHasReplacedSecret(pane.getHasReplacedSecret() || other.getHasReplacedSecret())
+        .setMissedByLists(pane.getMissedByLists() + other.getMissedByLists())
+        .setMisplacedByLists(pane.getMisplacedByLists() + other.getMisplacedByLists())
+        .setTraffic(
+            pane.getTraffic() + Math.min(other.getTraffic(), Long.MAX_VALUE - pane.getTraffic()))
+        .setDeclared(declared.toBytes());
+    if (!pane.hasCounts() || !other.hasCounts()) {
+      pane.clearCounts();
+      return;
+    }
+    writer.addUp(
+        parse(PaneCounts.parser(), pane.getCounts()),
+        parse(PaneCounts.parser(), other.getCounts()));
+    PaneCounts counts = writer.within(memoryBytes);
+    pane.setCounts(counts.toByteString())
+        .setFloor(
+            Math.min(KeyTable.MAX_SUM, pane.getFloor() + other.getFloor()) + counts.getFloor())
+        .setLevel(counts.getLevel())
+        .setMemoryBytes(writer.memoryBytes())
+        .setTrimmed(pane.getTrimmed() || other.getTrimmed() || counts.getFloor() > 0);
+  }
+
+  private static String union(String some, String others) {
+    return DeviceSet.parse(some).plus(DeviceSet.parse(others)).toString();
   }
 
   static <T> T parse(Parser<T> parser, ByteString bytes) {

@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.AnswerBuilder.Question;
+import org.highwater.aggregation.answer.AnswerBuilder.Wanted;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.SavedPane;
@@ -96,7 +97,12 @@ final class SlidingWindow {
     SortedMap<Long, Pane> counted = new TreeMap<>();
     held.forEach((at, each) -> counted.put(at, each.pane()));
     DeviceSet contributors = union(held.values().stream().map(Held::contributors));
-    WindowQuestion window = new WindowQuestion(ofEpoch.wanted(), contributors, counted, totals);
+    WindowQuestion window =
+        new WindowQuestion(
+            new Wanted(planned, ofEpoch.wanted().revision(), ofEpoch.wanted().previous()),
+            contributors,
+            counted,
+            totals);
     int maxKeys =
         allowedKeys.applyAsInt(
             (int) planned.query().listedOf(Math.min(ListingCutoff.MAX_KEYS, window.candidates())));
@@ -158,13 +164,17 @@ final class SlidingWindow {
       return known;
     }
     if (latest != null) {
-      return requireNonNull(read(epoch, latest.revision()), "the log lacks the pane of an answer");
+      return new Held(savedPane(epoch, latest.revision()), latest.revision());
     }
     Held last = known == null || known.revision() == PROPOSED ? read(epoch, 0) : known;
     for (Held next = last; next != null; next = read(epoch, next.revision() + 1)) {
       last = next;
     }
     return last == null ? null : new Held(last.pane(), last.contributors(), last.revision(), true);
+  }
+
+  Pane savedPane(long epoch, int revision) {
+    return requireNonNull(read(epoch, revision), "the log lacks the pane of an answer").pane();
   }
 
   private @Nullable Held read(long epoch, int revision) {

@@ -21,7 +21,9 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.wire.message.Pane;
 import org.highwater.wire.message.Part;
+import org.highwater.wire.message.Scan;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -189,13 +191,16 @@ public final class Windows {
       return Optional.empty();
     }
     try {
-      return Optional.of(
-          of(query)
-              .answer(
-                  ofEpoch,
-                  Panes.of(ofEpoch, partitions, paneBytes, answers),
-                  answers,
-                  allowedKeys));
+      Pane.Builder pane = Panes.of(ofEpoch, partitions, paneBytes, answers);
+      Answer base = ofEpoch.wanted().base();
+      if (base != null) {
+        Panes.add(
+            pane,
+            of(query).savedPane(base.epoch(), base.revision()),
+            paneBytes,
+            new PaneWriter(query, Scan.newBuilder().setCutoff(1).build(), answers));
+      }
+      return Optional.of(of(query).answer(ofEpoch, pane, answers, allowedKeys));
     } catch (RuntimeException e) {
       LOG.error("The window of query {} could not be read", query.number(), e);
       return Optional.empty();

@@ -39,6 +39,11 @@ public interface AnswerLog {
    */
   @Nullable Published latest(long query, long epoch);
 
+  /** One revision of an answer, or null. Reads the disk. */
+  default @Nullable Answer answer(long query, long epoch, int revision) {
+    return null;
+  }
+
   /** The pane that was saved with one revision of a window's answer, or null. Reads the disk. */
   default byte @Nullable [] pane(long query, long epoch, int revision) {
     return null;

@@ -32,7 +32,8 @@ class NoReportGivenUpTest {
           FaultKind.PAUSE_SWITCH,
           FaultKind.KILL_SWITCH,
           FaultKind.DRAIN_TWO_COORDINATORS,
-          FaultKind.SHORT_DISKS);
+          FaultKind.SHORT_DISKS,
+          FaultKind.SEAL);
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
@@ -45,7 +46,9 @@ class NoReportGivenUpTest {
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedCluster cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
     Faults faults = new Faults(cluster, KINDS, random.split());
-    new Operator(cluster, random.split()).workUntil(faults.endMs());
+    Operator operator = new Operator(cluster, random.split());
+    operator.workUntil(faults.endMs());
+    operator.editAt(faults.turnsMs());
     timeline.runUntil(faults.endMs() + 45_000);
 
     Findings findings = new Findings();

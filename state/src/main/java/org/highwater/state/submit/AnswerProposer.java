@@ -19,6 +19,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
+import org.highwater.core.json.AnswerJson;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AnswerBatch;
@@ -182,6 +183,12 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public @Nullable Published latest(long query, long epoch) {
     return state.latest(query, epoch);
+  }
+
+  @Override
+  public @Nullable Answer answer(long query, long epoch, int revision) {
+    byte[] json = state.answers().read(query, epoch, revision);
+    return json == null ? null : AnswerJson.parse(json);
   }
 
   @Override

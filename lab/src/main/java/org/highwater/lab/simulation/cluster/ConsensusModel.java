@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.machine.ClusterState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class ConsensusModel {
   private @Nullable Host successor;
   private long electionEndsMs;
   private long term;
+  private int clusters = 1;
 
   /** When the leader last had a majority. */
   private long ledMs;
@@ -229,6 +231,24 @@ public final class ConsensusModel {
     timeline.addToHash(Arrays.hashCode(command));
     replicate();
     return seen.commit(entries.size(), command);
+  }
+
+  String cluster() {
+    return "%016x".formatted(clusters);
+  }
+
+  /** The successor goes on in the same log, where an empty entry stands for its founding. */
+  void foundSuccessor() {
+    clusters++;
+    commit(new byte[0]);
+  }
+
+  static byte[] apply(ClusterState state, long index, byte[] entry) {
+    if (entry.length == 0) {
+      state.foundFromSeal(state.catalog().members());
+      return entry;
+    }
+    return state.apply(index, entry);
   }
 
   private long roundToMajorityMs() {

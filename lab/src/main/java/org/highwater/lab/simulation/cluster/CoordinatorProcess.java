@@ -55,7 +55,7 @@ public final class CoordinatorProcess {
   public int rejoinMs;
 
   private final Queue<Runnable> turns = new ArrayDeque<>();
-  private final SimulatedDisk disk;
+  final SimulatedDisk disk;
   private final Network network;
   private final ConsensusModel consensus;
   private final Observations seen;

@@ -17,10 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine's disk, for one whose answers are read from memory as soon as they are published.
- * It keeps only the panes of windows.
+ * It keeps only what later answers are made from.
  */
 final class NoTables implements Tables {
-  private final Map<ByteBuffer, byte[]> panes = new HashMap<>();
+  private final Map<Table, Map<ByteBuffer, byte[]>> kept =
+      Map.of(Table.PANES, new HashMap<>(), Table.ANSWERS, new HashMap<>());
 
   /** Shows the reader every answer after a position, and returns the new position. */
   static long readOn(ClusterState state, long position, Consumer<StreamEvent> reader) {
@@ -33,7 +34,9 @@ final class NoTables implements Tables {
 
   @Override
   public void write(Changes changes) {
-    changes.forEachPut(Table.PANES, (key, row) -> panes.put(ByteBuffer.wrap(key), row));
+    kept.forEach(
+        (table, rows) ->
+            changes.forEachPut(table, (key, row) -> rows.put(ByteBuffer.wrap(key), row)));
   }
 
   @Override
@@ -43,10 +46,11 @@ final class NoTables implements Tables {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    if (table != Table.PANES) {
+    Map<ByteBuffer, byte[]> rows = kept.get(table);
+    if (rows == null) {
       throw unused();
     }
-    return panes.get(ByteBuffer.wrap(key));
+    return rows.get(ByteBuffer.wrap(key));
   }
 
   @Override

@@ -96,6 +96,10 @@ public final class Observations {
     return committed.catalog().plan();
   }
 
+  boolean isSealed() {
+    return committed.isSealed();
+  }
+
   String tokenId() {
     return committed.tokens().all().iterator().next().getId();
   }
@@ -118,7 +122,7 @@ public final class Observations {
   }
 
   byte[] commit(long index, byte[] command) {
-    byte[] reply = committed.apply(index, command);
+    byte[] reply = ConsensusModel.apply(committed, index, command);
     position = NoTables.readOn(committed, position, this::published);
     return reply;
   }

@@ -9,8 +9,10 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Query;
 import org.highwater.lab.simulation.world.Timeline;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
@@ -18,6 +20,7 @@ import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
+import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
 
 /** Adds and cancels queries throughout a run, trying one coordinator after another. */
@@ -70,6 +73,32 @@ public final class Operator {
   /** Makes one more change close to each of these moments, when a plan is most easily lost. */
   public void aimAt(List<Long> momentsMs) {
     momentsMs.forEach(atMs -> cluster.timeline.at(atMs + random.nextInt(-400, 100), this::change));
+  }
+
+  /** Renames the first query close to each of these moments, or loosens its epsilon a little. */
+  public void editAt(List<Long> momentsMs) {
+    momentsMs.forEach(atMs -> cluster.timeline.at(atMs + random.nextInt(-400, 3_000), this::edit));
+  }
+
+  private void edit() {
+    Plan plan = cluster.seen.plan();
+    plan.queries().stream()
+        .filter(each -> each.number() == 1 && each.lastEpoch() == Long.MAX_VALUE)
+        .forEach(base -> edit(base, plan));
+  }
+
+  private void edit(PlannedQuery base, Plan plan) {
+    String id = "edit-" + requests++;
+    Query query = base.query();
+    Query edited =
+        random.nextBoolean() ? query.withName(id) : query.withEpsilon(1.01 * query.epsilon());
+    cluster
+        .coordinators
+        .get(random.nextInt(cluster.coordinators.size()))
+        .append(
+            signed(AdmissionCodec.editKeepingReservation(base, edited, plan.version()), id)
+                .setAwaitsSwitches(awaitsSwitches),
+            _ -> {});
   }
 
   private void change() {
@@ -167,6 +196,9 @@ public final class Operator {
     asked.append(
         command,
         reply -> {
+          if (cluster.seen.isSealed()) {
+            return;
+          }
           if (command.getAwaitsSwitches()) {
             asked.awaitSwitches(savedIn(reply).number(), answer);
           } else {

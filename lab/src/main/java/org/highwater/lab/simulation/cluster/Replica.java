@@ -42,7 +42,7 @@ final class Replica implements ReplicatedLog {
 
   void applyUpTo(List<byte[]> entries, int size) {
     for (; applied < size; applied++) {
-      state.apply(applied + 1, entries.get(applied));
+      ConsensusModel.apply(state, applied + 1, entries.get(applied));
       position = NoTables.readOn(state, position, reader);
     }
   }
@@ -99,7 +99,7 @@ final class Replica implements ReplicatedLog {
 
   @Override
   public Optional<String> cluster() {
-    return Optional.of("0000000000000001");
+    return Optional.of(consensus.cluster());
   }
 
   @Override

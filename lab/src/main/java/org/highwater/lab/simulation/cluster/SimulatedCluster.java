@@ -116,16 +116,35 @@ public final class SimulatedCluster {
     }
   }
 
+  /** Does nothing without a leader, or behind another seal. */
+  public void seal(long forMs) {
+    if (consensus.leader() != null && !seen.isSealed()) {
+      commit(Command.newBuilder().setSeal(consensus.cluster()), "seal");
+      timeline.after(
+          forMs,
+          () -> {
+            List<Host> running =
+                coordinatorHosts().stream()
+                    .filter(host -> host.ranWithin(Integer.MAX_VALUE))
+                    .toList();
+            running.forEach(host -> network.crash(host, false));
+            consensus.foundSuccessor();
+            running.forEach(Host::start);
+          });
+    }
+  }
+
   private void putMember(SavedMember member) {
-    if (consensus.leader() == null) {
+    if (consensus.leader() == null || seen.isSealed()) {
       timeline.after(100, () -> putMember(member));
       return;
     }
-    Caller.Builder caller =
-        Caller.newBuilder()
-            .setRequest(member.getName() + timeline.nowMs())
-            .setToken(seen.tokenId());
-    Command.Builder command = Command.newBuilder().setPutMember(member).setCaller(caller);
+    commit(Command.newBuilder().setPutMember(member), member.getName());
+  }
+
+  private void commit(Command.Builder command, String subject) {
+    command.setCaller(
+        Caller.newBuilder().setRequest(subject + timeline.nowMs()).setToken(seen.tokenId()));
     consensus.commit(command.setTimestampMs(timeline.nowMs()).build().toByteArray());
   }
 

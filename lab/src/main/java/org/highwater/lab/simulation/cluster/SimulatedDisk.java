@@ -27,6 +27,11 @@ final class SimulatedDisk implements ReportDisk {
     this.host = host;
   }
 
+  void erase() {
+    epochs.clear();
+    synced.clear();
+  }
+
   @Override
   public Map<Long, List<byte[]>> takeSaved() {
     if (powerLosses != host.powerLosses()) {

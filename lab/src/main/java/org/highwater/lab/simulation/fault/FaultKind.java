@@ -61,9 +61,11 @@ public enum FaultKind {
   LOSSY_SWITCH(true),
   STARVE_SWITCH(true),
 
-  /** These two are in no scenario by default. */
+  /** These three are in no scenario by default. */
   DRAIN_TWO_COORDINATORS(false),
-  SHORT_DISKS(false);
+  SHORT_DISKS(false),
+  /** The cluster is sealed, and its coordinators then restart as its successor. */
+  SEAL(false);
 
   /** The kinds that a scenario draws from, unless others are asked for. */
   public static List<FaultKind> of(Scenario scenario) {

@@ -114,6 +114,10 @@ final class Injection {
         two.forEach(host -> cluster.drain(host, lastingMs));
         yield impairing(List.of());
       }
+      case SEAL -> {
+        cluster.seal(lastingMs);
+        yield impairing(coordinators);
+      }
       case SHORT_DISKS -> {
         DiskRoom room = random.nextBoolean() ? DiskRoom.NO_REVISIONS : DiskRoom.NO_ANSWERS;
         for (CoordinatorProcess each : cluster.coordinators) {

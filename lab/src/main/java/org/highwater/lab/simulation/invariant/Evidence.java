@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.oracle.CountedReports;
@@ -14,7 +13,6 @@ import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
-import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
@@ -33,9 +31,6 @@ public final class Evidence {
   }
 
   private record Count(Question question, CountedReports reports) {}
-
-  /** For the answer to reach a coordinator, for that to notice it, and for the write. */
-  private static final int WRITTEN_WITHIN_MS = 500;
 
   final SimulatedCluster cluster;
   final Observations seen;
@@ -67,39 +62,6 @@ public final class Evidence {
   boolean isBusy(Host device) {
     int id = device.identity().switchId();
     return cluster.traffic.isBusy(id) || cluster.traffic.isPadding(id);
-  }
-
-  /**
-   * Whether several coordinators died, and with them may have gone the last copy of a report that
-   * this switch's revision needs: one that was on no disk yet, and whose own switch died too, or
-   * had no room to keep it.
-   */
-  boolean mayHaveLostEveryCopy(Expected expected, Host late, long untilMs) {
-    List<Fault> kills =
-        faults.during(Epochs.startMs(expected.epoch()), untilMs).stream()
-            .filter(fault -> fault.kind().kills())
-            .toList();
-    if (Faults.failures(kills) < 2 || expected.revisions().isEmpty()) {
-      return false;
-    }
-    long firstKillMs =
-        kills.stream().filter(f -> f.failures() > 0).mapToLong(Fault::startMs).min().orElseThrow();
-    DeviceSet contributors =
-        expected.revisions().get(expected.revisions().size() - 1).contributors();
-    return cluster.switches.stream()
-        .filter(each -> each == late || contributors.contains(each.identity().switchId()))
-        .filter(each -> isBusy(each) || Faults.impair(kills, each))
-        .anyMatch(each -> firstKillMs <= onDiskMs(expected, each));
-  }
-
-  /** A report is written just after the first answer, or within an epoch if it came later. */
-  private long onDiskMs(Expected expected, Host device) {
-    long answeredMs = expected.revisions().get(0).committedMs();
-    return seen.uplinks.arrivals.stream()
-        .filter(arrival -> arrival.from() == device && arrival.epoch() == expected.epoch())
-        .filter(arrival -> arrival.atMs() > answeredMs)
-        .mapToLong(arrival -> arrival.atMs() + Epochs.LENGTH_MS)
-        .reduce(answeredMs + WRITTEN_WITHIN_MS, Math::max);
   }
 
   void forEachAnswer(BiConsumer<Expected, Answer> check) {

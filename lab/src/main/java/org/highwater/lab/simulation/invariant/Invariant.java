@@ -8,13 +8,13 @@ import org.highwater.lab.simulation.cluster.Scenario;
 public interface Invariant {
   void check(Evidence run, Findings findings);
 
-  /**
-   * The contract's terms for late reports. The two in {@link #all} excuse an epoch of which every
-   * copy of a report may have been lost, which is an open bug: see
-   * journal/bugs/K-11-late-reports-miss-their-revision.md.
-   */
-  static List<Invariant> ofLateReportsWithoutExcuses() {
-    return List.of(new LateReportsRevised(false), new LateNotLost(false));
+  /** Those that no fault may ever break. */
+  static List<Invariant> ofTruth() {
+    return List.of(new Final(), new Accurate(), new CountedOnce());
+  }
+
+  static List<Invariant> ofLateReports() {
+    return List.of(new LateReportsRevised(), new LateNotLost());
   }
 
   /**
@@ -45,8 +45,8 @@ public interface Invariant {
         new WithinBudgets(),
         new PlanArrives(),
         new HealthySwitchesContribute(true),
-        new LateReportsRevised(true),
-        new LateNotLost(true),
+        new LateReportsRevised(),
+        new LateNotLost(),
         new NothingDamaged());
   }
 }

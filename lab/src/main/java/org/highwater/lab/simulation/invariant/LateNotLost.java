@@ -18,20 +18,9 @@ final class LateNotLost implements Invariant {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
   static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
 
-  private static final int REVISED_WITHIN_MS = 10_000;
-
   /** A full uplink's reports fill the send buffer in this time. */
   private static final int BUFFERED_MS =
       1_000 * (Budgets.SEND_BUFFER_BYTES / Budgets.UPLINK_BYTES_PER_SECOND);
-
-  private final boolean lenient;
-
-  /**
-   * @param lenient whether it excuses the losses that are known
-   */
-  LateNotLost(boolean lenient) {
-    this.lenient = lenient;
-  }
 
   @Override
   public void check(Evidence run, Findings findings) {
@@ -62,16 +51,16 @@ final class LateNotLost implements Invariant {
     if (faults.size() == 1 && !Faults.impair(faults, device)) {
       return false;
     }
-    long lateMs = expected.closeMs() + Epochs.LATE_REPORT_MS;
-    return (lenient && run.mayHaveLostEveryCopy(expected, device, lateMs + REVISED_WITHIN_MS))
-        || faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
+    return faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
   }
 
   /** Whether the switch may have reached no coordinator for longer than its budget can bridge. */
   static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
     List<Fault> stopping =
         faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
-    boolean allStopped = Faults.failures(stopping) >= run.cluster.coordinators.size();
+    long drained =
+        2 * faults.stream().filter(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS).count();
+    boolean allStopped = Faults.failures(stopping) + drained >= run.cluster.coordinators.size();
     return stopping.stream()
             .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
             .mapToLong(fault -> fault.endMs() + Fault.RECOVERY_MS - fault.startMs())

@@ -21,15 +21,6 @@ final class LateReportsRevised implements Invariant {
    */
   private static final int WITHIN_MS = 10_000;
 
-  private final boolean lenient;
-
-  /**
-   * @param lenient whether it excuses the losses that are known
-   */
-  LateReportsRevised(boolean lenient) {
-    this.lenient = lenient;
-  }
-
   @Override
   public void check(Evidence run, Findings findings) {
     Map<Long, List<Evidence.Expected>> byEpoch =
@@ -44,8 +35,7 @@ final class LateReportsRevised implements Invariant {
       }
       for (Evidence.Expected expected : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
         // A switch that had not heard of a query has no report for it.
-        if (arrival.planVersion() >= expected.asked().planned().addedVersion()
-            && !(lenient && run.mayHaveLostEveryCopy(expected, arrival.from(), dueMs))) {
+        if (arrival.planVersion() >= expected.asked().planned().addedVersion()) {
           findings.require(
               includes(expected, arrival.from(), dueMs),
               () ->
@@ -79,7 +69,19 @@ final class LateReportsRevised implements Invariant {
             .anyMatch(
                 fault ->
                     fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
-    return failures > 0 && switchFails;
+    return (failures > 0 && switchFails) || mayHaveOverflowed(run, arrival, fromMs, dueMs);
+  }
+
+  /** Its holders died as it arrived, and were then away for longer than the send buffer lasts. */
+  private static boolean mayHaveOverflowed(
+      Evidence run, Uplinks.Arrival arrival, long fromMs, long dueMs) {
+    List<Fault> kills =
+        run.faults.during(fromMs, arrival.atMs() + Epochs.LENGTH_MS).stream()
+            .filter(fault -> fault.kind().kills())
+            .toList();
+    return Faults.failures(kills) >= 2
+        && run.isBusy(arrival.from())
+        && LateNotLost.mayOverflow(run, arrival.from(), run.faults.during(fromMs, dueMs));
   }
 
   private static boolean includes(Evidence.Expected expected, Host device, long byMs) {

@@ -8,9 +8,9 @@ import org.highwater.lab.simulation.world.Host;
 
 /**
  * Whatever befalls the coordinators, and for however long, each switch is in the last revision of
- * each epoch. Only these excuse it: its own death or long absence, its send buffer's size, a query
- * that it had not heard of, or the loss of every copy of a report. It needs a run that has been
- * calm for long enough to send every backlog.
+ * each epoch. Only these excuse it: its own death or long absence, its send buffer's size, or a
+ * query that it had not heard of. It needs a run that has been calm for long enough to send every
+ * backlog.
  */
 public final class NoReportGivenUp implements Invariant {
   @Override
@@ -36,7 +36,6 @@ public final class NoReportGivenUp implements Invariant {
         || run.faults.during(startMs, backByMs).stream()
             .filter(fault -> fault.kind() != FaultKind.CUT_MINORITY)
             .anyMatch(fault -> fault.impaired().contains(device) && fault.endMs() > backByMs)
-        || LateNotLost.wasUninformed(run, expected, device)
-        || run.mayHaveLostEveryCopy(expected, device, run.endMs);
+        || LateNotLost.wasUninformed(run, expected, device);
   }
 }

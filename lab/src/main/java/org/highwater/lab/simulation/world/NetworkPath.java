@@ -5,6 +5,9 @@ public final class NetworkPath {
   public int cuts;
   public int delayMs;
 
+  /** Frames leave their process so much later, as if they waited behind others. */
+  public int frameDelayMs;
+
   /** The chance in a hundred that a segment must be retransmitted. */
   public int lossPercent;
 

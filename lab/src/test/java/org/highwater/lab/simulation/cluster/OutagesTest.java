@@ -193,9 +193,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-11: a contributor's reports are synced only after its first answer",
-      withExceptions = AssertionError.class)
   void norIfTheyAllLosePowerInThatMoment() {
     assertThat(missingAfterDeathsWithTheFirstAnswer(1_000, true)).isEmpty();
   }
@@ -268,6 +265,26 @@ class OutagesTest {
     timeline.runUntil(Epochs.closeMs(EPOCH) + 50_000);
 
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEpochThatWasOpenBeforeAnOutageHasItsWholeTimeAfterwards(boolean killed) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    long epoch = EPOCH + 12;
+    timeline.runUntil(Epochs.closeMs(epoch) - 2_000);
+    cluster.switches.get(0).pause(120_000 + 29_000);
+    if (killed) {
+      restartAll(120_000);
+    } else {
+      cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), 1);
+      timeline.after(
+          120_000, () -> cut(cluster.coordinatorHosts(), cluster.coordinatorHosts(), -1));
+    }
+    timeline.runUntil(timeline.nowMs() + 160_000);
+
+    assertThat(missingFrom(epoch, epoch + 28)).isEmpty();
   }
 
   /** In the longer cut, the version that the switch measures leaves the plan. */

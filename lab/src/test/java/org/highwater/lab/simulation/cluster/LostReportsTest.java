@@ -1,0 +1,127 @@
+package org.highwater.lab.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.simulation.fault.FaultKind;
+import org.highwater.lab.simulation.fault.Faults;
+import org.highwater.lab.simulation.invariant.Evidence;
+import org.highwater.lab.simulation.invariant.Findings;
+import org.highwater.lab.simulation.invariant.Invariant;
+import org.highwater.lab.simulation.world.Host;
+import org.highwater.lab.simulation.world.Timeline;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Switch 0 is late, and switch 1 dies with its holders, under queries of every kind. */
+@Tag("slow")
+class LostReportsTest {
+  private static final long EPOCH = Epochs.at(Timeline.START_MS) + 6;
+
+  private final Timeline timeline = new Timeline(null);
+  private SimulatedCluster cluster;
+  private Faults faults;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aLateSwitchIsAddedToTheAnswersThoughAnEarlierReportIsLost(long seed) {
+    start(seed);
+    awaitTheFirstAnswers();
+    loseTheReportOfSwitch1();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 16_000 + Epochs.REVISION_MS);
+
+    assertThat(lastRevisions())
+        .hasSize(7)
+        .allMatch(answer -> answer.missingInLastEpoch().isEmpty());
+    assertThatEveryAnswerIsTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void andSoIsAnotherAfterThat(long seed) {
+    start(seed);
+    cluster.switches.get(2).pause(31_000);
+    awaitTheFirstAnswers();
+    loseTheReportOfSwitch1();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 27_000 + Epochs.REVISION_MS);
+
+    assertThat(lastRevisions()).hasSize(7).allMatch(answer -> answer.revision() == 2);
+    assertThatEveryAnswerIsTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-11: without an earlier contributor's report, a revision has a wider bound",
+      withExceptions = AssertionError.class)
+  void suchARevisionIsOkInsideTheEnvelope() {
+    start(1);
+    awaitTheFirstAnswers();
+    loseTheReportOfSwitch1();
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
+
+    assertThat(lastRevisions()).allMatch(answer -> answer.status() == Answer.Status.OK);
+  }
+
+  @Test
+  void firstAnswersWaitForSlowSpareCopiesSoThatOneHolderMayDie() {
+    start(1);
+    for (Host from : cluster.coordinatorHosts()) {
+      cluster.coordinatorHosts().forEach(to -> cluster.network.way(from, to).frameDelayMs = 700);
+    }
+    awaitTheFirstAnswers();
+    cluster.coordinators.stream()
+        .filter(each -> each.isHomeOf(1))
+        .forEach(home -> cluster.network.crash(home.host, true));
+    cluster.network.crash(cluster.switches.get(1), true);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
+
+    assertThat(lastRevisions())
+        .hasSize(7)
+        .allMatch(answer -> answer.missingInLastEpoch().isEmpty())
+        .allMatch(answer -> answer.status() == Answer.Status.OK);
+  }
+
+  private void start(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    cluster = new SimulatedCluster(Scenario.WINDOWS, timeline, random.split());
+    faults = new Faults(cluster, List.of(FaultKind.NUDGE_CLOCK), random.split());
+    new Operator(cluster, random.split()).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) - 4_000);
+    cluster.switches.get(0).pause(20_000);
+  }
+
+  private void awaitTheFirstAnswers() {
+    while (lastRevisions().size() < cluster.seen.queries.size()) {
+      timeline.runUntil(timeline.nowMs() + 1);
+    }
+  }
+
+  private void loseTheReportOfSwitch1() {
+    cluster.network.crash(cluster.switches.get(1), true);
+    for (CoordinatorProcess coordinator : cluster.coordinators) {
+      cluster.network.crash(coordinator.host, true);
+      coordinator.disk.erase();
+      timeline.after(3_000, coordinator.host::start);
+    }
+  }
+
+  private List<Answer> lastRevisions() {
+    return cluster.seen.answers.values().stream()
+        .map(revisions -> revisions.getLast().answer())
+        .filter(answer -> answer.epoch() == EPOCH)
+        .toList();
+  }
+
+  private void assertThatEveryAnswerIsTrue() {
+    Findings findings = new Findings();
+    Invariant.ofTruth().forEach(each -> each.check(new Evidence(cluster, faults), findings));
+    assertThat(findings.checks()).isPositive();
+    assertThat(findings.violations()).isEmpty();
+  }
+}
