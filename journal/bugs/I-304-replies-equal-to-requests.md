@@ -1,6 +1,6 @@
 # I-304. Replies that equalled their requests were left out
 
-**Open.** Replies in elements 23 and 24 that equal their requests are left out, until some record of that exporter has had more replies than requests.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,13 @@ Equal counts were taken, record by record, for what a router forwarded.
 
 ## Fix
 
-No router forwards more packets than came in, so one such record settles it for the stream.
+A template with elements 23 and 24 shows the risk, so their counts are always in the bound. The switch and `source check` print `out_counts_are_forwarded: true`, which leaves them out.
+No router forwards more packets than came in, so one such record voids that line for its stream.
 
 ## Test
 
-`MisleadingRecordsTest.repliesThatEqualTheirRequestsAreInTheBoundOnceOthersHaveShownWhatTheyAre`. The first case passes on real processes.
+`MiscountingExportersTest.repliesThatAllEqualTheirRequestsAreInTheBound`, and two tests of the line in `MisleadingRecordsTest`. On real processes the case is degraded and right, and a router with the line is `ok`.
 
 ## Cost
 
-None. Bounding equal counts from the start would put all of a router's traffic in the bound. `MiscountingExportersTest.repliesThatAllEqualTheirRequestsAreInTheBound` is marked.
+A router that fills in those elements degrades answers until it has the line, or is `missing` if it samples. With it, forwarded bytes that differ by a label no longer do.

@@ -1,6 +1,6 @@
 # I-32. An unsampled monitor's flows took another monitor's sampling rate
 
-**Open.** An unsampled monitor's flows are multiplied by another monitor's rate if nothing in the exports sets them apart.
+**Open.** An unsampled monitor's flows are multiplied by another monitor's rate if their records name no sampler, and are alike in template, family, direction and input interface.
 
 ## How it showed
 
@@ -51,4 +51,10 @@ Its bytes are those of a router whose setting is stale, so no setting helps. Hav
 ## Why it is open again
 
 That a count cannot be known does not make it exact. Several templates for one protocol that name no sampler now need `sampling_rate`, which takes the first case from a hundredfold count to `missing` on real processes.
-Monitors that share a template look like one. Demanding the promise of every router that names no sampler would take out healthy ones, such as that of I-116. The test in `MiscountingExportersTest` is marked.
+
+A monitor is attached to one interface, for one family and direction. So records that name no sampler, and differ in any of those, need `sampling_rate` too, which `source check` prints. The check also covers samplers that are described in another domain, which it had missed.
+`MiscountingExportersTest.monitorsOfSeveralPortsShareAnUnnamedSamplerOnlyByPromise` fails without it. On real processes that case is `missing`, and right with the line.
+
+## Why no more is possible
+
+What remains is one sampler in the options, and records that nothing sets apart. That is exactly the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting. A record of 1,000 packets stands for 100,000 there, and for 1,000 here. `anUnsampledMonitorIsNeverScaled` is marked.

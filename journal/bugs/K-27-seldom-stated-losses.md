@@ -1,6 +1,6 @@
 # K-27. Losses that a router states seldom are in no bound
 
-**Open.** If a router states its losses less often than every 85 s, answers are too low until its next statement.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,15 @@ Epochs waited about 29 s for one.
 
 ## Fix
 
-They now wait up to 89 s.
+They now wait up to 89 s, and a router that states its losses at all is `missing` without a statement that covers the epoch (`DeclaredLosses`).
+The switch and `source check` print `loses_nothing: true` for a router that cannot state them more often. A total that rises voids that line until the switch restarts.
+
+Before its first statement reaches a switch, nothing shows that a router has such totals.
 
 ## Test
 
-`MisleadingRecordsTest`; marked in `MiscountingExportersTest`. The cases that first showed it now pass on real processes, as do their controls.
+`MiscountingExportersTest.lossesThatAreStatedEveryTenMinutesAreNotTakenForNone`, `DeclaredLossesTest` and `MisleadingRecordsTest`. On real processes the case is `missing`, and a router with the line is right.
 
 ## Cost
 
-Later revisions for such routers.
+Later revisions for such routers, and one line for those whose statements cannot come in time.

@@ -1,6 +1,6 @@
 # K-29. A wrong list of edge interfaces gave empty answers
 
-**Open.** Answers lack an edge port's traffic if `edge_interfaces` has a typo for it and all of that traffic leaves by listed ports, or if it joins a busy unlisted bundle.
+**Fixed.**
 
 ## How it showed
 
@@ -14,12 +14,16 @@ Whatever was unlisted passed for transit.
 
 `EdgePorts` doubts an unlisted port until every listed one has been seen after it. Waiting for any one match would miss a typo in one of two. Traces and captures are not checked.
 
-What remains gives the same records as a core link beside an idle backup port. Doubting those took healthy routers out ([S-201](S-201-idle-backup-port.md)).
+For a while a port was exempt if its traffic all left by listed ports, for the sake of idle backup links ([S-201](S-201-idle-backup-port.md)). That hid a typo at a router without a core. A listed port that is never seen shows the risk, so the exemption is gone, and the switch prints the line `core_interfaces`.
+
+A port can also join an unlisted bundle that is busy already. So a listed port must be seen again once a pair of addresses that it carried enters by an unlisted one.
+
+With `core_interfaces` nothing is inferred: any port in neither list is doubted. Only that finds an edge port that was simply never listed, which otherwise looks like the core.
 
 ## Test
 
-`EdgeListTest`, where `soIsATypoAtARouterWithoutACore` is marked. The cases that first showed it now pass on real processes, as do their controls.
+`EdgeListTest`. `soIsATypoAtARouterWithoutACore` and `aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges` fail without the last two rules. On real processes all cases are `missing`, and their controls right.
 
 ## Cost
 
-A wholly idle listed port can need `core_interfaces` ([S-201](S-201-idle-backup-port.md)).
+Without `core_interfaces`, a listed port that is wholly idle, or whose traffic fails over to the core, keeps the router `missing`. With it, each new port must be listed.

@@ -1,6 +1,6 @@
 # S-201. A listed but idle port made its router `missing`
 
-**Open.** A router with a wholly idle listed port is `missing` until it has `core_interfaces`, if it exports traffic between core ports or names no outputs.
+**Open.** A router that exports its core links too, and has a wholly idle port in `edge_interfaces`, is `missing` until it gets the line `core_interfaces` that it prints.
 
 ## How it showed
 
@@ -12,14 +12,18 @@ The guard of [K-29](K-29-unmatched-edge.md) doubted all traffic from the core un
 
 ## Fix
 
-An unlisted port whose traffic all leaves by listed ports agrees with the list, so `EdgePorts` no longer holds a port that was never seen against it.
+The switch prints the whole line, such as `core_interfaces: [9]`, and `source check` asks for both lists. With it the router is in every epoch.
 
-Traffic between two unlisted ports is still doubted. A typo in one of two ports gives the same records, and then answers lack that traffic. Putting it in the bound would degrade every answer.
+A first fix believed an unlisted port whose traffic all left by listed ports. It let a typo give wrong `ok` answers, and was undone.
+
+## Why no more is possible
+
+Take the list `[7, 513]`, and records from 9 to 7 and from 7 to 9. At one router 9 is the core and 513 a backup. At another 9 is an edge port, mistyped as 513. Settings, bytes and times are the same, and the true values differ by all of port 9's traffic. So no `ok` answer is right for both.
 
 ## Test
 
-`EdgeListTest.aBackupPortMayNeverBeSeen`. `soItMayWhereTrafficPassesBetweenCorePorts` is marked. A case like the first passes on real processes.
+`EdgeListTest.aBackupPortMayNeverBeSeenWithTheLineThatIsPrinted`, and `soIsATypoAtARouterWithoutACore` for its twin. `soItMayWithoutThatLine` is marked. Both twins were run on real processes.
 
 ## Cost
 
-A typo goes unseen while all of that port's traffic leaves by listed ports. That is open in K-29.
+One line for such a router.

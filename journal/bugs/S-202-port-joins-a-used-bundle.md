@@ -20,4 +20,4 @@ An unlisted port was cleared for good once the listed ones had been seen after i
 
 ## Cost
 
-A router with sparse traffic between core ports and a listed port that is silent for half a minute needs `core_interfaces`. A port that joins a busy unlisted bundle looks like one that falls idle.
+A router with sparse traffic between core ports and a listed port that is silent for half a minute needs `core_interfaces`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongFunction;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -75,6 +76,10 @@ class DeclaredLossesTest extends ScriptedRouter {
   @ParameterizedTest
   @ValueSource(ints = {1, 10, 60, 600})
   void anOldLossCostsNothingHoweverSeldomItIsStated(int seconds) {
+    bufferBytes = 8 << 20;
+    if (seconds > 85) {
+      facts.add(StatedFact.LOSES_NOTHING);
+    }
     stateEvery(seconds, ms -> total(164, 1_000));
     for (int epoch = 1; epoch < 35; epoch++) {
       assertThat(counted(epoch, VICTIM)).isEqualTo(500);
@@ -87,5 +92,39 @@ class DeclaredLossesTest extends ScriptedRouter {
     stateEvery(60, ms -> total(164, ms < 22_000 ? 0 : 7));
     assertMissing(14, DECLARED);
     assertThat(counted(26, VICTIM)).isEqualTo(500);
+  }
+
+  @Test
+  void totalsThatComeTooSeldomNeedTheLineThatIsPrinted() {
+    bufferBytes = 8 << 20;
+    stateEvery(600, ms -> total(164, 0));
+
+    assertMissing(4, "exporter_losses_unconfirmed");
+    assertThat(collector.problem(4)).contains("add 'loses_nothing: true'");
+  }
+
+  @Test
+  void aLossVoidsThatLine() {
+    facts.add(StatedFact.LOSES_NOTHING);
+    run(
+        400,
+        ms -> {
+          if (ms % 150_000 == 50) {
+            export(1, OPTIONS, total(164, ms < 22_000 ? 0 : 7));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+
+    assertMissing(65, "exporter_losses_unconfirmed");
+  }
+
+  @Test
+  void aProcessThatIsReplacedIsNotWaitedFor() {
+    bufferBytes = 8 << 20;
+    stateEvery(10, ms -> about(143, ms < 22_000 ? 1 : 2).with(164, 0));
+
+    for (int epoch = 1; epoch < 35; epoch++) {
+      assertThat(counted(epoch, VICTIM)).isEqualTo(500);
+    }
   }
 }

@@ -3,7 +3,9 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
@@ -45,9 +47,6 @@ class EdgeListTest {
     }
 
     @Test
-    @ExpectedToFail(
-        value = "K-29: a typo is unseen while that port's traffic all leaves by listed ports",
-        withExceptions = AssertionError.class)
     void soIsATypoAtARouterWithoutACore() {
       edges = new EdgeInterfaces(List.of("7", "531"));
       run(40, ms -> export(1, FLOWS, between(513, 7), between(7, 513)));
@@ -55,19 +54,55 @@ class EdgeListTest {
       assertMissing(4, "edge_interfaces_unmatched");
     }
 
+    /** Its records and its list are also those of a router whose edge port 9 is mistyped as 513. */
     @Test
-    void aBackupPortMayNeverBeSeen() {
+    void aBackupPortMayNeverBeSeenWithTheLineThatIsPrinted() {
+      LongConsumer script = ms -> export(1, FLOWS, between(9, 7), between(9, 0), between(7, 9));
       edges = new EdgeInterfaces(List.of("7", "513"));
-      run(40, ms -> export(1, FLOWS, between(9, 7), between(9, 0), between(7, 9)));
+      run(40, script);
+      assertMissing(4, "edge_interfaces_unmatched");
+      assertThat(collector.problem(4)).contains("add 'core_interfaces: [9]'");
 
+      edges = new EdgeInterfaces(List.of("7", "513"), List.of(9L));
+      run(40, script);
+      assertThat(counted(4, VICTIM)).isEqualTo(50);
+    }
+
+    @Test
+    void aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges() {
+      edges = new EdgeInterfaces(List.of("1"));
+      run(
+          60,
+          ms ->
+              export(
+                  1,
+                  FLOWS,
+                  flow(OTHER, 1).with(10, 100).with(14, 9),
+                  flow(ms < 22_000 ? VICTIM : "203.0.113.3", 1)
+                      .with(10, ms < 17_000 ? 1 : 100)
+                      .with(14, 9)));
+
+      assertThat(counted(2, VICTIM)).isEqualTo(50);
+      assertMissing(3, "edge_interfaces_unmatched");
+      assertMissing(8, "edge_interfaces_unmatched");
+    }
+
+    @Test
+    void withBothListsAnyOtherPortCostsItsEpochs() {
+      edges = new EdgeInterfaces(List.of("7"), List.of(9L));
+      run(40, ms -> export(1, FLOWS, between(7, 9), between(Epochs.at(ms) == 3 ? 8 : 9, 7)));
+
+      assertThat(counted(2, VICTIM)).isEqualTo(50);
+      assertMissing(3, "edge_interfaces_unmatched");
+      assertThat(collector.problem(3)).contains("[8], which neither list has");
       assertThat(counted(4, VICTIM)).isEqualTo(50);
     }
 
     @Test
     @ExpectedToFail(
-        value = "S-201: an idle listed port looks like a typo if traffic passes between core ports",
+        value = "S-201: an idle listed port looks like a typo until core_interfaces is stated",
         withExceptions = AssertionError.class)
-    void soItMayWhereTrafficPassesBetweenCorePorts() {
+    void soItMayWithoutThatLine() {
       edges = new EdgeInterfaces(List.of("7", "513"));
       run(40, ms -> export(1, FLOWS, between(9, 10), between(7, 9)));
 

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.highwater.traffic.survey.ExportSurvey;
 import org.highwater.traffic.survey.SourceAdvice;
 import org.junit.jupiter.api.Test;
@@ -162,5 +164,69 @@ class ExportSurveyTest extends ScriptedRouter {
 
     export(1, SOFTFLOWDS, asSoftflowd(0, 2_948));
     assertThat(advice().yaml()).contains("TO FIX: records_oversized", "max_packet_bytes: 9216");
+  }
+
+  /** Plain flows, with these options every so many seconds. */
+  private String adviceFor(int seconds, LongFunction<Fields> options, Supplier<Fields> record) {
+    survey = new ExportSurvey("ipfix://0.0.0.0:4739");
+    run(
+        130,
+        ms -> {
+          if (ms % (1_000L * seconds) == 50) {
+            export(1, OPTIONS, options.apply(ms));
+          }
+          export(1, FLOWS, record.get());
+        });
+    return advice().yaml();
+  }
+
+  private static Fields unsampled(int activeSeconds, int idleSeconds) {
+    return about(149, 1).with(34, 1).with(36, activeSeconds).with(37, idleSeconds);
+  }
+
+  @Test
+  void twoLongTimeoutsGetTheirLine() {
+    assertThat(adviceFor(10, ms -> unsampled(60, 60), () -> flow(VICTIM, 1)))
+        .contains("\n  cuts_idle_flows: true")
+        .doesNotContain("TO FIX");
+    assertThat(adviceFor(10, ms -> unsampled(60, 15), () -> flow(VICTIM, 1)))
+        .doesNotContain(": true");
+  }
+
+  @Test
+  void soDoLossesThatAreSeldomStatedUnlessTheyRise() {
+    assertThat(adviceFor(600, ms -> unsampled(10, 10).with(164, 5), () -> flow(VICTIM, 1)))
+        .contains("\n  loses_nothing: true")
+        .doesNotContain("TO FIX");
+    assertThat(adviceFor(30, ms -> unsampled(60, 10).with(167, 5), () -> flow(VICTIM, 1)))
+        .contains("\n  loses_nothing: true");
+    assertThat(adviceFor(60, ms -> unsampled(10, 10).with(164, 5), () -> flow(VICTIM, 1)))
+        .doesNotContain("loses_nothing");
+    assertThat(adviceFor(120, ms -> unsampled(10, 10).with(164, ms), () -> flow(VICTIM, 1)))
+        .contains("TO FIX: exporter_declared_losses")
+        .doesNotContain("loses_nothing");
+  }
+
+  @Test
+  void soDoOutCountsUnlessTheyAreReplies() {
+    assertThat(
+            adviceFor(10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 104)))
+        .contains("\n  out_counts_are_forwarded: true")
+        .doesNotContain("TO FIX");
+    assertThat(
+            adviceFor(10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 2).with(23, 104)))
+        .contains("TO FIX: elements 23 and 24")
+        .doesNotContain(": true");
+  }
+
+  @Test
+  void aSamplerThatTheRecordsOfSeveralPortsDoNotNameIsPromised() {
+    assertThat(
+            adviceFor(
+                10,
+                ms -> about(48, 1).with(50, 100).with(36, 10),
+                () -> flow(VICTIM, 1).with(10, nowMs < 100_000 ? 1 : 2)))
+        .contains("\n  sampling_rate: 100\n")
+        .doesNotContain("TO FIX");
   }
 }

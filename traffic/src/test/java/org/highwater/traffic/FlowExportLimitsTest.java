@@ -13,6 +13,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -97,6 +98,22 @@ class FlowExportLimitsTest extends ScriptedRouter {
             assertThat(datagram(1, FLOWS, flow(VICTIM, 1_000))).isNotEmpty();
           }
         });
+  }
+
+  @Test
+  void aLossBeforeTheFirstStatementLooksLikeLessTraffic() {
+    assertIndistinguishable(
+        new History(List.of(PLAIN, PLAIN), all -> all.limit(1)), History.healthy(PLAIN));
+  }
+
+  /** No record says whether port 8 is at the edge. */
+  @Test
+  void anEdgePortThatWasNeverListedLooksLikeTheCore() {
+    edges = new EdgeInterfaces(List.of("7"));
+    run(40, ms -> export(1, FLOWS, flow(VICTIM, 1).with(10, 7), flow(OTHER, 1).with(10, 8)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    assertThat(counted(EPOCH, OTHER)).isZero();
   }
 
   @Test

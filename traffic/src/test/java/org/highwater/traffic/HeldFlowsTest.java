@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -93,13 +94,56 @@ class HeldFlowsTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-301: the first flow that is held for two timeouts of 60 s is in no answer",
-      withExceptions = AssertionError.class)
   void soIsOneThatHasNotShownItYet() {
     holdForTwoMinutes(0);
 
+    assertMissing(14, "exporter_timeouts_add_up");
+    assertThat(collector.problem(14)).contains("add 'cuts_idle_flows: true'");
+  }
+
+  @Test
+  void theOperatorMayStateThatItCutsIdleFlowsUntilARecordRefutesThat() {
+    facts.add(StatedFact.CUTS_IDLE_FLOWS);
+    holdForTwoMinutes(0);
+    assertThat(counted(14, OTHER)).isEqualTo(200);
+
+    holdForTwoMinutes(15_000);
+    assertMissing(14, "exporter_timeouts_add_up");
+  }
+
+  /** One burst of 5 s is exported as the next begins, just as an active timeout would export it. */
+  @Test
+  @ExpectedToFail(
+      value = "I-301: a record that only seems to be cut while idle is believed",
+      withExceptions = AssertionError.class)
+  void aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows() {
+    waitAsNeeded(0);
+    run(
+        170,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
+          }
+          export(1, FLOWS, ms == 62_050 ? packets(OTHER, 9).from(2_000, 7_007) : flow(OTHER, 1));
+        });
+
     assertThat(collector.isComplete(14)).isFalse();
+  }
+
+  /** Flows of 1 s wait out an idle timeout that nothing states. Those of 25 s may be cut sooner. */
+  @ParameterizedTest
+  @CsvSource({"45000, false, false", "59000, true, true", "15000, false, true"})
+  void anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo(int idleMs, boolean cuts, boolean complete) {
+    waitAsNeeded(60_000);
+    run(
+        170,
+        ms -> {
+          int lengthMs = cuts && ms % 1_000 == 50 ? 25_000 : 1_000;
+          long startMs = Math.max(1, ms - Math.min(60_000, lengthMs + idleMs));
+          export(1, FLOWS, packets(OTHER, 2).from(startMs, Math.min(ms, startMs + lengthMs - 7)));
+        });
+
+    assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete);
   }
 
   @Test

@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
 import org.highwater.core.flow.InputLoss;
@@ -117,7 +118,7 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   @Test
   @ExpectedToFail(
-      value = "I-32: an unsampled monitor that shares its template takes another's rate",
+      value = "I-32: an unsampled monitor takes another's rate if records name no port or sampler",
       withExceptions = AssertionError.class)
   void anUnsampledMonitorIsNeverScaled() {
     samplingRate = 0;
@@ -128,6 +129,24 @@ class MiscountingExportersTest extends ScriptedRouter {
           export(1, FLOWS, flow(VICTIM, 1_000));
         });
     assertPackets(50_000);
+  }
+
+  /** The options are in the flows' domain, or in one of their own. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 6})
+  void monitorsOfSeveralPortsShareAnUnnamedSamplerOnlyByPromise(int optionsDomain) {
+    LongConsumer script =
+        ms -> {
+          export(optionsDomain, OPTIONS, about(48, 1).with(50, 100));
+          export(1, FLOWS, flow(OTHER, 3).with(10, 1), flow(VICTIM, 7).with(10, 2));
+        };
+    samplingRate = 0;
+    run(30, script);
+    assertMissing(EPOCH, "records_unknown_rate");
+
+    samplingRate = 100;
+    run(30, script);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(35_000);
   }
 
   private void sampleOneInTwo(int element, LongUnaryOperator modeAt) {
@@ -167,9 +186,6 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   /** From 10 s on it ignores one packet of two, which it would say after ten minutes. */
   @Test
-  @ExpectedToFail(
-      value = "K-27: losses that are stated too seldom to wait for are in no bound",
-      withExceptions = AssertionError.class)
   void lossesThatAreStatedEveryTenMinutesAreNotTakenForNone() {
     longestDelayMs = CollectorSettings.MAX_DELAY_MS;
     bufferBytes = 8 << 20;
@@ -294,10 +310,6 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "I-304: replies that equal their requests are left out until one has outnumbered them",
-      withExceptions = AssertionError.class)
   void repliesThatAllEqualTheirRequestsAreInTheBound() {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, 1).with(23, 100)));
 

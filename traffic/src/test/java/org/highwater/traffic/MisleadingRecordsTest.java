@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +147,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"0, 0", "1, 0", "9, 450"})
   void outCountsThatMayBeRepliesAreInTheBound(int outPackets, int bound) {
+    facts.add(StatedFact.OUT_COUNTS_ARE_FORWARDED);
     run(
         30,
         ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, outPackets).with(23, 100L * outPackets)));
@@ -285,6 +287,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
 
   @Test
   void repliesThatEqualTheirRequestsAreInTheBoundOnceOthersHaveShownWhatTheyAre() {
+    facts.add(StatedFact.OUT_COUNTS_ARE_FORWARDED);
     run(
         30,
         ms ->

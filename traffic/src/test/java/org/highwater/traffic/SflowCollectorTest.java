@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.StatedFact;
@@ -21,10 +22,16 @@ class SflowCollectorTest extends DrivenCollector {
       Sflow.tagged(1, big().ints(4, 1, 64, 4, 16).add(new byte[12]).ints(2, 0x0806, 1));
 
   private void startSflow(String edgePorts, byte[]... others) {
+    List<String> listed = List.of(edgePorts.split(" "));
     edges =
         edgePorts.isEmpty()
             ? EdgeInterfaces.ALL
-            : new EdgeInterfaces(List.of(edgePorts.split(" ")), List.of(3L, 3_000L));
+            : new EdgeInterfaces(
+                listed,
+                Stream.of("2", "3", "3000")
+                    .filter(port -> !listed.contains(port))
+                    .map(Long::valueOf)
+                    .toList());
     startSflow(others);
   }
 

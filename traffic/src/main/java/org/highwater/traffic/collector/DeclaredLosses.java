@@ -2,10 +2,12 @@ package org.highwater.traffic.collector;
 
 import java.net.InetAddress;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * goes into the bound of every open epoch that it may belong to. A gain that counts no packets or
  * bytes, and a total whose start was not seen, spoil those epochs instead.
  *
- * <p>An epoch waits for the statement that covers it, if that is due in time. A router that states
- * its totals more seldom contributes only while they stand still.
+ * <p>An epoch needs a statement that covers it. Where that cannot come in time, the operator may
+ * state {@link StatedFact#LOSES_NOTHING}, which holds until a total rises.
  */
 final class DeclaredLosses {
   /** Chosen, not measured: more processes than one router has. */
@@ -40,6 +42,7 @@ final class DeclaredLosses {
 
   /**
    * @param countedMs the totals were read no earlier than this
+   * @param intervalMs since the statement before, or 0
    * @param rising whether they had risen since the statement before
    */
   private record Statement(
@@ -49,9 +52,11 @@ final class DeclaredLosses {
 
   private final Router router;
   private final Map<Scope, Statement> byScope = new HashMap<>();
+  private boolean losesNothing;
 
   DeclaredLosses(Router router) {
     this.router = router;
+    losesNothing = router.settings.states(StatedFact.LOSES_NOTHING);
   }
 
   /** Takes totals that were read between these two times. */
@@ -65,16 +70,33 @@ final class DeclaredLosses {
     } else if (last == null && (totals.packets() | totals.bytes() | totals.records()) != 0) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
     }
+    if (last != null && arrivedMs - last.arrivedMs() >= JITTER_MS) {
+      forgetEndedProcesses(scope, last);
+    }
     if (last != null || byScope.size() < MAX_SCOPES) {
-      long unknownMs = router.delay.isFixed() ? USUAL_INTERVAL_MS : CollectorSettings.MAX_DELAY_MS;
-      long intervalMs = last == null ? unknownMs : arrivedMs - last.arrivedMs();
+      long intervalMs = last == null ? 0 : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
     }
+  }
+
+  /** A process that was losing nothing has ended if two rounds of its template have lacked it. */
+  private void forgetEndedProcesses(Scope repeated, Statement before) {
+    byScope
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getKey().sender().equals(repeated.sender())
+                    && each.getKey().domain() == repeated.domain()
+                    && each.getValue().totals().template() == before.totals().template()
+                    && each.getValue().arrivedMs() + each.getValue().intervalMs() + JITTER_MS
+                        < before.arrivedMs()
+                    && !each.getValue().rising());
   }
 
   private void account(StreamId id, Statement last, LossTotals totals, long nowMs) {
     long packets = totals.packets() - last.totals().packets();
     long bytes = totals.bytes() - last.totals().bytes();
+    losesNothing &= packets <= 0 && bytes <= 0 && totals.records() <= last.totals().records();
     if (packets < 0 || bytes < 0 || (packets | bytes) == 0 || packets > Integer.MAX_VALUE) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, nowMs);
       return;
@@ -95,30 +117,44 @@ final class DeclaredLosses {
     return statement.countedMs() - (statement.totals().ofCachedFlows() ? router.delay.ms() : 0);
   }
 
-  /**
-   * Null unless losses were going on at the last statement, and none covers the first open epoch.
-   */
+  /** Null unless the first open epoch needs a statement that has not come. */
   @Nullable Doubt doubt(long drainedMs) {
-    boolean losing =
-        uncovering()
-            .filter(Statement::rising)
-            .anyMatch(
-                each ->
-                    drainedMs - each.arrivedMs()
-                        < MISSED_STATEMENTS * Math.max(each.intervalMs(), USUAL_INTERVAL_MS));
-    return losing
-        ? new Doubt(
-            Counter.EXPORTER_DECLARED_LOSSES,
-            "the router",
-            Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()))
-        : null;
+    List<Statement> awaited = uncovering().filter(each -> drainedMs < endedByMs(each)).toList();
+    if (awaited.stream().anyMatch(Statement::rising)) {
+      return new Doubt(
+          Counter.EXPORTER_DECLARED_LOSSES,
+          "the router",
+          Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()));
+    }
+    if (awaited.isEmpty() || losesNothing) {
+      return null;
+    }
+    long latestMs = Epochs.closeMs(router.epochs.first()) + ExportDelay.LONGEST_WAIT_MS;
+    boolean due =
+        awaited.stream().allMatch(each -> each.arrivedMs() + each.intervalMs() <= latestMs);
+    return new Doubt(
+        Counter.EXPORTER_LOSSES_UNCONFIRMED, "the router", due ? ExportDelay.LONGEST_WAIT_MS : 0);
+  }
+
+  /** If no other statement has followed by then, its process has ended. */
+  private static long endedByMs(Statement last) {
+    long silenceMs =
+        last.intervalMs() == 0
+            ? FORGOTTEN_AFTER_MS
+            : MISSED_STATEMENTS * Math.max(last.intervalMs(), USUAL_INTERVAL_MS);
+    return last.arrivedMs() + silenceMs;
   }
 
   /** Whether a statement is still to come in time for the first open epoch. */
   boolean expectsStatement(long drainedMs) {
     long latestMs = Epochs.closeMs(router.epochs.first()) + router.delay.idlePatienceMs();
+    long unknownMs = router.delay.isFixed() ? USUAL_INTERVAL_MS : CollectorSettings.MAX_DELAY_MS;
     return uncovering()
-        .mapToLong(each -> each.arrivedMs() + each.intervalMs() + JITTER_MS)
+        .mapToLong(
+            each ->
+                each.arrivedMs()
+                    + (each.intervalMs() == 0 ? unknownMs : each.intervalMs())
+                    + JITTER_MS)
         .anyMatch(nextMs -> drainedMs < nextMs && nextMs <= latestMs);
   }
 

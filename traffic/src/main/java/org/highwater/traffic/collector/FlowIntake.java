@@ -10,6 +10,7 @@ import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Place;
@@ -17,7 +18,6 @@ import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.highwater.traffic.ipfix.ScaledCountDetector;
-import org.highwater.traffic.live.EdgePorts;
 import org.highwater.traffic.live.FlowBytes;
 import org.highwater.traffic.live.FlowSpread;
 import org.highwater.traffic.live.UnknownFieldTracker;
@@ -75,6 +75,9 @@ final class FlowIntake extends StreamIntake {
   private boolean carriesFlows;
   private boolean carriesSamples;
 
+  /** Whether the operator has stated that, and no record has refuted it. */
+  private boolean outCountsAreForwarded;
+
   /** Of the flows in the datagram being read. */
   private long oldestStartMs;
 
@@ -87,6 +90,7 @@ final class FlowIntake extends StreamIntake {
     this.stream = stream;
     samples = new SampleIntake(router, id, stream);
     timeouts = new FlowTimeouts(router, id, stalls);
+    outCountsAreForwarded = settings.states(StatedFact.OUT_COUNTS_ARE_FORWARDED);
   }
 
   @Override
@@ -290,17 +294,14 @@ final class FlowIntake extends StreamIntake {
   }
 
   private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
-    long input = Integer.toUnsignedLong(one.inIf[0]);
-    long output =
-        one.shows(Field.OUT_IF, 0)
-            ? Integer.toUnsignedLong(one.column(Field.OUT_IF)[0])
-            : EdgePorts.UNKNOWN_OUTPUT;
     if (place == Place.TRANSIT) {
-      router.edgePorts.leftOut(input, output, startMs, endMs);
+      router.edgePorts.leftOut(one, startMs, endMs);
     } else {
-      router.edgePorts.saw(input, endMs);
+      router.edgePorts.entered(one, endMs);
     }
-    router.edgePorts.saw(output, endMs);
+    if (one.shows(Field.OUT_IF, 0)) {
+      router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
+    }
   }
 
   /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
@@ -357,6 +358,11 @@ final class FlowIntake extends StreamIntake {
       boundUnknownInterface(one, startMs, endMs + lateMs, rate);
       return;
     }
+    if (place == Place.POSSIBLE_REPLIES) {
+      note(Counter.RECORDS_POSSIBLE_REPLIES);
+      boundWhole(one, startMs, endMs + lateMs, rate, Counter.RECORDS_POSSIBLE_REPLIES);
+      return;
+    }
     // The same packets may have other times in a record from egress.
     long errorMs =
         TimeBudget.CLOCK_ERROR_MS + (settings.stampByArrival() ? router.delay.ms() : lateMs);
@@ -367,16 +373,15 @@ final class FlowIntake extends StreamIntake {
     spread(one, flow, startMs, endMs);
   }
 
-  /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
   private void boundUnknownInterface(RecordBatch one, long startMs, long endMs, int rate) {
     router.counters.add(Counter.RECORDS_UNKNOWN_INTERFACE);
+    boundWhole(one, startMs, endMs, rate, Counter.RECORDS_UNKNOWN_INTERFACE);
+  }
+
+  /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
+  private void boundWhole(RecordBatch one, long startMs, long endMs, int rate, Counter why) {
     losses.sampler(epochs.first(), rate);
-    router.bound(
-        Epochs.at(startMs),
-        Epochs.at(endMs),
-        one.packets[0],
-        one.bytes[0],
-        Counter.RECORDS_UNKNOWN_INTERFACE);
+    router.bound(Epochs.at(startMs), Epochs.at(endMs), one.packets[0], one.bytes[0], why);
   }
 
   /** Whole seconds show which epochs a flow may have touched, but not their parts. */
@@ -474,6 +479,15 @@ final class FlowIntake extends StreamIntake {
   @Override
   public void timeouts(long activeMs, long idleMs) {
     timeouts.stated(activeMs, idleMs, arrival);
+  }
+
+  @Override
+  public boolean mayCountReplies(boolean exceedFlow) {
+    if (exceedFlow && outCountsAreForwarded) {
+      outCountsAreForwarded = false;
+      spoil(Counter.RECORDS_POSSIBLE_REPLIES);
+    }
+    return !outCountsAreForwarded;
   }
 
   @Override

@@ -3,7 +3,9 @@ package org.highwater.traffic.collector;
 import java.util.Locale;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.traffic.live.RecentMaximum;
@@ -41,6 +43,12 @@ final class FlowTimeouts {
 
   /** When it last showed that an idle flow is not exported at the active timeout. */
   private long heldForBothMs = Long.MIN_VALUE;
+
+  /** How long its recent records had been idle when they came. */
+  private final RecentMaximum idledMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
+
+  /** Whether it has since exported a flow at the active timeout, long after its last packet. */
+  private boolean cutIdleFlow;
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -86,14 +94,40 @@ final class FlowTimeouts {
         && nowMs - startMs > eitherMs + queuedMs.get() + CollectorSettings.EXPIRY_SCAN_MS
         && !heldUp) {
       heldForBothMs = nowMs;
+      cutIdleFlow = false;
+    } else if (!heldUp) {
+      idledMs.add(nowMs - endMs, nowMs);
+      cutIdleFlow |= wasCutWhileIdle(nowMs - startMs, nowMs - endMs);
     }
   }
 
-  /** Null unless it has lately held a flow in a way that can outlast the longest wait. */
+  /** The idle timeout as the options state it, or else the least that its records show. */
+  private long knownIdleMs() {
+    return statedIdleMs > 0 ? statedIdleMs : idledMs.get();
+  }
+
+  /**
+   * A late packet can end a record at the active timeout too. But packets at even intervals cannot,
+   * after a pause of over half the flow's age.
+   */
+  private boolean wasCutWhileIdle(long ageMs, long idleMs) {
+    return ageMs >= activeMs() - TimeBudget.CLOCK_ERROR_MS
+        && ageMs <= CollectorSettings.holdMs(activeMs())
+        && idleMs > Math.min(ageMs / 2, knownIdleMs() * 2 / 3) + TimeBudget.CLOCK_ERROR_MS
+        && idleMs
+            < (statedIdleMs > 0 ? statedIdleMs - Collector.MAX_SKEW_MS : idledMs.get() * 4 / 5);
+  }
+
+  /** Null unless it may hold a flow for both timeouts in turn, and so outlast the longest wait. */
   @Nullable Doubt holdsTooLong(long nowMs) {
-    return heldForBothMs > nowMs - ExportDelay.RAISED_MS
-        ? new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0)
-        : null;
+    if (heldForBothMs > nowMs - ExportDelay.RAISED_MS) {
+      return new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0);
+    }
+    boolean cuts =
+        cutIdleFlow || settings.states(StatedFact.CUTS_IDLE_FLOWS) || router.delay.isFixed();
+    return cuts || activeMs() + knownIdleMs() <= CollectorSettings.MAX_DELAY_MS
+        ? null
+        : new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, ExportDelay.LONGEST_WAIT_MS);
   }
 
   /**

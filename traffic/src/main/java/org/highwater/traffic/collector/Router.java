@@ -22,7 +22,7 @@ final class Router {
   final ExportDelay delay;
   final OpenEpochs epochs;
   final EdgePorts edgePorts;
-  final DeclaredLosses declaredLosses = new DeclaredLosses(this);
+  final DeclaredLosses declaredLosses;
 
   /** Null unless the router is stated or proven to repeat its flows' starts. */
   @Nullable RepeatedStarts repeatedStarts;
@@ -51,6 +51,7 @@ final class Router {
     this.settings = settings;
     this.counters = counters;
     delay = new ExportDelay(settings);
+    declaredLosses = new DeclaredLosses(this);
     edgePorts = new EdgePorts(settings.edges());
     epochs =
         new OpenEpochs(Epochs.at(startMs - delay.ms()), Epochs.at(startMs), settings.bufferBytes());

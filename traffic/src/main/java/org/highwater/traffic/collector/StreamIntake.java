@@ -116,8 +116,8 @@ abstract class StreamIntake implements ExportSink {
   }
 
   @Override
-  public void inTransit(long input, long output) {
-    router.edgePorts.leftOut(input, output, arrival.latestMs(), arrival.latestMs());
+  public void inTransit(long input) {
+    router.edgePorts.leftOut(input, arrival.latestMs(), arrival.latestMs());
   }
 
   @Override

@@ -52,6 +52,8 @@ public enum Counter {
    * or sample from egress whose edge port gives none from ingress.
    */
   RECORDS_UNKNOWN_DIRECTION,
+  /** Elements 23 and 24 are filled in, and are not known to count what was forwarded. */
+  RECORDS_POSSIBLE_REPLIES,
   /** No sampling rate of the form 1 in n is known. */
   RECORDS_UNKNOWN_RATE,
   /** Sampled, although sampling_rate is 1. */
@@ -132,7 +134,7 @@ public enum Counter {
   EXPORTER_ARRIVALS,
   /** An epoch in which some exporter of flows had no stated active timeout. */
   EXPORTER_TIMEOUT_UNKNOWN,
-  /** An epoch of an exporter that holds flows for both timeouts in turn, which takes too long. */
+  /** An epoch of an exporter that may hold flows for both timeouts in turn, which is too long. */
   EXPORTER_TIMEOUTS_ADD_UP,
   /** An epoch in which more streams carried traffic than the setting streams says. */
   EXPORTER_STREAMS_EXCEEDED,
@@ -142,6 +144,8 @@ public enum Counter {
   EDGE_INTERFACES_UNMATCHED,
   /** An IPFIX or NetFlow exporter's totals of ignored or unsent traffic have risen. */
   EXPORTER_DECLARED_LOSSES,
+  /** An epoch after which an exporter that states its losses did not do so in time. */
+  EXPORTER_LOSSES_UNCONFIRMED,
   EXPORTER_WITHOUT_IPV6,
   /** Stamping by arrival, the listener stood still for 250 ms over an epoch's close. */
   LISTENER_STALLS;

@@ -36,6 +36,10 @@ public final class EdgeInterfaces {
     return names.isEmpty();
   }
 
+  public boolean listsCore() {
+    return !core.isEmpty();
+  }
+
   public boolean hasNames() {
     return numbers.length < names.size();
   }

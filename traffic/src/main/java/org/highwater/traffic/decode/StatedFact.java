@@ -13,6 +13,11 @@ public enum StatedFact {
 
   /** The traffic does not keep step with a sampler that takes every nth packet. */
   TRAFFIC_IS_APERIODIC,
+  /** The active timeout exports a flow that has fallen idle too. */
+  CUTS_IDLE_FLOWS,
+
+  /** The meter has room for all traffic, so its totals of losses will not rise. */
+  LOSES_NOTHING,
 
   /** Elements 23 and 24 count what the router forwarded of a flow, and not its replies. */
   OUT_COUNTS_ARE_FORWARDED;

@@ -44,6 +44,15 @@ public interface ExportSink {
    */
   default void sampledAt(RecordBatch one, int samplingRate, Place place) {}
 
+  /**
+   * Whether the elements 23 and 24 that a record has filled in may count replies.
+   *
+   * @param exceedFlow whether they count more packets than came in, which no router forwards
+   */
+  default boolean mayCountReplies(boolean exceedFlow) {
+    return false;
+  }
+
   /** The exporter states how much it has lost since it started. */
   default void declared(LossTotals totals) {}
 
@@ -81,7 +90,7 @@ public interface ExportSink {
   default void hasPort(long port) {}
 
   /** A sample is left out because it entered by this port, which is not listed as an edge's. */
-  default void inTransit(long input, long output) {}
+  default void inTransit(long input) {}
 
   /** Comes before the datagram's records, with the time in its header, cut to seconds. */
   default void exported(long exportMs) {}

@@ -59,9 +59,6 @@ final class FlowStream implements ExportStream {
 
   private boolean isSoftflowd;
 
-  /** Whether element 24 has had more packets than came in, which no router forwards. */
-  private boolean countsReplies;
-
   // Of the datagram being read.
   private int flows;
   private int options;
@@ -155,6 +152,11 @@ final class FlowStream implements ExportStream {
   @Override
   public boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
     return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
+  }
+
+  @Override
+  public int rateToPromise() {
+    return rates.rateToPromise();
   }
 
   @Override
@@ -362,20 +364,19 @@ final class FlowStream implements ExportStream {
   }
 
   /**
-   * Elements 23 and 24 hold what left a router, or at some probes the replies. So unless they
-   * repeat the flow's own counts, they may be traffic that entered by its output.
+   * Elements 23 and 24 hold what left a router, or at some probes the replies. So they may be
+   * traffic that entered by the flow's output.
    */
   private void boundOutCounts(
       int id, Template template, byte[] bytes, int at, int rate, ExportSink sink) {
     long outPackets = template.value(Element.OUT_PACKETS, bytes, at);
     long outBytes = template.value(Element.OUT_BYTES, bytes, at);
-    countsReplies |= outPackets > template.value(Element.PACKETS, bytes, at);
-    boolean repeats =
-        !countsReplies
-            && outPackets == template.value(Element.PACKETS, bytes, at)
-            && outBytes == template.value(Element.BYTES, bytes, at);
+    boolean mayBeReplies =
+        outPackets > 0
+            && outBytes > 0
+            && sink.mayCountReplies(outPackets > template.value(Element.PACKETS, bytes, at));
     long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
-    if (outPackets > 0 && outBytes > 0 && !repeats && (output == 0 || edges.contains(output))) {
+    if (mayBeReplies && (output == 0 || edges.contains(output))) {
       one.size = 0;
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
       one.packets[0] = outPackets;
@@ -384,7 +385,7 @@ final class FlowStream implements ExportStream {
       sink.flow(
           one,
           describe(id, template, bytes, at, rate, durationMs, true, sink),
-          Place.UNKNOWN_INTERFACE);
+          Place.POSSIBLE_REPLIES);
     }
   }
 

@@ -4,11 +4,13 @@ import java.util.HashMap;
 import java.util.Map;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds that a stream's records come from several monitors. One monitor chooses a template by the
- * kind of packet, so two that take turns for one family, protocol and direction are two monitors. A
- * template that only replaces another is not.
+ * Finds that a stream's records may come from several monitors. A monitor is attached to one
+ * interface, for one family and direction, with or without a sampler. It chooses a template by the
+ * kind of packet, so two that take turns for one protocol are two monitors as well. A template that
+ * only replaces another is not.
  */
 final class MonitorDetector {
   /** Chosen, not measured: more than one monitor is given in turn while a switch runs. */
@@ -16,15 +18,28 @@ final class MonitorDetector {
 
   private record Use(int template, int previous, int replacements) {}
 
+  private record Attachment(boolean v6, boolean onEgress) {}
+
   private final Map<Integer, Use> byKind = new HashMap<>();
+  private @Nullable Attachment attachment;
+
+  /** The last input interface that a record has named, or 0. */
+  private long input;
+
   private boolean several;
 
-  /** Takes a record, and says whether the records so far have shown several monitors. */
+  /** Takes a record, and says whether the records so far may be of several monitors. */
   boolean observe(int templateId, Template template, byte[] bytes, int at) {
-    int kind =
-        (int) (template.value(Element.PROTO, bytes, at) & 0xff)
-            | (template.hasV6() ? 0x100 : 0)
-            | (template.value(Element.DIRECTION, bytes, at) == 0 ? 0 : 0x200);
+    Attachment own =
+        new Attachment(template.hasV6(), template.value(Element.DIRECTION, bytes, at) != 0);
+    long ownInput = template.input(bytes, at);
+    several |=
+        (attachment != null && !attachment.equals(own))
+            || (input != 0 && ownInput != 0 && input != ownInput);
+    attachment = own;
+    input = ownInput == 0 ? input : ownInput;
+
+    int kind = (int) (template.value(Element.PROTO, bytes, at) & 0xff);
     Use last = byKind.get(kind);
     if (last == null) {
       byKind.put(kind, new Use(templateId, 0, 0));

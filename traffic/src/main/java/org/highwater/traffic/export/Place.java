@@ -11,6 +11,9 @@ public enum Place {
   /** Their input interface is 0, which stands both for an unknown one and for the router itself. */
   UNKNOWN_INTERFACE,
 
+  /** Elements 23 and 24 count them, so they are either a flow's replies or that flow as it left. */
+  POSSIBLE_REPLIES,
+
   /** They were leaving, and had entered by an edge interface, which should have exported them. */
   LEAVING
 }

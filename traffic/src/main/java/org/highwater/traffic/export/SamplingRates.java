@@ -97,6 +97,7 @@ final class SamplingRates {
   /** Of the records that take the unanimous rate. Of several monitors, only one may sample. */
   private final MonitorDetector monitors = new MonitorDetector();
 
+  private int rateToPromise = UNSTATED_RATE;
   private RouterFacts router = new RouterFacts();
   private long domain;
   private boolean carriesTraffic;
@@ -240,15 +241,30 @@ final class SamplingRates {
       return found.rate;
     }
     found = general(template, bytes, at);
-    if (unanimous.equals(found)
-        && unanimous.rate > 1
-        && unanimous.rate != promisedRate
-        && monitors.observe(templateId, template, bytes, at)) {
-      return UNUSABLE_RATE;
+    if (found == null) {
+      return ofRouter(templateId, template, bytes, at, nowMs, promisedRate);
     }
-    return found == null
-        ? ofRouter(template, bytes, at, nowMs, promisedRate)
+    return unanimous.equals(found)
+            && needsPromise(found.rate, templateId, template, bytes, at, promisedRate)
+        ? UNUSABLE_RATE
         : fallBackOn(found, nowMs);
+  }
+
+  /** Whether a record that names no sampler may be of a monitor that lacks the samplers' rate. */
+  private boolean needsPromise(
+      int rate, int templateId, Template template, byte[] bytes, int at, int promisedRate) {
+    boolean needs =
+        rate > 1
+            && rate != promisedRate
+            && !template.isSoftflowds()
+            && monitors.observe(templateId, template, bytes, at);
+    rateToPromise = needs ? rate : rateToPromise;
+    return needs;
+  }
+
+  /** See {@link ExportStream#rateToPromise}. */
+  int rateToPromise() {
+    return rateToPromise;
   }
 
   /** The statement about the record's sampler or interface. */
@@ -276,7 +292,8 @@ final class SamplingRates {
   }
 
   /** The rate of a record that its own domain says nothing about. */
-  private int ofRouter(Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+  private int ofRouter(
+      int templateId, Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
     int rate = UNSTATED_RATE;
     boolean contradicted = contradicts(promisedRate);
     for (SamplingRates other : router.rates()) {
@@ -288,7 +305,11 @@ final class SamplingRates {
       Statement found = other.named(template, bytes, at);
       found = found == null ? other.general(template, bytes, at) : found;
       if (found != null && mayTake(found, other)) {
-        int offered = fallBackOn(found, nowMs);
+        int offered =
+            other.unanimous.equals(found)
+                    && needsPromise(found.rate, templateId, template, bytes, at, promisedRate)
+                ? UNUSABLE_RATE
+                : fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }
     }

@@ -213,7 +213,7 @@ final class SflowStream implements ExportStream {
       }
       case ELSEWHERE -> {
         counters.add(Counter.RECORDS_NOT_EDGE);
-        sink.inTransit(sample.inputPort(), sample.outputPort());
+        sink.inTransit(sample.inputPort());
         sink.skipped(rate);
       }
       case PERHAPS_ENTERING, ONLY_LEAVING -> {

@@ -25,7 +25,7 @@ import org.highwater.core.flow.Hashing;
  *     it did not meter
  */
 public record LossTotals(
-    long scope, boolean ofCachedFlows, long packets, long bytes, long records) {
+    int template, long scope, boolean ofCachedFlows, long packets, long bytes, long records) {
 
   /** The totals that the options record last located states, each with a scope of its own. */
   public static List<LossTotals> in(Template options, byte[] bytes, int at) {
@@ -36,6 +36,7 @@ public record LossTotals(
         .anyMatch(options::has)) {
       totals.add(
           new LossTotals(
+              options.id,
               scope,
               false,
               Math.max(value.applyAsLong(IGNORED_PACKETS), value.applyAsLong(IGNORED_FRAMES)),
@@ -46,6 +47,7 @@ public record LossTotals(
         .anyMatch(options::has)) {
       totals.add(
           new LossTotals(
+              options.id,
               scope + 1,
               true,
               value.applyAsLong(UNSENT_PACKETS),
@@ -53,7 +55,8 @@ public record LossTotals(
               value.applyAsLong(UNSENT_FLOWS)));
     }
     if (options.has(IGNORED_RECORDS)) {
-      totals.add(new LossTotals(scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
+      totals.add(
+          new LossTotals(options.id, scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
     }
     return totals;
   }

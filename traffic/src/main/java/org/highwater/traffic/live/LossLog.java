@@ -4,6 +4,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.decode.StatedFact;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,10 @@ public final class LossLog {
     return lines.getOrDefault(why, why.label() + ": " + advice(why));
   }
 
+  private static String add(StatedFact fact) {
+    return "add '" + fact.line() + "'";
+  }
+
   private static String advice(Counter why) {
     return switch (why) {
       case DATAGRAMS_NOT_ALLOWED -> "ignored; name it in exporters if it belongs here";
@@ -78,6 +83,10 @@ public final class LossLog {
       case RECORDS_UNKNOWN_INTERFACE ->
           "edge_interfaces is set, but records name no input interface; export it, or leave that"
               + " setting out";
+      case RECORDS_POSSIBLE_REPLIES ->
+          "elements 23 and 24 may count replies, so they are in the bound. If they count what the router forwarded, "
+              + add(StatedFact.OUT_COUNTS_ARE_FORWARDED)
+              + ". Otherwise export each direction in its own record";
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
       case RECORDS_WITHOUT_START ->
@@ -122,6 +131,10 @@ public final class LossLog {
           "the exporter says that it ignored packets or did not send flows, which widens the bound if"
               + " it counts them in time. Enlarge its cache, raise its export limit or sample fewer packets,"
               + " and have it repeat its statistics every 10 s";
+      case EXPORTER_LOSSES_UNCONFIRMED ->
+          "it states its losses too seldom to wait for. Have it repeat its statistics every 10 s, or if it has room for any flood, "
+              + add(StatedFact.LOSES_NOTHING)
+              + ". A loss voids that line until the switch restarts";
       case EXPORTER_WITHOUT_IPV6 ->
           "NetFlow v5 cannot carry IPv6. Export v9 or IPFIX, or if no IPv6 enters at this router,"
               + " add 'families: [ipv4]' to its source";
@@ -129,13 +142,14 @@ public final class LossLog {
           "the exporter does not state its active timeout, so it may be holding back a long flow."
               + " Set its timeouts to 60 s or less, and add 'active_timeout_ms: 60000', or the longest that its monitors have, to its source";
       case EXPORTER_TIMEOUTS_ADD_UP ->
-          "the exporter keeps an idle flow beyond its active timeout, for longer than can be waited for. Set its inactive timeout to 15 s";
+          "the exporter may hold a flow for both timeouts in turn, which is too long to wait. Set its inactive timeout to 15 s, or if its active one exports idle flows too, "
+              + add(StatedFact.CUTS_IDLE_FLOWS);
       case EXPORTER_UPTIME_UNPLACED ->
           "its flows have only uptimes, and none has yet lasted for the active timeout, which would set them against the clock. Export its time of boot or NetFlow v9, or give its exact active timeout as active_timeout_ms";
       case EXPORTER_STREAMS_EXCEEDED ->
           "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
       case EDGE_INTERFACES_UNMATCHED ->
-          "edge_interfaces may have a typo, or a port may have been renumbered or put in a bundle. Correct it, or if that traffic is not the edge's, list the core's ifIndexes as core_interfaces";
+          "edge_interfaces may have a typo, or a port may have been renumbered or put in a bundle";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };
   }

@@ -26,6 +26,7 @@ import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,15 @@ final class RouterSurvey {
   /** Whether a flow's later record has had the start of an earlier one. */
   boolean repeatsFlowStart;
 
+  /** The longest idle timeout in its options, or that a flow has waited after its last packet. */
+  long longestIdleMs;
+
+  // Whether elements 23 and 24 have been filled in, and with more packets than the flow had.
+  boolean hasOutCounts;
+  boolean countsReplies;
+
+  final LossSurvey losses = new LossSurvey();
+
   boolean isSoftflowd;
 
   /** Whether a record's packets have been of over the standard size. */
@@ -64,6 +74,9 @@ final class RouterSurvey {
   private long nowMs;
   private boolean statesRatesSeldom;
 
+  /** The rate that records which name no sampler are taken to have, once they need a promise. */
+  private int promisedRate = ExportSink.UNSTATED_RATE;
+
   RouterSurvey(Protocol protocol, long firstMs) {
     this.protocol = protocol;
     this.firstMs = firstMs;
@@ -71,6 +84,7 @@ final class RouterSurvey {
 
   void accept(InetSocketAddress sender, byte[] datagram, int length, long arrivalMs) {
     nowMs = arrivalMs;
+    losses.heard(nowMs);
     try {
       StreamSurvey stream = streamOf(protocol.identify(sender, datagram, length), datagram);
       if (stream == null) {
@@ -118,6 +132,11 @@ final class RouterSurvey {
   /** Whether a rate in use has ever gone unconfirmed for longer than an epoch can wait. */
   boolean statesRatesSeldom() {
     return statesRatesSeldom;
+  }
+
+  /** Whether some of its monitors may lack the sampler that it describes. */
+  boolean mayHaveUnsampledMonitors() {
+    return promisedRate != ExportSink.UNSTATED_RATE;
   }
 
   private void note(Counter problem) {
@@ -170,6 +189,7 @@ final class RouterSurvey {
         note(Counter.RECORDS_COARSE_TIME);
       }
       longestHoldMs = Math.max(longestHoldMs, nowMs - endMs + durationMs);
+      longestIdleMs = Math.max(longestIdleMs, nowMs - endMs);
       if (detector.observe(one, endMs - durationMs, endMs, flow.endReason())) {
         shownTimeoutMs = Math.max(shownTimeoutMs, durationMs);
       }
@@ -182,7 +202,10 @@ final class RouterSurvey {
       if (one.inIf[0] != 0 && interfaces.size() < MAX_VALUES) {
         interfaces.add(Integer.toUnsignedLong(one.inIf[0]));
       }
-      if (samplingRate < 1) {
+      if (samplingRate < 1 && !mayHaveUnsampledMonitors() && decoder.rateToPromise() > 1) {
+        promisedRate = decoder.rateToPromise();
+        rates.add(promisedRate);
+      } else if (samplingRate < 1) {
         note(Counter.RECORDS_UNKNOWN_RATE);
       } else if (rates.size() < MAX_VALUES) {
         rates.add(samplingRate);
@@ -216,6 +239,24 @@ final class RouterSurvey {
     @Override
     public void timeouts(long activeMs, long idleMs) {
       statedTimeoutMs = activeMs > 0 ? Math.max(activeMs, idleMs) : 0;
+      longestIdleMs = Math.max(longestIdleMs, idleMs);
+    }
+
+    @Override
+    public int promisedRate() {
+      return promisedRate;
+    }
+
+    @Override
+    public boolean mayCountReplies(boolean exceedFlow) {
+      hasOutCounts = true;
+      countsReplies |= exceedFlow;
+      return false;
+    }
+
+    @Override
+    public void declared(LossTotals totals) {
+      losses.take(id, totals, nowMs);
     }
 
     @Override

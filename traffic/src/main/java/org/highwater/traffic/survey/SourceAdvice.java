@@ -41,6 +41,21 @@ public final class SourceAdvice {
       lines.add("  export_delay_ms: 0");
     }
     List<Counter> problems = new ArrayList<>(router.problems());
+    if (router.countsReplies) {
+      changes.add(
+          "elements 23 and 24 count replies, which widens every bound; export each direction in its own record");
+    } else if (router.hasOutCounts) {
+      describeAssumption(StatedFact.OUT_COUNTS_ARE_FORWARDED);
+    }
+    long timeoutMs =
+        ofFlows.stream()
+            .mapToLong(StreamSurvey::timeoutMs)
+            .reduce(CollectorSettings.USUAL_TIMEOUT_MS, Math::max);
+    if (router.losses.rose()) {
+      problems.add(Counter.EXPORTER_DECLARED_LOSSES);
+    } else if (router.losses.areStatedSeldom(CollectorSettings.holdMs(timeoutMs))) {
+      describeAssumption(StatedFact.LOSES_NOTHING);
+    }
     if (problems.remove(Counter.FRAMES_WITHOUT_TIME)) {
       lines.add("  # Its flows have no usable end time, so they are placed by the promptest one.");
       lines.add("  stamp_by_arrival: true");
@@ -81,7 +96,7 @@ public final class SourceAdvice {
             ? "  # CONFIRM: its records name no interface, so it must monitor only the network's edge."
             : "  # CONFIRM: traffic entered by "
                 + interfaces
-                + ". If any is a core link, list the edge's here.");
+                + ". If any is a core link, list the edge's here, and the rest as core_interfaces.");
     lines.add("  edge_interfaces: all");
   }
 
@@ -93,7 +108,12 @@ public final class SourceAdvice {
                   "its samples show no direction, so it must sample only ingress, or forward nothing.";
               case TRAFFIC_IS_APERIODIC ->
                   "it samples every nth packet, so no traffic may keep step with that. Prefer a random sampler.";
-              default -> "its exports cannot show this.";
+              case OUT_COUNTS_ARE_FORWARDED ->
+                  "elements 23 and 24 count what it forwarded, and not replies.";
+              case LOSES_NOTHING ->
+                  "it has room for any flood. If not, have it state its losses every 10 s.";
+              case CUTS_IDLE_FLOWS ->
+                  "that timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });
     lines.add("  " + fact.line());
   }
@@ -108,6 +128,14 @@ public final class SourceAdvice {
   }
 
   private void describeUnconfirmedRate(RouterSurvey router) {
+    if (router.mayHaveUnsampledMonitors() && router.rates.size() == 1) {
+      lines.add("  # CONFIRM: its records name no sampler, so every monitor must have this one.");
+      lines.add("  sampling_rate: " + router.rates.first());
+      return;
+    }
+    if (router.mayHaveUnsampledMonitors()) {
+      changes.add(new LossLog().line(Counter.RECORDS_UNKNOWN_RATE));
+    }
     if (!router.statesRatesSeldom()) {
       return;
     }
@@ -136,6 +164,9 @@ public final class SourceAdvice {
       lines.add(
           "  # CONFIRM: each monitor has its own timeouts, and none may be longer than this.");
       lines.add("  active_timeout_ms: " + timeoutsMs.getMax());
+      if (timeoutsMs.getMax() + router.longestIdleMs > CollectorSettings.MAX_DELAY_MS) {
+        describeAssumption(StatedFact.CUTS_IDLE_FLOWS);
+      }
     }
     if (router.repeatsFlowStart) {
       lines.add("  repeats_flow_start: true");
