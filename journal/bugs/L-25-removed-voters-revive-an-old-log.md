@@ -1,8 +1,8 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** With three voters, a replaced machine, an old disk and an empty one go on from an old log after all have rebooted, though a disk that has more exists.
+**Open.** If every seat gets an old disk back and all reboot, they go on from the old log when no switch that remembers more reaches them, though a replaced seat's later disk may still exist.
 
-**Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [The last section](#how-it-was-closed) says how. The others describe `d24b93b8`.
+**Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
 Removed voters that run again, unrevoked and with no record of their removal, can still go on from the old log of a voter whose disk was put back, while the present voters are away. That log lacks all that was saved since, and the cluster stays split. It takes configuration files that are as old as that disk, a second disk that is old and not empty, or new voters whose names that disk has as former ones. Those in the roll call then see the same as in a harmless restart. Stop removed coordinators for good, and list them in `tls.revoked`.
 
@@ -71,8 +71,26 @@ There is one more file, which is synced when a disk first catches up and when a 
 With [fixed seats](../recovery-with-seats.md), the nearest thing to a removed voter is a replaced machine. With it, an old disk and an empty one, the roll call fails if any of the three machines remembers the replacement or a later commit. If all three have rebooted, every disk that answers is older or empty, and they go on. The disk that knows better keeps its log.
 `FixedSeatsIT.anOldDiskAnEmptyOneAndAReplacedMachineDoNotReviveTheirLog` and `unlessAllThreeHaveRebootedAndThenBothLogsAreKept` show both.
 
-## Why the coordinators alone cannot fix it
+## Switches as witnesses
 
-Make the empty disk an old one too. The three machines then hold, bit for bit, what they would after a power cut before the replacement, and after that they must go on. So making an empty disk wait, as for [two voters](K-22-two-voters-lose-queries.md), would stop every cluster that loses one disk in a power cut, and still leave the loss.
-It takes a witness outside them. Switches could tell the last commit that they saw, but each roll call would then wait for switches, and one stolen switch key could stop every restart. That was not built.
-`ScriptedFaultsTest.threeVotersLoseNothingWhileTheSuccessorsDiskExists` is marked as expected to fail.
+Three old disks hold, bit for bit, what they would after a power cut before the replacement, so it takes a witness outside them. Making an empty disk wait for an operator, as for [two voters](K-22-two-voters-lose-queries.md), would leave that case, and would turn a power cut that costs one disk into a forced start.
+
+Each home now gives its switches a receipt: the cluster, and the last committed entry. A switch process keeps the latest in `switches.receipt`, and shows it to any coordinator that does not serve.
+A roll call waits until the voters have listened for 5 s, and fails if most receipts are beyond the newest log. That also covers a sole voter on an old disk, and three voters whose disks were all put back.
+If all have rebooted and a disk is empty, which is the case that was reported, it waits for as long as no switch is heard.
+
+- The median counts, so that one stolen switch key cannot stop every restart. A thief that is the only switch heard can hold a roll call up. The message names it, and `tls.revoked` ends that. Signed receipts would need a certificate in each, and were not built.
+- The first version had each node ask its own switches. A new machine at an address that no switch knows would then have waited for ever, so the polls carry what each node has heard.
+- Disks of an earlier release that are upgraded a second time are not held to the first history's receipts.
+
+`ScriptedFaultsTest.threeVotersLoseNothingWhileTheSuccessorsDiskExists` now passes with the switch there or away, and `aPowerCutNeedsNoOperator` has the harmless cases.
+`HistoriesIT.theSwitchesKeepOldDisksFromGoingOnAfterAPowerCut` runs the whole product, with the switches killed too.
+
+It costs up to 5 s at a start that needs a roll call, about 20 bytes downstream for each receipt, and one unsynced write of 28 bytes a second in each switch process.
+A cluster that loses a disk in a power cut now waits for one switch.
+
+## Why the rest has no fix
+
+What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
+That is the state after a power cut at that earlier moment, in which the switches are slower to return. Promise 2 then needs the cluster to go on, and no rule can act differently on equal inputs.
+`ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

@@ -9,12 +9,14 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.highwater.agent.count.Meter;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
 import org.highwater.agent.uplink.EventCounters;
 import org.highwater.agent.uplink.Uplink;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficStats;
@@ -26,6 +28,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.InputQuality;
 import org.highwater.traffic.RecordSource;
 import org.highwater.wire.codec.BadFrameException;
+import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
@@ -99,6 +102,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final TrafficStatsReporter stats;
   private final ClockSteps clockSteps;
   private final ClusterClock clusterClock;
+  private Receipt receipt = Receipt.NONE;
+  private Consumer<Receipt> keepReceipt = unused -> {};
 
   /**
    * By epoch, the last frames that wait for their source to settle. The switch is in no answer
@@ -541,6 +546,17 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     revocations.keepIn(known);
   }
 
+  /** Keeps its receipt across restarts. Call it before the first poll. */
+  void keepReceiptsIn(ReceiptFile file) {
+    receipt = file.latest();
+    keepReceipt = file::keep;
+  }
+
+  @Override
+  public Receipt receipt() {
+    return receipt;
+  }
+
   /** Refuses coordinators that hold these certificates, beside those that it is told of. */
   public void revoke(Collection<BigInteger> serials) {
     revocations.configure(serials);
@@ -556,6 +572,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     finishedBelowEpoch = news.getWindowStart() > 0 ? news.getWindowStart() : finishedBelowEpoch;
     plan.hear(news);
     clusterClock.hear(news);
+    if (news.hasReceipt()) {
+      receipt = ReceiptCodec.read(news.getReceipt());
+      keepReceipt.accept(receipt);
+    }
     if (news.hasEarlyTuning()) {
       meter.early().tune(news.getEarlyTuning());
     }

@@ -5,6 +5,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -56,6 +58,8 @@ public final class SwitchHost implements AutoCloseable {
   private final Software software = Build.software();
   private final CompletableFuture<Throwable> allStopped = new CompletableFuture<>();
   private final Map<Integer, Hosted> running = new ConcurrentHashMap<>();
+  private final Map<Path, ReceiptFile> receiptFiles = new ConcurrentHashMap<>();
+  private final Executor receiptWriter = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
   /** One switch, with its sockets and its timers. */
   private final class Hosted {
@@ -82,6 +86,10 @@ public final class SwitchHost implements AutoCloseable {
               new SplittableRandom(secrets.nextLong()));
       node.keepRevocationsIn(
           new KnownRevocations(settings.revocationsFile(), settings.revokedSerials()));
+      node.keepReceiptsIn(
+          receiptFiles.computeIfAbsent(
+              settings.revocationsFile().resolveSibling("switches.receipt"),
+              file -> new ReceiptFile(file, receiptWriter)));
       node.describeAs(software);
     }
 

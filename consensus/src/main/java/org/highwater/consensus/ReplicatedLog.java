@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.highwater.core.catalog.Receipts;
 
 /** Orders commands across the coordinators and applies them to each one's state. */
 public interface ReplicatedLog {
@@ -50,4 +51,9 @@ public interface ReplicatedLog {
 
   /** In words for an operator: what keeps this node from being in touch. Empty if nothing does. */
   Optional<String> waitingFor();
+
+  /** What the switches are to be told of the log's end, and where what they remember goes. */
+  default Receipts receipts() {
+    return Receipts.NONE;
+  }
 }

@@ -3,11 +3,13 @@ package org.highwater.agent.uplink;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Downstream;
@@ -62,6 +64,10 @@ public final class Uplink implements Connection.Listener {
 
     /** From a coordinator of any cluster, since the authority is the same. */
     default void hearRevocations(Identity witness, List<BigInteger> serials) {}
+    /** The last one that the switch was given. */
+    default Receipt receipt() {
+      return Receipt.NONE;
+    }
 
     /** The switch works for another cluster from now on, and must drop the last one's plan. */
     default void changeCluster(String cluster) {}
@@ -416,6 +422,9 @@ public final class Uplink implements Connection.Listener {
 
   private void sendStatus(Route route, boolean probe, long now) {
     SwitchStatus.Builder draft = statusFor(route).setProbe(probe);
+    if (!route.serving && !owner.receipt().equals(Receipt.NONE)) {
+      draft.setReceipt(ReceiptCodec.write(owner.receipt()));
+    }
     SwitchStatus status =
         (route.heard ? draft : draft.setRunningMs(now - beganMs).setHasRival(hasRival)).build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());

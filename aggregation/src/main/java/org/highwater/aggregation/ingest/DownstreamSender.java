@@ -17,9 +17,12 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.HeldFrames;
@@ -40,6 +43,7 @@ final class DownstreamSender {
   private final UnjudgedFrames unjudged;
   private final EpochWatermark watermark;
   private final Tuner tuner;
+  private final Receipts receipts;
   private final TimeBudget budget;
   private final BackfillRateLimiter backfill;
   private final PlanSender plan;
@@ -57,6 +61,7 @@ final class DownstreamSender {
       UnjudgedFrames unjudged,
       EpochWatermark watermark,
       Tuner tuner,
+      Receipts receipts,
       TimeBudget budget,
       PlanSender plan,
       DownstreamSchedule schedule) {
@@ -68,6 +73,7 @@ final class DownstreamSender {
     this.unjudged = unjudged;
     this.watermark = watermark;
     this.tuner = tuner;
+    this.receipts = receipts;
     this.budget = budget;
   }
 
@@ -123,6 +129,7 @@ final class DownstreamSender {
       watermark.describe(session.device, news);
       news.setTuning(tuningFor(session));
       tellTime(session, news);
+      giveReceipt(session, news);
       if (!session.toldEarlyTuning.equals(earlyTuning)) {
         session.toldEarlyTuning = earlyTuning;
         news.setEarlyTuning(earlyTuning);
@@ -133,6 +140,14 @@ final class DownstreamSender {
     if (session.lostFrames && serving && home && !store.isLow()) {
       session.lostFrames = false;
       tellHeld(session, Downstream.newBuilder().setSendAgain(true), now);
+    }
+  }
+
+  private void giveReceipt(SwitchSession session, Downstream.Builder news) {
+    Receipt latest = receipts.latest();
+    if (!latest.equals(session.toldReceipt) && !latest.equals(Receipt.NONE)) {
+      session.toldReceipt = latest;
+      news.setReceipt(ReceiptCodec.write(latest));
     }
   }
 

@@ -22,6 +22,7 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Budgets;
@@ -30,6 +31,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.codec.BadFrameException;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.frame.EpochTrailer;
@@ -65,6 +67,7 @@ public final class Ingest implements Connection.Listener {
   private final ReportStore store;
   private final UnjudgedFrames unjudged;
   private final Tuner tuner;
+  private final Receipts receipts;
 
   /** By switch, the certificate that last told its progress. */
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
@@ -101,6 +104,7 @@ public final class Ingest implements Connection.Listener {
       ReportStore store,
       EpochWatermark watermark,
       Tuner tuner,
+      Receipts receipts,
       TimeBudget budget,
       Consumer<StatsMessage> recentStats,
       Clock clock,
@@ -108,6 +112,7 @@ public final class Ingest implements Connection.Listener {
     this.mesh = mesh;
     this.store = store;
     this.tuner = tuner;
+    this.receipts = receipts;
     this.recentStats = recentStats;
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
@@ -115,7 +120,7 @@ public final class Ingest implements Connection.Listener {
     PlanSender plan = new PlanSender();
     schedule = new DownstreamSchedule(mesh, plan);
     downstream =
-        new DownstreamSender(mesh, store, unjudged, watermark, tuner, budget, plan, schedule);
+        new DownstreamSender(mesh, store, unjudged, watermark, tuner, receipts, budget, plan, schedule);
     credits =
         new CreditScheduler(mesh.link(), to -> downstream.acknowledge(to, clock.monotonicMs()));
     this.metrics = metrics;
@@ -549,6 +554,10 @@ public final class Ingest implements Connection.Listener {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
+    if (session.status == null || status.hasReceipt()) {
+      receipts.onShown(
+          session.device, session.identity.serial(), ReceiptCodec.read(status.getReceipt()));
+    }
     session.status = status;
     session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));

@@ -2,6 +2,7 @@ package org.highwater.aggregation.ingest;
 
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.frame.FrameFragments;
@@ -71,6 +72,7 @@ final class SwitchSession {
 
   boolean toldPaced;
   boolean toldServing;
+  Receipt toldReceipt = Receipt.NONE;
   EarlyTuning toldEarlyTuning = EarlyTuning.getDefaultInstance();
   Greeting toldGreeting = Greeting.getDefaultInstance();
   List<String> toldExcluded = List.of();

@@ -132,7 +132,7 @@ public final class ReportNode {
     awaited = new AwaitedReports(log);
     locations = new ReportLocations(store, TimeBudget.soloMergeBytes(on.workerThreads()));
     ingest =
-        new Ingest(mesh, store, watermark, tuner, on.budget(), this::takeStats, clock, metrics);
+        new Ingest(mesh, store, watermark, tuner, log.receipts(), on.budget(), this::takeStats, clock, metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
@@ -204,6 +204,7 @@ public final class ReportNode {
       return;
     }
     long now = clock.monotonicMs();
+    log.receipts().onListening();
     // In this order, so that a node that has caught up greets others with its cluster.
     boolean caughtUp = log.caughtUp();
     mesh.belongTo(log.cluster(), log.predecessors(), log.wireVersion());

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.time;
 
+import static org.highwater.core.time.TimeBudget.SWITCH_WAIT_MS;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,9 +40,6 @@ public final class ClusterTime {
 
   /** Two right clocks differ by no more than this, with the delay of a message. */
   private static final int AGREEMENT_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
-
-  /** How long absent switches are waited for: over twice their longest pause between dials. */
-  private static final int SWITCH_WAIT_MS = 5_000;
 
   /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
   private static final int SWITCH_WINDOW_MS = 30_000;

@@ -93,7 +93,7 @@ public final class DurabilityMark {
     return term;
   }
 
-  synchronized LogPosition committed() {
+  public synchronized LogPosition committed() {
     return committed;
   }
 

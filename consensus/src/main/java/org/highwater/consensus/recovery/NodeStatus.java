@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     entry
  * @param heard the seats whose holders it still hears
  * @param forming an operator asked it to form a cluster, and it has not yet caught up in one
+ * @param testimony null until the switches have had time to connect to it
  */
 public record NodeStatus(
     SeatTable table,
@@ -23,7 +24,8 @@ public record NodeStatus(
     boolean remembers,
     Set<String> heard,
     boolean forming,
-    @Nullable Salvage salvage) {
+    @Nullable Salvage salvage,
+    Witnesses.@Nullable Testimony testimony) {
 
   /** How far a forced start could read a disk that is damaged, and so counts as empty. */
   public record Salvage(ClusterIdentity cluster, LogPosition last) {}

@@ -55,6 +55,7 @@ public final class Recovery {
   private final Seats seats;
   private final DurabilityMark mark;
   private final Disk disk;
+  private final Witnesses witnesses;
   private final RandomGenerator random;
 
   private volatile Stage stage = Stage.ASKING;
@@ -90,12 +91,14 @@ public final class Recovery {
       Seats seats,
       DurabilityMark mark,
       Disk disk,
+      Witnesses witnesses,
       RandomGenerator random) {
     this.address = address;
     this.configuredVoters = configuredVoters;
     this.seats = seats;
     this.mark = mark;
     this.disk = disk;
+    this.witnesses = witnesses;
     this.random = random;
     Optional<DurabilityMark.Holder> earlier = mark.recall();
     if (earlier.isPresent()) {
@@ -198,7 +201,8 @@ public final class Recovery {
         remembers(),
         seats.heard(),
         forming,
-        onDisk == null ? salvage : null);
+        onDisk == null ? salvage : null,
+        witnesses.about(table.cluster().id()).orElse(null));
   }
 
   private SeatTable sync() throws IOException {

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
+import org.highwater.consensus.recovery.Witnesses.Testimony;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 
@@ -14,7 +15,8 @@ import org.highwater.consensus.seats.DiskCondition;
  * <p>Raft is safe only if nodes remember their votes and entries. As in Viewstamped Replication's
  * recovery (Liskov and Cowling, 2012), a starting node gets that memory back from the others.
  * Either enough of them never lost theirs, and it follows without voting until it has caught up. Or
- * every seat answers, and it votes only for a log as new as any of theirs.
+ * every seat answers, no {@linkplain Witnesses witness} knows of more, and it votes only for a log
+ * as new as any of theirs.
  */
 final class RollCall {
   private static final String HOW_TO_OVERRIDE =
@@ -128,7 +130,43 @@ final class RollCall {
         .map(
             witness ->
                 "a disk with %s, which %s knows to be saved (the newest log here is on %s)"
-                    .formatted(witness.saved(), witness.name(), newestOfAll()));
+                    .formatted(witness.saved(), witness.name(), newestOfAll()))
+        .or(() -> objectionOfSwitches(newest, !blank.isEmpty()));
+  }
+
+  /** Old disks and replaced machines agree with each other, and only the switches know better. */
+  private Optional<String> objectionOfSwitches(NodeStatus newest, boolean isADiskLost) {
+    if (isVouchedFor || isNew() || isYetToDrawItsId()) {
+      return Optional.empty();
+    }
+    Testimony best = Testimony.SILENCE;
+    for (NodeStatus one : answers.stream().filter(this::isMember).toList()) {
+      Testimony told = one.testimony();
+      if (told == null && one.log().holdsLog() && voters.contains(one)) {
+        return Optional.of("a few seconds, in which switches may show that more was saved");
+      } else if (told != null && told.hearsASwitch() && told.receipts() >= best.receipts()) {
+        best = told;
+      }
+    }
+    if (!newest.log().last().reaches(best.saved())) {
+      return Optional.of(
+          "a disk with %s, which switch %d knows to be saved (the newest log here is on %s)"
+              .formatted(best.saved(), best.device(), newestOfAll()));
+    }
+    if (!best.hearsASwitch() && isADiskLost && voters.stream().noneMatch(NodeStatus::remembers)) {
+      return Optional.of(
+          "a switch to connect: every voter has rebooted and one has lost its disk, so only a switch can tell whether the newest log left (on %s) is old"
+              .formatted(newestOfAll()));
+    }
+    return Optional.empty();
+  }
+
+  /** Disks that are upgraded a second time begin another history than the switches remember. */
+  private boolean isYetToDrawItsId() {
+    return cluster.isDerived()
+        && answers.stream()
+            .filter(this::isMember)
+            .allMatch(one -> one.saved().equals(LogPosition.NONE));
   }
 
   /** For the operator, who forces a start from it. A non-voter's log will do for that too. */

@@ -1,5 +1,6 @@
 package org.highwater.consensus.seats;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,7 +48,9 @@ public record ClusterIdentity(long id, List<String> seats) {
     return isDerived() ? given >>> 32 == id >>> 32 : given == id;
   }
 
-  private boolean isDerived() {
+  /** Whether it was made by {@link #derived}. */
+  @JsonIgnore
+  public boolean isDerived() {
     return id != 0 && (int) id == 0;
   }
 

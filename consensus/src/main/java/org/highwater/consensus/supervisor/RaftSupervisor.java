@@ -28,6 +28,7 @@ import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.Recovery;
 import org.highwater.consensus.recovery.StartDecision;
+import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.storage.LogDisk;
@@ -99,7 +100,7 @@ final class RaftSupervisor {
 
   private @Nullable CompletableFuture<?> barrier;
 
-  RaftSupervisor(NodeContext context, MachineGeneration machine) {
+  RaftSupervisor(NodeContext context, MachineGeneration machine, Witnesses witnesses) {
     LogSettings settings = context.settings();
     this.context = context;
     this.machine = machine;
@@ -113,6 +114,7 @@ final class RaftSupervisor {
             context.seats(),
             context.mark(),
             context.disk(),
+            witnesses,
             new SecureRandom());
     this.polls = new Polls(context, recovery, this::held);
     this.requests = new LeaderRequests(this::node, context.meters(), context.clock());

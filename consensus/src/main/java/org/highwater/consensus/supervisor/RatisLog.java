@@ -22,6 +22,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.ReplicatedLog;
@@ -33,8 +34,11 @@ import org.highwater.consensus.raft.RaftNode;
 import org.highwater.consensus.raft.RatisServer;
 import org.highwater.consensus.raft.Replica;
 import org.highwater.consensus.recovery.DurabilityMark;
+import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.MachineGeneration;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.SwitchWitnesses;
+import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDigest;
@@ -46,6 +50,8 @@ import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.consensus.transport.PeerAuthorizer;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Clock;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.link.DroppedConnections;
@@ -74,6 +80,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   private final NodeContext context;
   private final RaftSupervisor supervisor;
+  private final SwitchWitnesses switches;
   private final LinkServer port;
   private final Closeable lock;
   private final MarkFile markFile;
@@ -101,7 +108,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   public static RatisLog start(
       LogSettings settings, ReplicatedState state, MeterRegistry meters, Clock clock)
       throws IOException {
-    return start(settings, state, meters, clock, new MachineGeneration(MachineGeneration.DEVICE));
+    return start(settings, state, meters, clock, new MachineGeneration(MachineGeneration.DEVICE), /* hasSwitches= */ true);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only the deadline in a shortage rests on it.
@@ -110,12 +117,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       ReplicatedState state,
       MeterRegistry meters,
       Clock clock,
-      MachineGeneration machine)
+      MachineGeneration machine,
+      boolean hasSwitches)
       throws IOException {
     if (machine.isWatched()) {
       LOG.info("The hypervisor will tell this node if its machine is loaded from a snapshot");
     }
-    RatisLog log = new RatisLog(settings, state, meters, clock, machine);
+    RatisLog log = new RatisLog(settings, state, meters, clock, machine, hasSwitches);
     log.registerGauges(meters);
     log.supervising.setDaemon(true);
     // Ratis's threads inherit it.
@@ -129,15 +137,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       ReplicatedState state,
       MeterRegistry meters,
       Clock clock,
-      MachineGeneration machine)
+      MachineGeneration machine,
+      boolean hasSwitches)
       throws IOException {
     LogDisk disk = new LogDisk(settings.dataDir(), clock, state::verify);
     Seats seats = new Seats(settings.name(), clock);
     Replica replica = new Replica(state);
     RevokedSerials revoked =
         new RevokedSerials(settings.dataDir(), replica::revoked, state::onRevoked);
-    PeerAuthorizer authorizer =
-        PeerAuthorizer.of(settings.credentials(), settings.revoked().or(revoked::contains));
+    Predicate<BigInteger> isRevoked = settings.revoked().or(revoked::contains);
+    PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), isRevoked);
+    switches = new SwitchWitnesses(this::latestReceipt, isRevoked, clock);
     lock = disk.lock();
     markFile =
         MarkFile.open(
@@ -155,7 +165,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             revoked,
             LogMeters.in(meters),
             clock);
-    supervisor = new RaftSupervisor(context, machine);
+    supervisor = new RaftSupervisor(context, machine, hasSwitches ? switches : Witnesses.NONE);
     InetSocketAddress own = Addresses.hostAndPort(settings.self().logAddress());
     try {
       InetSocketAddress address =
@@ -228,6 +238,19 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public Optional<String> cluster() {
     return Optional.of(supervisor.clusterId()).filter(id -> id != 0).map(ClusterIdentity::format);
+  }
+
+  @Override
+  public Receipts receipts() {
+    return switches;
+  }
+
+  private Receipt latestReceipt() {
+    if (!recovered()) {
+      return Receipt.NONE;
+    }
+    LogPosition committed = context.mark().committed();
+    return new Receipt(context.seats().cluster().id(), committed.term(), committed.index());
   }
 
   @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -315,22 +316,58 @@ class ScriptedFaultsTest {
     assertGoesOn(cluster, moreWasSaved);
   }
 
+  /** L-25. */
+  @ParameterizedTest(name = "the switch is away: {0}")
+  @ValueSource(booleans = {false, true})
+  void threeVotersLoseNothingWhileTheSuccessorsDiskExists(boolean isSwitchAway) {
+    SimulatedMachine successor = replaceBAndRebootTheFirstThree(EMPTY, isSwitchAway);
+    assertWaits(c, isSwitchAway ? "a switch to connect" : "which switch 0 knows to be saved");
+
+    cluster.isSwitchAway = false;
+    b.kill();
+    successor.start();
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void norDoThreeOldDisksThatHearASwitch() {
+    replaceBAndRebootTheFirstThree(a.disk, false);
+    assertWaits(c, "which switch 0 knows to be saved");
+  }
+
   @Test
   @ExpectedToFail(
-      value = "L-25: three voters go on from an old log, though a disk has more",
+      value = "L-25: three old disks that hear no switch go on, though a fourth disk has more",
       withExceptions = AssertionError.class)
-  void threeVotersLoseNothingWhileTheSuccessorsDiskExists() {
-    List<SimulatedMachine> first = List.copyOf(cluster.machines);
-    List<SimulatedMachine.Disk> old = first.stream().map(one -> one.disk).toList();
-    first.get(1).kill();
-    cluster.add("b", EMPTY);
+  void norThreeThatHearNone() {
+    replaceBAndRebootTheFirstThree(a.disk, true);
+    assertThat(cluster.saves()).isFalse();
+  }
+
+  @ParameterizedTest(name = "a disk is lost: {0}, the switch is away: {1}")
+  @CsvSource({"false, false", "false, true", "true, false"})
+  void aPowerCutNeedsNoOperator(boolean isADiskLost, boolean isSwitchAway) {
+    cluster.hasSwitch = true;
+    cluster.isSwitchAway = isSwitchAway;
+    cluster.machines.forEach(one -> one.rebootWith(isADiskLost && one == a ? EMPTY : one.disk));
+    cluster.assertAllServe();
+  }
+
+  /** Gives b and c the disks that they have now. Returns the successor, which is left off. */
+  private SimulatedMachine replaceBAndRebootTheFirstThree(
+      SimulatedMachine.Disk ofA, boolean isSwitchAway) {
+    List<SimulatedMachine.Disk> old = List.of(ofA, b.disk, c.disk);
+    cluster.hasSwitch = true;
+    b.kill();
+    SimulatedMachine successor = cluster.add("b", EMPTY);
     cluster.assertAllServe();
     cluster.machines.forEach(SimulatedMachine::kill);
     cluster.run(1_000);
-    for (int i = 0; i < first.size(); i++) {
-      first.get(i).rebootWith(i == 0 ? EMPTY : old.get(i));
+    cluster.isSwitchAway = isSwitchAway;
+    for (int i = 0; i < old.size(); i++) {
+      cluster.machines.get(i).rebootWith(old.get(i));
     }
-    assertThat(cluster.saves()).isFalse();
+    return successor;
   }
 
   private static void assertGoesOn(SimulatedCluster cluster, boolean losingData) {

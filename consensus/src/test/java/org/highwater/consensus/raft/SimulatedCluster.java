@@ -16,6 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 import org.highwater.consensus.seats.SeatTable;
+import org.highwater.core.catalog.Receipt;
 
 /**
  * Machines and a network in virtual time, under a steady load of proposals. One seed gives one
@@ -34,6 +35,11 @@ final class SimulatedCluster {
 
   /** The share of messages that are lost. As many again are seconds late. */
   double unreliability;
+
+  /** Whether processes that start from now on ask a switch, which hears of every commit. */
+  boolean hasSwitch;
+
+  boolean isSwitchAway;
 
   private ClusterIdentity identity;
   private final Queue<Event> events =
@@ -133,6 +139,10 @@ final class SimulatedCluster {
     return runUntil(
         () -> machines.stream().allMatch(one -> one.serves() || one.process().isEmpty()),
         PATIENCE_MS);
+  }
+
+  Receipt receipt() {
+    return new Receipt(identity.id(), saved.getLast().term(), saved.size());
   }
 
   void onElected(long term) {

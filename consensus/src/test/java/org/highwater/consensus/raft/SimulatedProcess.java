@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -19,9 +20,12 @@ import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.Recovery;
+import org.highwater.consensus.recovery.SwitchWitnesses;
+import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.CrashVector;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.Seats;
+import org.highwater.core.catalog.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +49,7 @@ final class SimulatedProcess {
   private final SimulatedCluster cluster;
   private final Seats seats;
   private final DurabilityMark mark;
+  private final SwitchWitnesses switches;
   private final Recovery recovery;
   private final List<String> peers;
 
@@ -68,8 +73,9 @@ final class SimulatedProcess {
     this.cluster = machine.cluster;
     this.seats = new Seats(machine.name, machine.clock);
     this.mark = new DurabilityMark(machine);
+    this.switches = new SwitchWitnesses(() -> Receipt.NONE, serial -> false, machine.clock);
     this.recovery =
-        new Recovery("", Set.copyOf(cluster.seats()), seats, mark, machine, cluster.random);
+        new Recovery("", Set.copyOf(cluster.seats()), seats, mark, machine, cluster.hasSwitch ? switches : Witnesses.NONE, cluster.random);
     this.peers = cluster.seats().stream().filter(seat -> !seat.equals(machine.name)).toList();
   }
 
@@ -106,6 +112,10 @@ final class SimulatedProcess {
     if (votes == null && recovery.atRest().isEmpty()) {
       polling = null;
       recovery.inspect();
+    }
+    switches.onListening();
+    if (!cluster.isSwitchAway) {
+      switches.onShown(0, BigInteger.ONE, cluster.receipt());
     }
     poll();
     if (votes == null && recovery.isAdmitted()) {

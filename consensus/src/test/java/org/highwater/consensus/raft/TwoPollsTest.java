@@ -12,6 +12,7 @@ import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.NodeStatus.Stage;
 import org.highwater.consensus.recovery.Recovery;
+import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.Seats;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,7 @@ class TwoPollsTest {
             seats,
             new DurabilityMark(machine),
             machine,
+            Witnesses.NONE,
             cluster.random);
     recovery.inspect();
     return new Peer(machine, seats, recovery);

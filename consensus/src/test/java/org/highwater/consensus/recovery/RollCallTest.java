@@ -176,7 +176,8 @@ class RollCallTest {
         false,
         Set.of(),
         false,
-        null);
+        null,
+        Witnesses.Testimony.NO_OBJECTION);
   }
 
   private static NodeStatus empty(String name, boolean forming) {
@@ -192,7 +193,8 @@ class RollCallTest {
         false,
         Set.of(),
         forming,
-        salvage);
+        salvage,
+        null);
   }
 
   /** Each entry has a term of its own. */

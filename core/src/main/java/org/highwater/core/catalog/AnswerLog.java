@@ -105,4 +105,9 @@ public interface AnswerLog {
    * returns at once, and may be called often.
    */
   default void setPatience(int ms) {}
+
+  /** What the switches are to be told of the log's end, and where what they remember goes. */
+  default Receipts receipts() {
+    return Receipts.NONE;
+  }
 }

@@ -64,6 +64,9 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   /** A coordinator that was excluded stays out for this long, and switches avoid it as long. */
   public static final int HOLD_DOWN_MS = 5_000;
 
+  /** How long absent switches are waited for: over twice their longest pause between dials. */
+  public static final int SWITCH_WAIT_MS = 5_000;
+
   /**
    * What a peer or a switch last said is forgotten after this long. One silence passes before a
    * switch leaves its home, and the second lets its new home name it.

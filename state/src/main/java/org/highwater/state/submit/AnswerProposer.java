@@ -20,6 +20,7 @@ import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AnswerBatch;
@@ -158,6 +159,11 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public boolean isLeader(String name) {
     return log.leader().filter(name::equals).isPresent();
+  }
+
+  @Override
+  public Receipts receipts() {
+    return log.receipts();
   }
 
   @Override

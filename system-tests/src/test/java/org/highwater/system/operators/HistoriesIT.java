@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
@@ -25,6 +26,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.identity.AdminToken;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabProcess;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -86,6 +88,48 @@ class HistoriesIT {
       assertThat(client.send(Request.get("/v1/queries")).status()).isEqualTo(421);
       assertThatThrownBy(stream.ended()::get).hasMessageContaining("another cluster, " + id);
     }
+  }
+
+  /** L-25. Every process is killed, so only the switches' file remembers. */
+  @Test
+  void theSwitchesKeepOldDisksFromGoingOnAfterAPowerCut() throws Exception {
+    JsonNode standing = operator.add(A, "standing");
+    cluster.kill(A, B, C);
+    for (String name : List.of(B, C)) {
+      Process copying =
+          new ProcessBuilder("cp", "-a", diskOf(name, "").toString(), diskOf(name, ".old").toString())
+              .start();
+      assertThat(copying.waitFor()).isZero();
+    }
+    operator.start(A, B, C);
+    JsonNode later = operator.add(A, "later");
+    operator.read(B, answerPath(later, later.path("first_epoch").asLong()));
+
+    String[] switches =
+        cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new);
+    cluster.kill(switches);
+    cluster.powerOff(A, B, C);
+    cluster.wipe(A);
+    for (String name : List.of(B, C)) {
+      Files.move(diskOf(name, ""), diskOf(name, ".new"));
+      Files.move(diskOf(name, ".old"), diskOf(name, ""));
+    }
+    cluster.restart(A, B, C);
+    operator.awaitWords(C, "a switch to connect");
+    cluster.restart(switches);
+    operator.awaitWords(C, "knows to be saved");
+    assertThat(operator.get(C, path(later)).status()).isEqualTo(503);
+
+    cluster.wipe(B);
+    Files.move(diskOf(B, ".new"), diskOf(B, ""), StandardCopyOption.REPLACE_EXISTING);
+    operator.start(B);
+    for (JsonNode query : List.of(standing, later)) {
+      assertThat(operator.status(C, path(query))).isEqualTo(200);
+    }
+  }
+
+  private Path diskOf(String name, String suffix) {
+    return Path.of(cluster.process(name).dataDir() + suffix);
   }
 
   @Test

@@ -1,0 +1,33 @@
+package org.highwater.agent;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.highwater.core.catalog.Receipt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ReceiptFileTest {
+  @Test
+  void aReceiptOutlastsTheProcessUnlessABitOfItIsBad(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("switches.receipt");
+    Receipt receipt = new Receipt(7, 3, 1_000);
+    assertThat(open(file).latest()).isEqualTo(Receipt.NONE);
+    open(file).keep(receipt);
+    assertThat(open(file).latest()).isEqualTo(receipt);
+
+    byte[] sound = Files.readAllBytes(file);
+    for (int at = 0; at < sound.length; at++) {
+      byte[] bad = sound.clone();
+      bad[at] ^= 1;
+      Files.write(file, bad);
+      assertThat(open(file).latest()).isEqualTo(Receipt.NONE);
+    }
+  }
+
+  private static ReceiptFile open(Path file) {
+    return new ReceiptFile(file, Runnable::run);
+  }
+}

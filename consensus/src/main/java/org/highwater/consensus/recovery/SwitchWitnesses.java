@@ -1,0 +1,81 @@
+package org.highwater.consensus.recovery;
+
+import java.math.BigInteger;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
+
+/**
+ * Keeps the receipt that each switch last showed. It goes by their median, so one stolen key among
+ * three switches neither stops a start nor hides an old log. No I/O. Safe for any thread.
+ */
+public final class SwitchWitnesses implements Witnesses, Receipts {
+  private record Shown(int device, BigInteger serial, long cluster, LogPosition saved) {}
+
+  private final Supplier<Receipt> latest;
+  private final Predicate<BigInteger> revoked;
+  private final Clock clock;
+  private final Map<Integer, Shown> byDevice = new HashMap<>();
+  private long listenedMs;
+  private long listenedAtMs;
+
+  public SwitchWitnesses(Supplier<Receipt> latest, Predicate<BigInteger> revoked, Clock clock) {
+    this.latest = latest;
+    this.revoked = revoked;
+    this.clock = clock;
+    listenedAtMs = clock.monotonicMs();
+  }
+
+  @Override
+  public Receipt latest() {
+    return latest.get();
+  }
+
+  /** Time in which this process stood still does not count. */
+  @Override
+  public synchronized void onListening() {
+    long nowMs = clock.monotonicMs();
+    listenedMs += Math.clamp(nowMs - listenedAtMs, 0, TimeBudget.SWITCH_HEARTBEAT_MS);
+    listenedAtMs = nowMs;
+  }
+
+  @Override
+  public synchronized void onShown(int device, BigInteger serial, Receipt receipt) {
+    LogPosition saved = new LogPosition(receipt.term(), receipt.index());
+    byDevice.put(device, new Shown(device, serial, receipt.cluster(), saved));
+  }
+
+  @Override
+  public Optional<Testimony> about(long cluster) {
+    if (!hasListened()) {
+      return Optional.empty();
+    }
+    List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
+    List<Shown> receipts =
+        believed.stream()
+            .filter(one -> one.cluster() == cluster)
+            .sorted(Comparator.comparing(Shown::saved))
+            .toList();
+    if (receipts.isEmpty()) {
+      return Optional.of(believed.isEmpty() ? Testimony.SILENCE : Testimony.NO_OBJECTION);
+    }
+    Shown median = receipts.get((receipts.size() - 1) / 2);
+    return Optional.of(new Testimony(true, receipts.size(), median.saved(), median.device()));
+  }
+
+  private synchronized boolean hasListened() {
+    return listenedMs >= TimeBudget.SWITCH_WAIT_MS;
+  }
+
+  private synchronized List<Shown> shown() {
+    return List.copyOf(byDevice.values());
+  }
+}

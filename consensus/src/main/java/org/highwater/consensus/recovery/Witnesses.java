@@ -1,0 +1,24 @@
+package org.highwater.consensus.recovery;
+
+import java.util.Optional;
+
+/** Those outside the coordinators who may know that every disk in a roll call is old. */
+public interface Witnesses {
+  /** For a log that runs without switches, and so waits for none. */
+  Witnesses NONE = cluster -> Optional.of(Testimony.NO_OBJECTION);
+
+  /**
+   * What the switches that one node hears know of one cluster.
+   *
+   * @param receipts how many of them hold a receipt of that cluster
+   * @param saved the last entry that most of those receipts reach
+   * @param device a switch whose receipt names that entry
+   */
+  record Testimony(boolean hearsASwitch, int receipts, LogPosition saved, int device) {
+    public static final Testimony NO_OBJECTION = new Testimony(true, 0, LogPosition.NONE, 0);
+    static final Testimony SILENCE = new Testimony(false, 0, LogPosition.NONE, 0);
+  }
+
+  /** Empty until the switches have had time to connect. */
+  Optional<Testimony> about(long cluster);
+}

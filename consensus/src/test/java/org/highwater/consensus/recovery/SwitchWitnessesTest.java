@@ -1,0 +1,63 @@
+package org.highwater.consensus.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.math.BigInteger;
+import org.highwater.consensus.recovery.Witnesses.Testimony;
+import org.highwater.core.catalog.Receipt;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
+import org.junit.jupiter.api.Test;
+
+class SwitchWitnessesTest {
+  private static final long CLUSTER = 7;
+  private static final int REVOKED = 9;
+
+  private long nowMs;
+  private final SwitchWitnesses switches =
+      new SwitchWitnesses(() -> Receipt.NONE, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
+
+  @Test
+  void oneFalseReceiptIsOutvotedEitherWay() {
+    listen();
+    show(0, CLUSTER, 100);
+    show(1, CLUSTER, Long.MAX_VALUE);
+    assertThat(testimony().saved().index()).isEqualTo(100);
+
+    show(1, CLUSTER, 0);
+    show(2, CLUSTER, 100);
+    assertThat(testimony().saved().index()).isEqualTo(100);
+  }
+
+  @Test
+  void aRevokedSwitchIsNotHeardAndAnotherClustersReceiptProvesNothing() {
+    listen();
+    show(REVOKED, CLUSTER, 100);
+    assertThat(testimony()).isEqualTo(Testimony.SILENCE);
+
+    show(0, CLUSTER + 1, 100);
+    assertThat(testimony()).isEqualTo(Testimony.NO_OBJECTION);
+  }
+
+  @Test
+  void aPauseIsNoPartOfTheWait() {
+    nowMs += 60_000;
+    switches.onListening();
+    assertThat(switches.about(CLUSTER)).isEmpty();
+  }
+
+  private void listen() {
+    for (int ms = 0; ms < TimeBudget.SWITCH_WAIT_MS; ms += 50) {
+      nowMs += 50;
+      switches.onListening();
+    }
+  }
+
+  private void show(int device, long cluster, long index) {
+    switches.onShown(device, BigInteger.valueOf(device), new Receipt(cluster, 1, index));
+  }
+
+  private Testimony testimony() {
+    return switches.about(CLUSTER).orElseThrow();
+  }
+}

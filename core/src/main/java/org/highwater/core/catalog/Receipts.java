@@ -1,0 +1,20 @@
+package org.highwater.core.catalog;
+
+import java.math.BigInteger;
+
+/** The log's side of the exchange of {@link Receipt}s with switches. No method blocks. */
+public interface Receipts {
+  /** Of a log that neither gives nor needs any. */
+  Receipts NONE = new Receipts() {};
+
+  /** For the last entry that this node knows to be committed. */
+  default Receipt latest() {
+    return Receipt.NONE;
+  }
+
+  /** Call it often, from when the switches can connect. */
+  default void onListening() {}
+
+  /** That switch, with that certificate, holds this receipt, which may be {@link Receipt#NONE}. */
+  default void onShown(int device, BigInteger serial, Receipt receipt) {}
+}
