@@ -12,7 +12,7 @@ Earlier fixes had each guessed when a dead voter's clock should count. A pause o
 | question | choice | what lost, and why |
 | --- | --- | --- |
 | Voters slow, switches right? | Refuse changes too. | Refusing only when the voters are ahead lets two slow voters give a `first_epoch` in the past. The cost: a fleet of one switch with a wrong clock gets 503s. |
-| Two middle clocks, far apart? | The point between them nearest to the voters. | The lower lets one switch of two stop all changes. The upper lets a fast machine with one voter and one switch move the time beside a dead voter. By reasoning. |
+| Two middle clocks, far apart? | The point between them nearest to the voters, but no later than the [proven time](bugs/K-23-fast-voters-publish-the-future.md). | The lower lets one switch of two stop all changes. The upper lets a fast machine with one voter and one switch move the time beside a dead voter. By reasoning. |
 | A silent voter? | Its last clock counts while it agrees with the switches' time, which otherwise stands in. | Always using the switches' time makes cluster time step a little at each failover. |
 | Delayed statuses? | The highest median of 30 to 60 s. | A highest-ever median would follow voters whose monotonic clocks are slewed. The window was chosen by judgement. |
 | Few switches heard? | After 5 s they may raise the switches' time, and never lower it. Fewer than half may do so only until half have been heard. | Ignoring them leaves a fleet that is mostly not yet installed without a witness. Always believing them published epochs ahead: see below. |
@@ -46,5 +46,5 @@ Taking it always would let one voter with a fast monotonic clock move what the o
 ## Cost
 
 Nothing while clocks are right: the time is still the voters'. Coordinators that all start with no switch are ready 5 s later.
-While the witnesses disagree, no tick is stamped, so alerts and the expiry of answers wait, and live switches are `missing`.
-If all clocks are stepped forward, or a coordinator's machine is suspended, while over half of the switches are away, the witnesses disagree until half are back. Stopping the coordinators that disagree, all together, and starting them also ends it.
+While the witnesses disagree, [changes that name epochs](bugs/K-47-wrong-clocks-stop-alerts.md) wait, and live switches are `missing`.
+If all clocks are stepped forward, or a coordinator's machine is suspended, while over half of the switches are away, the witnesses disagree until half are back. Retiring the absent ones also ends it.

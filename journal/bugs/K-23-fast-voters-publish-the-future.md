@@ -1,6 +1,6 @@
 # K-23. Fast voters publish future epochs
 
-**Open.** If all voters restart with clocks that are under two minutes fast and hear no switch, or hear only switches that are as fast, future epochs get their first answers too soon, without the other switches.
+**Fixed.** Once a cluster has had switches, no epoch closes beyond a time that most of them have vouched for.
 
 ## How it showed
 
@@ -8,13 +8,25 @@ Found by reading, and reproduced on real processes by a model that tested recove
 
 ## Cause
 
-`ClusterTime.update` waits 5 s for switches, and then takes the slowest voter as the second witness.
+`ClusterTime.update` waited 5 s for switches, and then took the slowest voter as the second witness.
 
-## What is fixed
+## Fix
 
-With no switch heard, nothing is published while the first unanswered epoch is over two minutes old. `WrongClocksTest.votersThatAllStartFast…` shows it, and two tests beside it have right clocks. The cost is that `no_data` answers wait for a switch after a long stop.
+A first fix held only stops of over two minutes, and let any one switch end the wait. Now `ProvenTime` is the time that most switches have passed, and answers, ticks and changes of queries wait while the cluster's time is beyond it.
+Voters cannot tell fast clocks from a stop of that length, so the plain rule would stop every cluster that restarts while half of its fleet is away. Three things spare most of them:
 
-## What remains
+- Monotonic clocks carry the proof: a peer's, the machine's own through the durability mark, and that of any switch that kept running.
+- "Most" is of the switches that were ever connected at once, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
+- Retiring switches needs no time, so an operator can end the wait.
 
-Voters cannot tell fast clocks from a stop of that length, or a few fast switches from the few that are left. Waiting for most switches would leave the healthy ones unanswered after every power cut that takes the coordinators and half of the fleet. That was reasoned, and not built.
-`norBeforeTheyHearMoreThanOneThatIsFastToo` is marked as expected to fail.
+If the switches are split in halves, the half that agrees with the proven time counts. Before, the voters broke the tie, so half of the switches could vouch for fast voters.
+
+## Test
+
+`WrongClocksTest.votersThatAllStartFastPublishNothingBeforeTheyHearMostSwitches` has no switch or a fast one, 20 s or ten minutes, and a kill or a power cut. It replaces the test that was expected to fail.
+`halfOfTheSwitchesVouchForNoFastVoters` has the tie, and two tests beside it have right clocks. `WrongClocksIT.withoutSwitchesARestartGoesOnAndAPowerCutWaits` runs real processes.
+
+## Cost
+
+If every coordinator reboots, no switch that they hear kept running, and half of the switches or more stay away, the others get no answers until an operator retires those.
+A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no count, so that also holds from an upgrade until the first switch connects, where the rule of two minutes remains.

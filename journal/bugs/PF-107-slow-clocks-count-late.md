@@ -1,6 +1,6 @@
 # PF-107. Slow clocks at most switches count only after half a minute
 
-**Open.** When most switches' clocks fall behind, `clock_disagreement_ms` stays 0 for 30 to 60 s.
+**Fixed.** When most switches' clocks fall behind, that counts within two epochs.
 
 ## How it showed
 
@@ -12,8 +12,13 @@ By a reading: `ClusterTime.switchesPassed` is the highest reading of the last 30
 
 ## Fix
 
-None has been tried. Proposed: believe a reading at once when a short round trip shows that it was not queued.
+Only the switch can tell a slow clock from a queue: a delay makes the time in its home's message too early, never too late. So a switch whose clock is over 500 ms behind that time says so in its status.
+When most say so, `ClusterTime` forgets their earlier readings.
 
 ## Test
 
-`WrongClocksTest.slowClocksAtAllSwitchesCountWithinTwoEpochs` is marked as expected to fail. The same case passes when it is given 65 s.
+`WrongClocksTest.slowClocksAtAllSwitchesCountWithinTwoEpochs`, which was expected to fail.
+
+## Cost
+
+Three bytes in each status of a slow switch.

@@ -33,6 +33,10 @@ final class ClusterClock {
   private long windowStartMs;
   private Bounds present = Bounds.NONE;
   private Bounds earlier = Bounds.NONE;
+  private Bounds latest = Bounds.NONE;
+
+  /** The least that cluster time was ahead of the monotonic clock, while it was undisputed. */
+  private long carriedMs = Long.MIN_VALUE;
 
   ClusterClock(Clock clock) {
     this.clock = clock;
@@ -49,7 +53,7 @@ final class ClusterClock {
       earlier = present;
       present = Bounds.NONE;
     }
-    Bounds latest =
+    latest =
         new Bounds(
             news.getClusterTimeMs() - nowMs,
             news.hasClusterAheadMs() ? news.getClusterAheadMs() : Long.MAX_VALUE);
@@ -59,6 +63,22 @@ final class ClusterClock {
       earlier = Bounds.NONE;
       present = latest;
     }
+    if (!news.getTimeDisputed()) {
+      // Recent messages limit it, so it follows a time that is set back, but no single delay.
+      carriedMs = Math.clamp(carriedMs, latest.leastMs, present.and(earlier).leastMs);
+    }
+  }
+
+  /** A Unix time that has surely come, whatever any wall clock has done since; 0 if none is known. */
+  long carriedUnixMs() {
+    return carriedMs == Long.MIN_VALUE ? 0 : clock.monotonicMs() + carriedMs;
+  }
+
+  /** Whether the switch's clock is surely too far behind. A slow message can only hide that. */
+  boolean isSlow() {
+    // In this order, so that a pause in between makes the clock seem fast.
+    long nowMs = clock.monotonicMs();
+    return clock.unixMs() - nowMs + 2 * TimeBudget.CLOCK_ERROR_MS < latest.leastMs;
   }
 
   /** Whether the switch's clock may be too far off to put live traffic in its epochs. */

@@ -528,6 +528,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
         .setPlanVersion(plan.get().version())
         .setPlanBaseVersion(plan.get().baseVersion())
         .setUnixMs(now)
+        .setIsSlow(clusterClock.isSlow())
         .setBehindMs(Math.max(0, behindMs));
   }
 
@@ -550,6 +551,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   void keepReceiptsIn(ReceiptFile file) {
     receipt = file.latest();
     keepReceipt = file::keep;
+  }
+
+  @Override
+  public long carriedUnixMs() {
+    return clusterClock.carriedUnixMs();
   }
 
   @Override

@@ -184,12 +184,11 @@ public final class Coordinator implements AutoCloseable {
                 reports.switchCertificates(),
                 admission,
                 metrics)));
-    BooleanSupplier knowsTime = fleet::knowsClusterTime;
-    BooleanSupplier mayAlert = () -> knowsTime.getAsBoolean() && proposals.takesAnswers();
+    BooleanSupplier mayAlert = () -> reports.fleet().hasClusterTimePassed() && proposals.takesAnswers();
     Alerter alerter =
         owned(
             Alerter.start(
-                config.name(), state, log, this::clusterTimeMs, mayAlert, fleet::devices, metrics));
+                config.name(), state, log, this::clusterTimeMs, mayAlert, fleet, metrics));
     fleet.onEarlyNotice(notice -> alert(notice, state, alerter));
     owned(IncidentRecorder.start(config.name(), state, log, fleet, admission, alerter));
 

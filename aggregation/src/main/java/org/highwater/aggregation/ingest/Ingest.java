@@ -258,6 +258,11 @@ public final class Ingest implements Connection.Listener {
     return table.clockOffsetsMs(onlyAtHome, now);
   }
 
+  /** How many of the switches whose home this is know that their clocks are behind the voters'. */
+  public int slowClocks() {
+    return table.slowClocks(clock.monotonicMs());
+  }
+
   /** Logs whether the switches here that have not sent an epoch whole are behind in counting it. */
   private void logStragglers(long epoch) {
     EpochReports held = store.epochs().get(epoch);
@@ -570,6 +575,9 @@ public final class Ingest implements Connection.Listener {
     session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
+    if (status.getCarriedUnixMs() > 0) {
+      mesh.time().hearCarried(status.getCarriedUnixMs() - session.heardMs);
+    }
     if (status.getHome()) {
       tellWrongClock(session);
       // A live switch whose clock is near the limit needs the promptest readings that it can get.

@@ -28,7 +28,8 @@ final class SessionTable {
   private static final int PLAN_AT_HOME = 5;
 
   private static final int OLDEST_UNDELIVERED_EPOCH = 6;
-  private static final int COLUMNS = 7;
+  private static final int IS_SLOW_AT_HOME = 7;
+  private static final int COLUMNS = 8;
 
   /** A switch is waited for if it is not silent, and is at most this far behind. */
   private static final int KEEPING_UP_BEHIND_MS = 2_000;
@@ -71,6 +72,7 @@ final class SessionTable {
           keepsUp ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
       rows[row + OLDEST_UNDELIVERED_EPOCH] = status.getOldestUndeliveredEpoch();
       rows[row + UNIX_LESS_MONOTONIC_MS] = session.unixLessMonotonicMs;
+      rows[row + IS_SLOW_AT_HOME] = status.getHome() && status.getIsSlow() ? 1 : 0;
       rows[row + PLAN_AT_HOME] = status.getHome() ? Math.max(0, status.getPlanVersion()) : -1;
     }
   }
@@ -126,6 +128,17 @@ final class SessionTable {
       }
     }
     return oldest;
+  }
+
+  /** See {@link Ingest#slowClocks}. */
+  int slowClocks(long now) {
+    int count = 0;
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      if (now < rows[row + HEARD_UNTIL_MS] && rows[row + IS_SLOW_AT_HOME] == 1) {
+        count++;
+      }
+    }
+    return count;
   }
 
   /** See {@link Ingest#clockOffsetsMs}. */

@@ -294,6 +294,16 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
+  public boolean hasClusterTimePassed() {
+    return mesh.time().hasPassed();
+  }
+
+  @Override
+  public boolean awaitsSwitchClocks() {
+    return mesh.time().awaitsSwitches();
+  }
+
+  @Override
   public DiskRoom diskRoom() {
     return mesh.disks().room();
   }

@@ -35,6 +35,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.core.time.TimeMemory;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.Holding;
 import org.highwater.wire.message.MergeMessage;
@@ -89,6 +90,7 @@ public final class ReportNode {
   private final SavedReports saved;
   private final PeerMesh mesh;
   private final ClusterTime time;
+  private final TimeMemory timeMemory;
   private final FleetRegistry fleet;
   private final EpochWatermark watermark;
   private final UnfinishedEpochs unfinished;
@@ -127,6 +129,8 @@ public final class ReportNode {
         new PeerMesh(
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
     time = mesh.time();
+    timeMemory = log.timeMemory();
+    timeMemory.recall().ifPresent(time::hearCarried);
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
     awaited = new AwaitedReports(log);
@@ -217,8 +221,9 @@ public final class ReportNode {
       }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true));
+        time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
       }
+      time.setInstalledSwitches(log.installedSwitches());
       mesh.disks().setOwn(log.diskRoom());
       safeguardRevisions();
       List<String> viewBefore = mesh.view().members();
@@ -227,10 +232,11 @@ public final class ReportNode {
           watermark.isClosing(time.nowMs()),
           inTouch,
           workers.isStarved(now));
+      time.provenOffsetMs().ifPresent(timeMemory::keep);
       if (time.isWitnessed()) {
         // After a long wait for the time, the peers too have yet to tell what they hold.
         int graceMs = mesh.steadyForMs() > TimeBudget.EXPIRY_MS ? TimeBudget.SILENCE_MS : 0;
-        closesFromMs = Math.min(closesFromMs, now + graceMs);
+        closesFromMs = time.hasPassed() ? Math.min(closesFromMs, now + graceMs) : Long.MAX_VALUE;
         saved.restoreUpTo(Long.MAX_VALUE);
         ingest.onCaughtUp();
       }
@@ -248,9 +254,10 @@ public final class ReportNode {
       if (!watermark.isClosing(time.nowMs())) {
         windows.tick(catalog.plan(), workers, now);
       }
-      if (now >= closesFromMs
+      if (time.isWitnessed()
           && log.takesAnswers()
-          && time.mayCloseFrom(watermark.firstOpenEpoch())) {
+          && time.mayCloseFrom(watermark.firstOpenEpoch())
+          && now >= closesFromMs) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
         lastResort.tick(catalog, canPublish);
@@ -462,7 +469,7 @@ public final class ReportNode {
   }
 
   private Service service() {
-    if (!log.inTouch() || !log.takesAnswers() || mesh.view().members().isEmpty()) {
+    if (!log.inTouch() || !log.takesAnswers() || time.awaitsSwitches() || mesh.view().members().isEmpty()) {
       return Service.NONE;
     }
     return mesh.disks().room().takesRevisions() ? Service.REVISES : Service.TAKES_REPORTS;

@@ -24,6 +24,10 @@ final class ClockOffset {
     current = Math.max(current, offsetMs);
   }
 
+  void forget() {
+    current = Long.MIN_VALUE;
+  }
+
   boolean isKnown() {
     return current != Long.MIN_VALUE;
   }

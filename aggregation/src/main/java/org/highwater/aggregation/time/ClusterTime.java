@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -28,6 +29,9 @@ import org.slf4j.LoggerFactory;
  * enough to name an epoch in a reply. Until any switch has been heard, the slowest voter is the
  * second witness.
  *
+ * <p>A few switches may be as wrong as the voters, so the time counts only as far as it is {@link
+ * ProvenTime proven}.
+ *
  * <p>A node usually hears most switches itself, as their home or standby, and finds that they agree
  * with the voters. Only when it does not do the homes pool their readings.
  *
@@ -41,7 +45,7 @@ public final class ClusterTime {
   /** Two right clocks differ by no more than this, with the delay of a message. */
   private static final int AGREEMENT_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
 
-  /** Statuses queue behind reports. A queue that lasts less than this is never a slow clock. */
+  /** Statuses queue behind reports. A queue that lasts less than this is no slow clock, unless the switches say so. */
   private static final int SWITCH_WINDOW_MS = 30_000;
 
   /**
@@ -78,12 +82,16 @@ public final class ClusterTime {
   /** The time that the switches have passed. It runs on while they are away. */
   private final ClockOffset switchesPassed = new ClockOffset(SWITCH_WINDOW_MS);
 
+  private final ProvenTime proven = new ProvenTime();
+  private int installed;
   private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
   private SwitchClocks homeSwitches = new SwitchClocks();
   private long agreedHereMs = Long.MIN_VALUE / 2;
   private boolean isTimeToAsk;
   private boolean wasAsked;
+  private boolean wantsProof;
+  private boolean wasAskedForProof;
   private boolean hasPeerWaited;
   private long fewSwitchesSinceMs = Long.MAX_VALUE;
 
@@ -97,6 +105,7 @@ public final class ClusterTime {
   private volatile long votersOffsetMs;
   private volatile long disagreementMs;
   private volatile boolean isWitnessed;
+  private volatile boolean lacksProof;
   private volatile boolean hasHeardSwitches;
 
   public ClusterTime(String name, Clock clock) {
@@ -116,20 +125,45 @@ public final class ClusterTime {
     return clock.monotonicMs() + votersOffsetMs;
   }
 
-  /** Whether both witnesses have passed {@link #nowMs}, so that epochs may close by it. */
+  /** Whether both witnesses have passed {@link #nowMs}, as far as they are heard. */
   public boolean isWitnessed() {
     return isWitnessed;
   }
 
+  /** Whether {@link #nowMs} has surely come, though the witnesses may disagree. Safe for any thread. */
+  public boolean hasPassed() {
+    return isWitnessed && !lacksProof;
+  }
+
+  /** Whether all that is lacking is the word of most switches. Safe for any thread. */
+  public boolean awaitsSwitches() {
+    return isWitnessed && lacksProof;
+  }
+
+  /** How many of the enrolled switches are known to exist. It takes most of so many for a proof. */
+  public void setInstalledSwitches(int count) {
+    installed = count;
+  }
+
+  /** Takes a proven time that another's monotonic clock has carried, as an offset. */
+  public void hearCarried(long offsetMs) {
+    proven.hearCarried(offsetMs);
+  }
+
+  /** What {@link #hearCarried} is to be given after a restart. */
+  public OptionalLong provenOffsetMs() {
+    return proven.offsetMs();
+  }
+
   /**
    * Whether epochs may close, if that is the first without an answer. Voters that all start with
-   * fast clocks cannot tell that from a long stop, so they wait for a switch. Until then the
-   * answers would have no data anyway.
+   * fast clocks cannot tell that from a long stop. So even those that have counted no switch yet,
+   * as after an upgrade, then wait for one.
    */
   public boolean mayCloseFrom(long epoch) {
-    boolean holds = lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS;
+    boolean holds = lacksProof || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
     if (holds && !isHoldingEpochs) {
-      LOG.warn("Answers from epoch {} on wait for a switch to confirm the time", epoch);
+      LOG.warn("Answers from epoch {} on wait for the switches to confirm the time", epoch);
     }
     isHoldingEpochs = holds;
     return !holds;
@@ -142,7 +176,7 @@ public final class ClusterTime {
 
   /** Whether the two witnesses also agree. Safe for any thread. */
   public boolean isKnown() {
-    return isWitnessed && disagreementMs == 0;
+    return hasPassed() && disagreementMs == 0;
   }
 
   /** How far the voters are ahead of the second witness; 0 if they agree. Safe for any thread. */
@@ -162,10 +196,14 @@ public final class ClusterTime {
     return offsetOf(member).map(ms -> ms - offsetMs).orElse(0L);
   }
 
-  /** Takes the offsets of all the switches that are heard here, and of those whose home this is. */
-  public void hearSwitches(LongStream connectedMs, LongStream atHomeMs) {
-    connectedSwitches = SwitchClocks.of(connectedMs);
-    homeSwitches = SwitchClocks.of(atHomeMs);
+  /**
+   * Takes the offsets of all the switches that are heard here, and of those whose home this is.
+   *
+   * @param slowAtHome how many of the latter know that they are behind the voters
+   */
+  public void hearSwitches(LongStream connectedMs, LongStream atHomeMs, int slowAtHome) {
+    connectedSwitches = SwitchClocks.of(connectedMs, 0);
+    homeSwitches = SwitchClocks.of(atHomeMs, slowAtHome);
     isTimeToAsk = !isKnown() || clock.monotonicMs() - agreedHereMs > SWITCH_WAIT_MS;
   }
 
@@ -180,6 +218,10 @@ public final class ClusterTime {
       reading.switchesMs = now;
       hasPeerWaited |= told.getHasWaited();
       wasAsked |= told.getAsks();
+      wasAskedForProof |= told.getWantsProof();
+      if (told.hasProvenUnixMs()) {
+        proven.hearCarried(told.getProvenUnixMs() - now);
+      }
       boolean isNews = told.getPassedByFew() ? !switchesPassed.isKnown() : basis != Basis.OWN;
       if (told.hasPassedUnixMs() && isNews) {
         long passed = told.getPassedUnixMs() - now;
@@ -193,14 +235,18 @@ public final class ClusterTime {
   public void describe(PeerHeartbeat.Builder heartbeat) {
     long now = clock.monotonicMs();
     heartbeat.setUnixMs(clock.unixMs());
-    isTimeToAsk |= !isWitnessed;
+    isTimeToAsk |= !hasPassed();
     if (isTimeToAsk || wasAsked) {
       ClockReadings.Builder readings =
           homeSwitches.write(now).setAsks(isTimeToAsk).setHasWaited(isWitnessed);
       if (switchesPassed.isKnown()) {
         readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
-      heartbeat.setSwitchClocks(readings);
+      if (wasAskedForProof) {
+        proven.offsetMs().ifPresent(ms -> readings.setProvenUnixMs(now + ms));
+      }
+      heartbeat.setSwitchClocks(readings.setWantsProof(wantsProof));
+      wasAskedForProof = false;
       isTimeToAsk = false;
       wasAsked = false;
     }
@@ -225,17 +271,24 @@ public final class ClusterTime {
     agreedHereMs = agreeHere ? now : agreedHereMs;
     Optional<SwitchClocks> switches = agreeHere ? Optional.of(connectedSwitches) : pooled(now);
     int heard = switches.map(SwitchClocks::size).orElse(0);
+    prove(switches.filter(all -> all.size() > installed / 2), byVoters);
     boolean areMost = heard > half;
     fewSwitchesSinceMs = areMost || heard == 0 ? Long.MAX_VALUE : Math.min(fewSwitchesSinceMs, now);
     boolean hasWaited = steadyMs >= SWITCH_WAIT_MS;
     if (areMost || (hasWaited && fewSwitchesSinceMs <= now - SWITCH_WAIT_MS)) {
-      long median = switches.orElseThrow().medianNearest(byVoters);
+      // If the switches are split in halves, the proven time says which half has moved.
+      long median = switches.orElseThrow().medianNearest(proven.limit(byVoters));
       // Once the time has been confirmed, only a majority of voters can move it far ahead.
       byVoters = wasConfirmed ? byVoters : Math.max(byVoters, voters.reached(median));
       long passed = median - byVoters > AGREEMENT_MS ? byVoters : median;
       // A minority may share the voters' wrong time, so it counts only while no more were heard.
       boolean areHalf = 2 * heard >= catalog.enrolled().size();
       basis = areHalf ? Basis.OWN : basis;
+      boolean haveFallenBehind = disagreementMs == 0 && switches.orElseThrow().areMostKnownToBeSlow();
+      if (areMost && (lacksProof || haveFallenBehind)) {
+        // Earlier readings are kept only in case the later ones were queued.
+        switchesPassed.forget();
+      }
       if (areHalf || basis == Basis.FEW) {
         switchesPassed.sample(
             areMost ? passed : Math.max(passed, switchesPassed.orElse(passed)), now);
@@ -265,6 +318,20 @@ public final class ClusterTime {
     }
   }
 
+  private void prove(Optional<SwitchClocks> most, long byVoters) {
+    if (installed == 0) {
+      proven.assume(most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters));
+    }
+    most.ifPresent(clocks -> proven.follow(clocks, byVoters));
+    if (!proven.reaches(byVoters - AGREEMENT_MS)) {
+      proven.takeCarried(byVoters);
+    }
+    wantsProof = !proven.reaches(byVoters - AGREEMENT_MS);
+    if (most.isPresent() && !wantsProof) {
+      proven.forgetCarried();
+    }
+  }
+
   /** Writes in such an order that a disputed time is never there while the time counts as known. */
   private void set(long nextOffsetMs, long nextDisagreementMs) {
     if (nextDisagreementMs != 0) {
@@ -273,7 +340,12 @@ public final class ClusterTime {
       }
       disagreementMs = nextDisagreementMs;
     }
+    boolean isProven = proven.reaches(nextOffsetMs - AGREEMENT_MS);
+    if (!isProven) {
+      lacksProof = true;
+    }
     offsetMs = nextOffsetMs;
+    lacksProof = !isProven;
     disagreementMs = nextDisagreementMs;
   }
 

@@ -17,8 +17,12 @@ final class SwitchClocks {
 
   private final NavigableMap<Long, Integer> counts = new TreeMap<>();
 
-  static SwitchClocks of(LongStream offsetsMs) {
+  /** How many of the switches know that they are behind the voters. */
+  private int slow;
+
+  static SwitchClocks of(LongStream offsetsMs, int slow) {
     SwitchClocks clocks = new SwitchClocks();
+    clocks.slow = slow;
     Long2IntOpenHashMap buckets = new Long2IntOpenHashMap();
     offsetsMs.forEach(ms -> buckets.addTo(ms - Math.floorMod(ms, BUCKET_MS), 1));
     clocks.counts.putAll(buckets);
@@ -27,18 +31,24 @@ final class SwitchClocks {
 
   static SwitchClocks read(ClockReadings readings, long nowMs) {
     SwitchClocks clocks = new SwitchClocks();
+    clocks.slow = readings.getSlowSwitches();
     readings.getSwitchesByUnixMsMap().forEach((ms, count) -> clocks.add(ms - nowMs, count));
     return clocks;
   }
 
   ClockReadings.Builder write(long nowMs) {
-    ClockReadings.Builder readings = ClockReadings.newBuilder();
+    ClockReadings.Builder readings = ClockReadings.newBuilder().setSlowSwitches(slow);
     counts.forEach((ms, count) -> readings.putSwitchesByUnixMs(nowMs + ms, count));
     return readings;
   }
 
   void addAll(SwitchClocks others) {
     others.counts.forEach(this::add);
+    slow += others.slow;
+  }
+
+  boolean areMostKnownToBeSlow() {
+    return slow > size() / 2;
   }
 
   private void add(long offsetMs, int count) {

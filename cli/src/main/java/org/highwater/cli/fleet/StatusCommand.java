@@ -99,8 +99,12 @@ public final class StatusCommand extends RemoteCommand {
     long aheadMs = status.path("clock_disagreement_ms").asLong();
     if (aheadMs != 0) {
       concerns.add(
-          "changes are refused: most voters' clocks are %d ms %s the switches'"
+          "changes of queries are refused: most voters' clocks are %d ms %s the switches'"
               .formatted(Math.abs(aheadMs), aheadMs > 0 ? "ahead of" : "behind"));
+    }
+    if (status.path("awaits_switch_clocks").asBoolean()) {
+      concerns.add(
+          "answers wait for most switches to confirm the time: start them, or check the clocks and retire those that are away");
     }
     status.path("coordinators").forEach(one -> addCoordinatorConcerns(one, concerns));
     long away =

@@ -9,6 +9,8 @@ import java.util.Optional;
 import org.highwater.consensus.seats.ClockOffset;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.SeatTable;
+import org.highwater.core.time.TimeMemory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A high-water mark of what other nodes may rely on this one to remember. A node raises it before
@@ -37,10 +39,12 @@ public final class DurabilityMark {
    * @param caughtUp the run that the mark speaks for in full, or {@link Run#NONE}
    * @param unbroken the last of the runs that have followed each other under this mark since one
    *     caught up
+   * @param timeOffsetMs as in {@link TimeMemory}
    */
-  record Holder(SeatTable table, Map<String, ClockOffset> offsets, Run caughtUp, Run unbroken) {}
+  record Holder(SeatTable table, Map<String, ClockOffset> offsets, Run caughtUp, Run unbroken, @Nullable Long timeOffsetMs) {}
 
   private final Memory memory;
+  private final TimeMemory time = new TimeMemory();
   private long term;
   private LogPosition acknowledged = LogPosition.NONE;
   private LogPosition committed = LogPosition.NONE;
@@ -64,6 +68,7 @@ public final class DurabilityMark {
       acknowledged = new LogPosition(in.getLong(), in.getLong());
       committed = new LogPosition(in.getLong(), in.getLong());
       holder = json;
+      Optional.ofNullable(found.timeOffsetMs()).ifPresent(time::keep);
       return Optional.of(found);
     } catch (IOException ofAnotherRelease) {
       return Optional.empty();
@@ -87,6 +92,11 @@ public final class DurabilityMark {
       committed = committed.max(entry);
       write();
     }
+  }
+
+  /** It is written with the holder, which is at each poll. */
+  public TimeMemory time() {
+    return time;
   }
 
   synchronized long term() {

@@ -216,7 +216,9 @@ public final class Recovery {
   }
 
   private DurabilityMark.Holder holder() {
-    return new DurabilityMark.Holder(seats.table(), seats.offsets(), caughtUpRun, unbrokenRun);
+    OptionalLong time = mark.time().recall();
+    return new DurabilityMark.Holder(
+        seats.table(), seats.offsets(), caughtUpRun, unbrokenRun, time.isPresent() ? time.getAsLong() : null);
   }
 
   private boolean remembers() {

@@ -53,6 +53,7 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeMemory;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.link.DroppedConnections;
 import org.highwater.wire.process.FatalErrors;
@@ -243,6 +244,11 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   @Override
   public Receipts receipts() {
     return switches;
+  }
+
+  @Override
+  public TimeMemory timeMemory() {
+    return context.mark().time();
   }
 
   private Receipt latestReceipt() {

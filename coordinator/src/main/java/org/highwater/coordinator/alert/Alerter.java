@@ -16,7 +16,6 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.catalog.Fleet;
@@ -65,11 +64,11 @@ public final class Alerter implements AutoCloseable {
   private final ReplicatedLog log;
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
-  private final Supplier<List<Fleet.Device>> devices;
+  private final Fleet fleet;
   private final AlertMeters meters;
   private final Notices notices = new Notices();
   private final AtomicBoolean woken = new AtomicBoolean();
-  private final WebhookClient webhooks = new WebhookClient();
+  private final WebhookClient webhooks;
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
   private final Map<FormerWebhook, FormerWebhookQueue> formerWebhooks = new HashMap<>();
   private final ScheduledExecutorService thread =
@@ -77,6 +76,7 @@ public final class Alerter implements AutoCloseable {
           1, task -> new Thread(task, "alerts"), new ThreadPoolExecutor.DiscardPolicy());
   private volatile Map<Long, AlertProgress> newest = Map.of();
   private @Nullable AnswerReader reader;
+  private long deliveredMs;
   private CompletableFuture<?> saving = CompletableFuture.completedFuture(null);
 
   private Alerter(
@@ -85,14 +85,15 @@ public final class Alerter implements AutoCloseable {
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
-      Supplier<List<Fleet.Device>> devices,
+      Fleet fleet,
       MeterRegistry metrics) {
     this.name = name;
     this.state = state;
     this.log = log;
     this.clusterTimeMs = clusterTimeMs;
     this.knowsTime = knowsTime;
-    this.devices = devices;
+    this.fleet = fleet;
+    this.webhooks = new WebhookClient(() -> Math.max(0, fleet.clockDisagreementMs()));
     this.meters = new AlertMeters(metrics);
   }
 
@@ -105,9 +106,9 @@ public final class Alerter implements AutoCloseable {
       ReplicatedLog log,
       LongSupplier clusterTimeMs,
       BooleanSupplier knowsTime,
-      Supplier<List<Fleet.Device>> devices,
+      Fleet fleet,
       MeterRegistry metrics) {
-    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, devices, metrics);
+    Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, fleet, metrics);
     PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
     return alerter;
   }
@@ -154,7 +155,8 @@ public final class Alerter implements AutoCloseable {
         reader = null;
         deliveries.clear();
       } else if (log.inTouch() && knowsTime.getAsBoolean()) {
-        deliver(clusterTimeMs.getAsLong());
+        // Traffic is as old as the switches' clocks say, even if epochs close by the voters'.
+        deliver(clusterTimeMs.getAsLong() - Math.min(0, fleet.clockDisagreementMs()));
       }
     } catch (RuntimeException e) {
       LOG.error("Alerting failed; starting again from what was saved", e);
@@ -165,6 +167,12 @@ public final class Alerter implements AutoCloseable {
   }
 
   private void deliver(long nowMs) {
+    if (nowMs < deliveredMs - Epochs.LENGTH_MS) {
+      // Retries and renewals would wait for the time to come again.
+      deliveries.clear();
+      formerWebhooks.clear();
+    }
+    deliveredMs = nowMs;
     List<AlertRule> rules = state.alerts().rules();
     Map<String, List<AlertRule>> byDestination =
         rules.stream().collect(Collectors.groupingBy(AlertRule::getDestination));
@@ -182,7 +190,7 @@ public final class Alerter implements AutoCloseable {
     notices.expire(Epochs.at(nowMs));
     Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
     if (reader == null || !reader.isCurrent(state.answers(), queries)) {
-      reader = new AnswerReader(state.answers(), notices, devices, queries);
+      reader = new AnswerReader(state.answers(), notices, fleet::devices, queries);
     }
     for (AlertDestination destination : destinations) {
       deliveries

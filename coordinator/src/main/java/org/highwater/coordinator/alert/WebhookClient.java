@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -64,7 +65,14 @@ public final class WebhookClient {
   /** By the certificates that they trust. */
   private final Map<String, HttpClient> clients = new HashMap<>();
 
-  WebhookClient() {}
+  private final LongSupplier votersAheadMs;
+
+  /**
+   * @param votersAheadMs is added to each lease, which by the switches' clocks could arrive expired
+   */
+  WebhookClient(LongSupplier votersAheadMs) {
+    this.votersAheadMs = votersAheadMs;
+  }
 
   /**
    * Trusts these certificates alone.
@@ -101,7 +109,7 @@ public final class WebhookClient {
     }
     // The path ends where a query or a fragment begins.
     String url = to.getUrl().replaceFirst("/*(?=[?#]|$)", "/api/v2/alerts");
-    JsonNode body = Payloads.alertmanager(alerts, deviceNames, nowMs);
+    JsonNode body = Payloads.alertmanager(alerts, deviceNames, nowMs + votersAheadMs.getAsLong());
     if (to.getKind() == AlertDestination.Kind.ALERTMANAGER) {
       return post(to, url, body);
     }

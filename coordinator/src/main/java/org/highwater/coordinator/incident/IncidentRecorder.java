@@ -86,13 +86,13 @@ public final class IncidentRecorder implements AutoCloseable {
         session = null;
       } else if (log.inTouch()
           && log.recovered()
-          && fleet.knowsClusterTime()
+          && fleet.hasClusterTimePassed()
           && !state.awaitsBegin()
           && !state.isSealed()) {
         if (session == null || !session.isCurrent()) {
           session = new IncidentSession(state, admission, this::apply, fleet.clusterTimeMs());
         }
-        session.step(KnownAlerts.in(state, progressOf), fleet.clusterTimeMs());
+        session.step(KnownAlerts.in(state, progressOf), fleet.clusterTimeMs(), fleet.knowsClusterTime());
       }
     } catch (CompletionException e) {
       LOG.debug("Could not save incidents; starting again from what was saved", e);

@@ -83,7 +83,10 @@ final class IncidentSession {
     return version == state.incidents().version();
   }
 
-  void step(KnownAlerts known, long nowMs) {
+  /**
+   * @param mayNameEpochs whether follow-up queries may begin and end
+   */
+  void step(KnownAlerts known, long nowMs, boolean mayNameEpochs) {
     long present = Epochs.at(nowMs);
     LongPredicate matters =
         query ->
@@ -99,6 +102,10 @@ final class IncidentSession {
     }
     tracker.incidents().forEach(incident -> incident.follow(known, nowMs));
     followUps.noteFilters(tracker.incidents());
+    if (!mayNameEpochs) {
+      save(present);
+      return;
+    }
     FollowUpSchedule.update(tracker.incidents(), present);
     save(present);
     followUps.reconcile(

@@ -66,6 +66,7 @@ public final class PeriodicCommands implements Runnable {
     }
     // In this order, since the time may become known in between.
     boolean hasSecondClock = fleet.hasSecondClock(log.voters().size());
+    boolean mayTick = fleet.hasClusterTimePassed() && leadsTheLog();
     boolean leads = leads();
     long nowMs = fleet.clusterTimeMs();
     Command.Builder command = Command.newBuilder().setTimestampMs(nowMs);
@@ -73,11 +74,11 @@ public final class PeriodicCommands implements Runnable {
     SecretRotation rotation = state.queries().rotation;
     if (!state.isFormed() && config.adminTokenSha256() != null) {
       command.clearTimestampMs().setForm(form().setUnixMs(nowMs));
-    } else if (!leads) {
+    } else if (!mayTick) {
       return;
     } else if (state.awaitsBegin()) {
       // Begin closes epochs for good, so a sole voter's clock must not be its own witness.
-      if (!hasSecondClock && mayHearASwitch()) {
+      if (!leads || (!hasSecondClock && mayHearASwitch())) {
         return;
       }
       command.setBegin(Begin.getDefaultInstance());
@@ -88,10 +89,11 @@ public final class PeriodicCommands implements Runnable {
               .tick(state.answers(), nowMs)
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
+              .setConnectedSwitches(fleet.connectedSwitches())
               .setFinishesEpochs(true)
               .setCorrectsTime(true)
               .setDropsUnusedLists(true));
-    } else if (state.isFormed() && rotation.isDue(epoch)) {
+    } else if (leads && state.isFormed() && rotation.isDue(epoch)) {
       command.setRotateSecret(
           RotateSecret.newBuilder()
               .setExposures(rotation.exposures())
@@ -162,10 +164,13 @@ public final class PeriodicCommands implements Runnable {
     return pending.isDone() && log.inTouch() && !state.isSealed();
   }
 
-  /** Whether this coordinator is the one that gives such commands. Safe for any thread. */
+  /** Whether this coordinator is the one that gives such commands, and they may name epochs. Safe for any thread. */
   public boolean leads() {
-    return fleet.knowsClusterTime()
-        && log.inTouch()
+    return fleet.knowsClusterTime() && leadsTheLog();
+  }
+
+  private boolean leadsTheLog() {
+    return log.inTouch()
         && log.leader().filter(config.name()::equals).isPresent();
   }
 

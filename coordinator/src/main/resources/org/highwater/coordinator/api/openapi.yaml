@@ -1481,6 +1481,7 @@ components:
         leader: {type: [string, "null"]}
         time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
         clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
+        awaits_switch_clocks: {type: boolean, description: Whether answers wait for most switches to confirm the time.}
         epoch: {type: integer}
         disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}
         oldest_epoch: {type: integer}

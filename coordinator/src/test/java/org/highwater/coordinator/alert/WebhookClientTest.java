@@ -63,7 +63,7 @@ class WebhookClientTest {
             true,
             0);
     try {
-      new WebhookClient()
+      new WebhookClient(() -> 0)
           .send(
               AlertDestination.newBuilder().setKind(kind).setUrl(url).build(),
               List.of(alert),

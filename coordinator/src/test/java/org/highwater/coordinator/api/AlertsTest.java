@@ -93,7 +93,7 @@ class AlertsTest extends TwoNodes {
         node.backend.log(),
         () -> clock.addAndGet(Epochs.LENGTH_MS),
         () -> true,
-        fleet::devices,
+        fleet,
         new SimpleMeterRegistry());
   }
 

@@ -134,6 +134,26 @@ class QueriesTest extends TwoNodes {
     assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(trueMs);
   }
 
+  /** K-47. */
+  @Test
+  void whileClocksDisagreeOnlyWhatNamesAnEpochWaits() {
+    a.submit();
+    fleet.knowsTime = false;
+    fleet.disagreementMs = 10_000;
+    assertThat(a.send(ADMIN, "DELETE", "/v1/queries/q-1", null).status()).isEqualTo(503);
+    assertThat(a.send(ADMIN, "DELETE", "/v1/devices/1", null).status()).isEqualTo(200);
+    String body = "{\"owner\":\"ana\",\"role\":\"viewer\",\"expires_in_seconds\":60}";
+    String token = a.send(ADMIN, "POST", "/v1/tokens", body).text("token");
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(200);
+    fleet.nowMs += 55_000;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
+    fleet.nowMs += 5_000;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(401);
+
+    a.periodicCommands.run();
+    assertThat(a.backend.state().backup().getTakenAtMs()).as("a tick").isEqualTo(fleet.nowMs);
+  }
+
   @Test
   void noTokenExpiresOrLivesOnByACoordinatorsOwnClock() {
     String body = "{\"owner\":\"ana\",\"role\":\"viewer\",\"expires_in_seconds\":60}";

@@ -20,6 +20,9 @@ final class StillFleet implements Fleet {
   volatile Delivery delivered = new Delivery(Long.MAX_VALUE, Long.MAX_VALUE);
   volatile long nowMs = 1_800_000_000_000L;
   volatile boolean knowsTime = true;
+
+  /** If it is set, the time has passed though it is not known. */
+  volatile long disagreementMs;
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
@@ -100,6 +103,16 @@ final class StillFleet implements Fleet {
       afterDenyingTime.run();
     }
     return knew;
+  }
+
+  @Override
+  public boolean hasClusterTimePassed() {
+    return disagreementMs != 0 || knowsClusterTime();
+  }
+
+  @Override
+  public long clockDisagreementMs() {
+    return disagreementMs;
   }
 
   @Override

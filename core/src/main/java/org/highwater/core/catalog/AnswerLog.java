@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.TimeMemory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,5 +110,15 @@ public interface AnswerLog {
   /** What the switches are to be told of the log's end, and where what they remember goes. */
   default Receipts receipts() {
     return Receipts.NONE;
+  }
+
+  /** What this machine remembers of the time across restarts of the process. */
+  default TimeMemory timeMemory() {
+    return new TimeMemory();
+  }
+
+  /** How many of the enrolled switches are known to exist. Most of so many vouch for the time. */
+  default int installedSwitches() {
+    return 0;
   }
 }

@@ -60,6 +60,10 @@ public interface Fleet {
 
   List<Device> devices();
 
+  default int connectedSwitches() {
+    return (int) devices().stream().filter(Device::connected).count();
+  }
+
   Delivery delivered();
 
   List<Peer> peers();
@@ -90,6 +94,16 @@ public interface Fleet {
 
   /** Whether those clocks have been heard, and agree. Only then may a reply name an epoch. */
   boolean knowsClusterTime();
+
+  /** Whether that time has surely come, though the clocks may disagree on how much later it is. */
+  default boolean hasClusterTimePassed() {
+    return knowsClusterTime();
+  }
+
+  /** Whether answers and changes wait for most switches to vouch for the voters' clocks. */
+  default boolean awaitsSwitchClocks() {
+    return false;
+  }
 
   /** False while no switch's clock has counted, and the slowest voter's stands in for theirs. */
   default boolean hasHeardSwitchClocks() {

@@ -123,6 +123,11 @@ public final class ClusterState implements ReplicatedState {
     return keysOnDisk == 0 ? Long.MAX_VALUE : keysOnDisk;
   }
 
+  /** The most switches that were ever connected at once, less any that must have been retired. */
+  public int installedSwitches() {
+    return Math.min(parts.installedSwitches, catalog.enrolled().size());
+  }
+
   public boolean isFormed() {
     return catalog != Catalog.EMPTY;
   }

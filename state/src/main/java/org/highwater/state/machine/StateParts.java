@@ -43,10 +43,12 @@ final class StateParts {
   volatile long timeMs;
 
   volatile Lifecycle lifecycle;
+  volatile int installedSwitches;
 
   StateParts(Snapshot saved, Tables store) {
     lifecycle = saved.getLifecycle();
     timeMs = saved.getTimeMs();
+    installedSwitches = saved.getInstalledSwitches();
     cluster = new MembershipState(saved.getCluster());
     queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
     answers = new AnswerState(store, saved.getAnswers());
@@ -113,6 +115,8 @@ final class StateParts {
       // The one clock may be far ahead, and nothing is being added.
       return;
     }
+    installedSwitches =
+        Math.min(cluster.enrolled().size(), Math.max(installedSwitches, tick.getConnectedSwitches()));
     answers.finalizeEpochs(queries.plan(), nowMs, tick);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {
@@ -243,6 +247,7 @@ final class StateParts {
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
         .setLifecycle(lifecycle)
+        .setInstalledSwitches(installedSwitches)
         .setStamps(stamps.save())
         .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())

@@ -21,6 +21,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.catalog.Receipts;
+import org.highwater.core.time.TimeMemory;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AnswerBatch;
@@ -164,6 +165,16 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public Receipts receipts() {
     return log.receipts();
+  }
+
+  @Override
+  public TimeMemory timeMemory() {
+    return log.timeMemory();
+  }
+
+  @Override
+  public int installedSwitches() {
+    return state.installedSwitches();
   }
 
   @Override

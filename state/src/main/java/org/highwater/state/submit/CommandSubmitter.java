@@ -48,11 +48,23 @@ public final class CommandSubmitter {
   private static final Duration CATCH_UP = Duration.ofSeconds(1);
 
   /**
-   * These do the same at any time, and may be what it takes for the coordinators to hear each
-   * other's clocks again. Until then they go without a timestamp.
+   * These do the same at any time, and some may be what it takes for the time to be known again.
+   * Until then they go without a timestamp.
    */
   private static final Set<Command.KindCase> TIMELESS =
       EnumSet.of(
+          Command.KindCase.ADD_ALERT_RULE,
+          Command.KindCase.REMOVE_ALERT_RULE,
+          Command.KindCase.PUT_DESTINATION,
+          Command.KindCase.REMOVE_DESTINATION,
+          Command.KindCase.DECIDE_ROUTE,
+          Command.KindCase.ISSUE_TOKEN,
+          Command.KindCase.SIGN_ON,
+          Command.KindCase.ENABLE_TOKEN,
+          Command.KindCase.NAME_DEVICES,
+          Command.KindCase.ENROL,
+          Command.KindCase.RETIRE,
+          Command.KindCase.FINALIZE_UPGRADE,
           Command.KindCase.PUT_MEMBER,
           Command.KindCase.REMOVE_MEMBER,
           Command.KindCase.REVOKE_CERTIFICATE,

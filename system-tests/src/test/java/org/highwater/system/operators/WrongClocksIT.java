@@ -11,6 +11,7 @@ import org.highwater.client.Request;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabProcess;
 import org.highwater.language.QueryText;
 import org.highwater.system.support.Reader;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,31 @@ class WrongClocksIT {
         assertThat(client.call(latest).at("/keys/0/key/0").asInt())
             .isEqualTo(RotatingPortTraffic.portOf(epoch));
       }
+    }
+  }
+
+  /** K-23. */
+  @Test
+  void withoutSwitchesARestartGoesOnAndAPowerCutWaits(@TempDir Path directory) throws Exception {
+    try (Operator operator = new Operator(directory, 1)) {
+      Cluster cluster = operator.cluster;
+      JsonNode query = operator.add(Operator.A, "standing");
+      operator.read(Operator.A, Operator.answerPath(query, query.path("first_epoch").asLong()));
+      cluster.kill(cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new));
+      operator.start(Operator.A);
+      operator.read(Operator.A, Operator.answerPath(query, presentEpoch()));
+
+      cluster.powerOff(Operator.A);
+      long unpublished = presentEpoch();
+      cluster.setClockOffset(Operator.A, 30_000);
+      operator.start(Operator.A);
+      operator.awaitWords(Operator.A, "/v1/status", "\"awaits_switch_clocks\":true");
+      Thread.sleep(Epochs.LENGTH_MS);
+      assertThat(operator.status(Operator.A, Operator.answerPath(query, unpublished))).isEqualTo(404);
+
+      assertThat(operator.send(Operator.A, "DELETE", "/v1/devices/0-1", cluster.token()).status())
+          .isEqualTo(200);
+      operator.read(Operator.A, Operator.answerPath(query, unpublished));
     }
   }
 

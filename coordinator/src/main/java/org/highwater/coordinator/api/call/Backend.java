@@ -91,7 +91,7 @@ public record Backend(
     if (!fleet.hasMajority()) {
       return Optional.of("waiting for a majority of the voters to answer on their peer ports");
     }
-    if (!fleet.knowsClusterTime() && fleet.clockDisagreementMs() == 0) {
+    if (!fleet.hasClusterTimePassed() && !fleet.awaitsSwitchClocks()) {
       return Optional.of("waiting a few seconds to hear the switches' clocks");
     }
     // Or the next restart of a rolling one could take the last copy.
@@ -100,14 +100,27 @@ public record Backend(
         : Optional.empty();
   }
 
-  /** The cluster's time, or a 503 while this node has only its own clock to go by. */
+  /** A time that has surely come, or a 503 while this node has too few clocks to go by. */
   public long knownTimeMs() {
-    if (!fleet.knowsClusterTime()) {
-      throw new Problem(
-          Problem.Kind.UNAVAILABLE,
-          "a token's expiry needs the time: waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them");
+    if (!fleet.hasClusterTimePassed()) {
+      throw timeInDoubt();
     }
     return fleet.clusterTimeMs();
+  }
+
+  /** As {@link #knownTimeMs}, but also a 503 if the clocks disagree on whether that moment has come. */
+  public long timeToCompareWith(long momentMs) {
+    long nowMs = knownTimeMs();
+    if (nowMs < momentMs && momentMs <= nowMs + Math.abs(fleet.clockDisagreementMs())) {
+      throw timeInDoubt();
+    }
+    return nowMs;
+  }
+
+  private static Problem timeInDoubt() {
+    return new Problem(
+        Problem.Kind.UNAVAILABLE,
+        "a token's expiry needs the time: waiting to hear the clocks of a majority of the voters, on their peer ports, and for the switches' clocks to agree with them");
   }
 
   public Problem notReady() {

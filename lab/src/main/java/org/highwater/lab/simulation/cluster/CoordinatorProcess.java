@@ -63,6 +63,8 @@ public final class CoordinatorProcess {
   private @Nullable Replica replica;
   private @Nullable ReportNode node;
   private @Nullable DeliveryConfirmer confirmer;
+  private int powerLossesAtStart;
+  private long monotonicOriginMs;
 
   CoordinatorProcess(
       Host host,
@@ -93,6 +95,7 @@ public final class CoordinatorProcess {
     MeterRegistry metrics = new SimpleMeterRegistry();
     seen.metrics.add(metrics);
     Replica fresh = new Replica(host, consensus, metrics, event -> seen.read(host, event));
+    passOnTheTime(fresh);
     replica = fresh;
     AnswerProposer proposals =
         new AnswerProposer(replica.state, replica, this::timeMs, host, metrics);
@@ -127,6 +130,16 @@ public final class CoordinatorProcess {
     host.after(MAINTENANCE_MS, this::maintain);
   }
 
+  /** A real machine's monotonic clock runs on between processes, where a host's starts anywhere. */
+  private void passOnTheTime(Replica fresh) {
+    long shiftMs = host.monotonicOriginMs() - monotonicOriginMs;
+    if (replica != null && host.powerLosses() == powerLossesAtStart) {
+      replica.timeMemory().recall().ifPresent(ms -> fresh.timeMemory().keep(ms + shiftMs));
+    }
+    powerLossesAtStart = host.powerLosses();
+    monotonicOriginMs = host.monotonicOriginMs();
+  }
+
   private void work(Runnable task) {
     if (turnMs == 0) {
       host.after((long) taskMs + random.nextInt(1, 40 + mergeDelayMs), task);
@@ -144,7 +157,7 @@ public final class CoordinatorProcess {
   }
 
   private void maintain() {
-    if (consensus.leader() == host) {
+    if (consensus.leader() == host && !requireNonNull(node).fleet().awaitsSwitchClocks()) {
       append(
           Command.newBuilder()
               .setTick(
@@ -152,6 +165,7 @@ public final class CoordinatorProcess {
                       .setRetentionMs(RETENTION_MS)
                       .setKeysOnDisk(keysOnDisk)
                       .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
+                      .setConnectedSwitches(requireNonNull(node).fleet().connectedSwitches())
                       .setFinishesEpochs(true)
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),

@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import org.highwater.consensus.ReplicatedLog;
+import org.highwater.core.time.TimeMemory;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.model.StreamEvent;
@@ -26,6 +27,7 @@ final class Replica implements ReplicatedLog {
 
   int patienceMs;
 
+  private final TimeMemory time = new TimeMemory();
   private final Host host;
   private final ConsensusModel consensus;
   private final Consumer<StreamEvent> reader;
@@ -69,6 +71,11 @@ final class Replica implements ReplicatedLog {
   @Override
   public CompletableFuture<Void> catchUp(Duration timeout) {
     throw new UnsupportedOperationException("only the API asks for this");
+  }
+
+  @Override
+  public TimeMemory timeMemory() {
+    return time;
   }
 
   @Override

@@ -106,6 +106,11 @@ public final class Host implements Clock, Executor {
     tasks.forEach(Runnable::run);
   }
 
+  /** The true time at which this start's monotonic clock showed 0. */
+  public long monotonicOriginMs() {
+    return monotonicOriginMs;
+  }
+
   public void stepClock(long byMs) {
     clockErrorMs += byMs;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -11,7 +12,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** The cluster's time while many clocks are wrong at once. */
 @Tag("slow")
@@ -148,43 +150,71 @@ class WrongClocksTest {
   }
 
   /** K-23. */
-  @Test
-  void votersThatAllStartFastPublishNothingBeforeTheyHearASwitch() {
-    stopAllAndStartTheVoters(0, 1_000, WRONG_MS);
+  @CartesianTest(name = "{0} switches are left, {1} ms fast, the power was cut: {2}")
+  void votersThatAllStartFastPublishNothingBeforeTheyHearMostSwitches(
+      @Values(ints = {0, 1}) int switchesLeft,
+      @Values(ints = {20_000, WRONG_MS}) int fastMs,
+      @Values(booleans = {false, true}) boolean powerCut) {
+    stopAllAndStartTheVoters(switchesLeft, 1_000, fastMs, powerCut);
     assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+    assertThat(cluster.coordinators).noneMatch(CoordinatorProcess::knowsTime);
+
+    cluster.switches.forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K-23: after a full stop, one fast switch vouches for fast voters",
-      withExceptions = AssertionError.class)
-  void norBeforeTheyHearMoreThanOneThatIsFastToo() {
-    stopAllAndStartTheVoters(1, 1_000, WRONG_MS);
-    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  @ParameterizedTest(name = "all then start after a power cut: {0}")
+  @ValueSource(booleans = {false, true})
+  void halfOfTheSwitchesVouchForNoFastVoters(boolean powerCut) {
+    startWithQueries();
+    if (cluster.switches.size() % 2 == 1) {
+      cluster.network.crash(cluster.switches.getLast(), false);
+    }
+    List<Host> running = cluster.switches.subList(0, cluster.switches.size() / 2 * 2);
+    step(running.subList(0, running.size() / 2), WRONG_MS);
+    step(cluster.coordinatorHosts(), WRONG_MS);
+    if (powerCut) {
+      List<Host> all = Stream.concat(running.stream(), cluster.coordinatorHosts().stream()).toList();
+      all.forEach(host -> cluster.network.crash(host, true));
+      all.forEach(Host::start);
+    }
+    timeline.runUntil(timeline.nowMs() + 70_000);
+    assertPublishesThePresent();
   }
 
-  @Test
-  void afterALongStopOneSwitchIsEnoughToPublishEveryEpoch() {
-    stopAllAndStartTheVoters(0, 200_000, 0);
+  @ParameterizedTest(name = "the voters' power was cut: {0}")
+  @ValueSource(booleans = {false, true})
+  void afterALongStopOneSwitchIsEnoughToPublishEveryEpoch(boolean powerCut) {
+    stopAllAndStartTheVoters(powerCut ? 1 : 0, 200_000, 0, powerCut);
     cluster.switches.getFirst().start();
     timeline.runUntil(timeline.nowMs() + 20_000);
-    assertThat(lastPublishedEpoch()).isGreaterThanOrEqualTo(Epochs.at(timeline.nowMs()) - 2);
+    assertPublishesThePresent();
   }
 
   @Test
   void afterAShortOneItTakesNone() {
-    stopAllAndStartTheVoters(0, 30_000, 0);
-    assertThat(lastPublishedEpoch()).isGreaterThanOrEqualTo(Epochs.at(timeline.nowMs()) - 2);
+    stopAllAndStartTheVoters(0, 30_000, 0, false);
+    assertPublishesThePresent();
   }
 
-  private void stopAllAndStartTheVoters(int switchesLeft, int stopMs, int fastMs) {
+  private void assertPublishesThePresent() {
+    long present = Epochs.at(timeline.nowMs());
+    assertThat(lastPublishedEpoch()).isBetween(present - 2, present - 1);
+  }
+
+  private void startWithQueries() {
     start(3);
     new Operator(cluster, new SplittableRandom(1)).workUntil(timeline.nowMs() + 10_000);
     timeline.runUntil(timeline.nowMs() + 30_000);
+  }
+
+  private void stopAllAndStartTheVoters(int switchesLeft, int stopMs, int fastMs, boolean powerCut) {
+    startWithQueries();
     cluster.switches.stream()
         .skip(switchesLeft)
         .forEach(host -> cluster.network.crash(host, false));
-    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, false));
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, powerCut));
     timeline.runUntil(timeline.nowMs() + stopMs);
     step(cluster.switches.subList(0, switchesLeft), fastMs);
     step(cluster.coordinatorHosts(), fastMs);
@@ -205,9 +235,6 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-107: a slow clock is taken for a queued status for 30 to 60 s",
-      withExceptions = AssertionError.class)
   void slowClocksAtAllSwitchesCountWithinTwoEpochs() {
     assertSlowSwitchesCountWithin(10_000);
   }

@@ -1,0 +1,56 @@
+package org.highwater.aggregation.time;
+
+import java.util.OptionalLong;
+
+/**
+ * The time that most switches have vouched for, as Unix time less this node's monotonic time. Any
+ * monotonic clock carries it on: a peer's, a switch's, or this machine's across a restart of the
+ * process. It is therefore unknown only after all of those have stopped.
+ */
+final class ProvenTime {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  private long offsetMs = UNKNOWN;
+  private long carriedMs = UNKNOWN;
+
+  /** Delay only ever makes it too low, so the highest counts. */
+  void hearCarried(long ms) {
+    carriedMs = Math.max(carriedMs, ms);
+  }
+
+  /** Believes what others have carried, as far as the voters' time. */
+  void takeCarried(long byVotersMs) {
+    offsetMs = Math.max(offsetMs, Math.min(carriedMs, byVotersMs));
+  }
+
+  void forgetCarried() {
+    carriedMs = UNKNOWN;
+  }
+
+  /** It moves only as far as both the voters and more than half of these clocks have. */
+  void follow(SwitchClocks most, long byVotersMs) {
+    offsetMs =
+        Math.clamp(
+            offsetMs,
+            Math.min(byVotersMs, most.medianNearest(Long.MIN_VALUE)),
+            Math.max(byVotersMs, most.medianNearest(Long.MAX_VALUE)));
+  }
+
+  /** For a cluster that has had no switch, and so has nobody else to ask. */
+  void assume(long ms) {
+    offsetMs = ms;
+  }
+
+  /** The earlier of that time and this one. */
+  long limit(long ms) {
+    return Math.min(ms, offsetMs);
+  }
+
+  boolean reaches(long ms) {
+    return offsetMs >= ms;
+  }
+
+  OptionalLong offsetMs() {
+    return offsetMs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(offsetMs);
+  }
+}
