@@ -69,7 +69,9 @@ final class ClusterClock {
     }
   }
 
-  /** A Unix time that has surely come, whatever any wall clock has done since; 0 if none is known. */
+  /**
+   * A Unix time that has surely come, whatever any wall clock has done since; 0 if none is known.
+   */
   long carriedUnixMs() {
     return carriedMs == Long.MIN_VALUE ? 0 : clock.monotonicMs() + carriedMs;
   }

@@ -184,7 +184,8 @@ public final class Coordinator implements AutoCloseable {
                 reports.switchCertificates(),
                 admission,
                 metrics)));
-    BooleanSupplier mayAlert = () -> reports.fleet().hasClusterTimePassed() && proposals.takesAnswers();
+    BooleanSupplier mayAlert =
+        () -> reports.fleet().hasClusterTimePassed() && proposals.takesAnswers();
     Alerter alerter =
         owned(
             Alerter.start(

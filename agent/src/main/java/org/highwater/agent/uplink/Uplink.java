@@ -64,6 +64,7 @@ public final class Uplink implements Connection.Listener {
 
     /** From a coordinator of any cluster, since the authority is the same. */
     default void hearRevocations(Identity witness, List<BigInteger> serials) {}
+
     /** The cluster's time, carried on by the switch's monotonic clock; 0 if it has none. */
     default long carriedUnixMs() {
       return 0;

@@ -120,7 +120,8 @@ public final class Ingest implements Connection.Listener {
     PlanSender plan = new PlanSender();
     schedule = new DownstreamSchedule(mesh, plan);
     downstream =
-        new DownstreamSender(mesh, store, unjudged, watermark, tuner, receipts, budget, plan, schedule);
+        new DownstreamSender(
+            mesh, store, unjudged, watermark, tuner, receipts, budget, plan, schedule);
     credits =
         new CreditScheduler(mesh.link(), to -> downstream.acknowledge(to, clock.monotonicMs()));
     this.metrics = metrics;

@@ -136,7 +136,16 @@ public final class ReportNode {
     awaited = new AwaitedReports(log);
     locations = new ReportLocations(store, TimeBudget.soloMergeBytes(on.workerThreads()));
     ingest =
-        new Ingest(mesh, store, watermark, tuner, log.receipts(), on.budget(), this::takeStats, clock, metrics);
+        new Ingest(
+            mesh,
+            store,
+            watermark,
+            tuner,
+            log.receipts(),
+            on.budget(),
+            this::takeStats,
+            clock,
+            metrics);
     fleet = new FleetRegistry(clock, mesh, tuner, ingest.delivery());
     early = new EarlyDetector(clock, time::nowMs, ingest::setEarlyTuning, fleet::announce, metrics);
     ingest.onEarlyReport(early::hearSwitch);
@@ -221,7 +230,8 @@ public final class ReportNode {
       }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        time.hearSwitches(ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
+        time.hearSwitches(
+            ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
       }
       time.setInstalledSwitches(log.installedSwitches());
       mesh.disks().setOwn(log.diskRoom());
@@ -469,7 +479,10 @@ public final class ReportNode {
   }
 
   private Service service() {
-    if (!log.inTouch() || !log.takesAnswers() || time.awaitsSwitches() || mesh.view().members().isEmpty()) {
+    if (!log.inTouch()
+        || !log.takesAnswers()
+        || time.awaitsSwitches()
+        || mesh.view().members().isEmpty()) {
       return Service.NONE;
     }
     return mesh.disks().room().takesRevisions() ? Service.REVISES : Service.TAKES_REPORTS;

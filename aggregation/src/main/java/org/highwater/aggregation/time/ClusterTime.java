@@ -45,7 +45,10 @@ public final class ClusterTime {
   /** Two right clocks differ by no more than this, with the delay of a message. */
   private static final int AGREEMENT_MS = 2 * TimeBudget.CLOCK_ERROR_MS;
 
-  /** Statuses queue behind reports. A queue that lasts less than this is no slow clock, unless the switches say so. */
+  /**
+   * Statuses queue behind reports. A queue that lasts less than this is no slow clock, unless the
+   * switches say so.
+   */
   private static final int SWITCH_WINDOW_MS = 30_000;
 
   /**
@@ -130,7 +133,9 @@ public final class ClusterTime {
     return isWitnessed;
   }
 
-  /** Whether {@link #nowMs} has surely come, though the witnesses may disagree. Safe for any thread. */
+  /**
+   * Whether {@link #nowMs} has surely come, though the witnesses may disagree. Safe for any thread.
+   */
   public boolean hasPassed() {
     return isWitnessed && !lacksProof;
   }
@@ -161,7 +166,8 @@ public final class ClusterTime {
    * as after an upgrade, then wait for one.
    */
   public boolean mayCloseFrom(long epoch) {
-    boolean holds = lacksProof || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
+    boolean holds =
+        lacksProof || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
     if (holds && !isHoldingEpochs) {
       LOG.warn("Answers from epoch {} on wait for the switches to confirm the time", epoch);
     }
@@ -284,7 +290,8 @@ public final class ClusterTime {
       // A minority may share the voters' wrong time, so it counts only while no more were heard.
       boolean areHalf = 2 * heard >= catalog.enrolled().size();
       basis = areHalf ? Basis.OWN : basis;
-      boolean haveFallenBehind = disagreementMs == 0 && switches.orElseThrow().areMostKnownToBeSlow();
+      boolean haveFallenBehind =
+          disagreementMs == 0 && switches.orElseThrow().areMostKnownToBeSlow();
       if (areMost && (lacksProof || haveFallenBehind)) {
         // Earlier readings are kept only in case the later ones were queued.
         switchesPassed.forget();
@@ -320,7 +327,8 @@ public final class ClusterTime {
 
   private void prove(Optional<SwitchClocks> most, long byVoters) {
     if (installed == 0) {
-      proven.assume(most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters));
+      proven.assume(
+          most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters));
     }
     most.ifPresent(clocks -> proven.follow(clocks, byVoters));
     if (!proven.reaches(byVoters - AGREEMENT_MS)) {

@@ -41,7 +41,12 @@ public final class DurabilityMark {
    *     caught up
    * @param timeOffsetMs as in {@link TimeMemory}
    */
-  record Holder(SeatTable table, Map<String, ClockOffset> offsets, Run caughtUp, Run unbroken, @Nullable Long timeOffsetMs) {}
+  record Holder(
+      SeatTable table,
+      Map<String, ClockOffset> offsets,
+      Run caughtUp,
+      Run unbroken,
+      @Nullable Long timeOffsetMs) {}
 
   private final Memory memory;
   private final TimeMemory time = new TimeMemory();

@@ -218,7 +218,11 @@ public final class Recovery {
   private DurabilityMark.Holder holder() {
     OptionalLong time = mark.time().recall();
     return new DurabilityMark.Holder(
-        seats.table(), seats.offsets(), caughtUpRun, unbrokenRun, time.isPresent() ? time.getAsLong() : null);
+        seats.table(),
+        seats.offsets(),
+        caughtUpRun,
+        unbrokenRun,
+        time.isPresent() ? time.getAsLong() : null);
   }
 
   private boolean remembers() {

@@ -109,7 +109,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   public static RatisLog start(
       LogSettings settings, ReplicatedState state, MeterRegistry meters, Clock clock)
       throws IOException {
-    return start(settings, state, meters, clock, new MachineGeneration(MachineGeneration.DEVICE), /* hasSwitches= */ true);
+    return start(
+        settings,
+        state,
+        meters,
+        clock,
+        new MachineGeneration(MachineGeneration.DEVICE),
+        /* hasSwitches= */ true);
   }
 
   @SuppressWarnings("ThreadPriorityCheck") // Only the deadline in a shortage rests on it.

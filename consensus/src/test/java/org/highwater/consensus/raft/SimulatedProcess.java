@@ -75,7 +75,14 @@ final class SimulatedProcess {
     this.mark = new DurabilityMark(machine);
     this.switches = new SwitchWitnesses(() -> Receipt.NONE, serial -> false, machine.clock);
     this.recovery =
-        new Recovery("", Set.copyOf(cluster.seats()), seats, mark, machine, cluster.hasSwitch ? switches : Witnesses.NONE, cluster.random);
+        new Recovery(
+            "",
+            Set.copyOf(cluster.seats()),
+            seats,
+            mark,
+            machine,
+            cluster.hasSwitch ? switches : Witnesses.NONE,
+            cluster.random);
     this.peers = cluster.seats().stream().filter(seat -> !seat.equals(machine.name)).toList();
   }
 

@@ -15,7 +15,8 @@ class SwitchWitnessesTest {
 
   private long nowMs;
   private final SwitchWitnesses switches =
-      new SwitchWitnesses(() -> Receipt.NONE, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
+      new SwitchWitnesses(
+          () -> Receipt.NONE, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
 
   @Test
   void oneFalseReceiptIsOutvotedEitherWay() {

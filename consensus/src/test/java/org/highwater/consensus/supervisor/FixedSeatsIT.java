@@ -34,8 +34,9 @@ class FixedSeatsIT {
   }
 
   /**
-   * What remains of L-25 is limit A. This log has no switches, so three rebooted machines see the same as if nothing had been
-   * saved since, and must go on. The disk that knows better keeps its log, and says so.
+   * What remains of L-25 is limit A. This log has no switches, so three rebooted machines see the
+   * same as if nothing had been saved since, and must go on. The disk that knows better keeps its
+   * log, and says so.
    */
   @Test
   void unlessAllThreeHaveRebootedAndThenBothLogsAreKept() throws Exception {

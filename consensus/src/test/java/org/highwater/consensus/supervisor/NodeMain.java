@@ -43,7 +43,14 @@ final class NodeMain {
             credentials,
             this::refuses);
     MachineGeneration machine = new MachineGeneration(Path.of(args[1] + ".vmclock"));
-    log = RatisLog.start(settings, state, metrics, clockOf(settings.dataDir()), machine, /* hasSwitches= */ false);
+    log =
+        RatisLog.start(
+            settings,
+            state,
+            metrics,
+            clockOf(settings.dataDir()),
+            machine,
+            /* hasSwitches= */ false);
   }
 
   /** The system's clock, less the time that a test has had this machine lose. */

@@ -240,6 +240,30 @@ class RecoveryIT {
     }
   }
 
+  /** The segment alone looks like a write whose later sectors reached the disk first. */
+  @Test
+  void aZeroedSectorAmidSavedEntriesIsNotCutOff() throws Exception {
+    try (Cluster cluster = new Cluster(directory, 1).form()) {
+      Node node = cluster.leader();
+      cluster.write(node, 10, 1_000);
+      node.powerOff();
+      Path segment = node.file("log_inprogress_.*");
+      byte[] sound = Files.readAllBytes(segment);
+      for (int sector : new int[] {0, 8}) {
+        byte[] damaged = sound.clone();
+        Arrays.fill(damaged, sector * 512, (sector + 1) * 512, (byte) 0);
+        Files.write(segment, damaged);
+        node.start();
+        awaitWaitingFor(node, "knows to be saved");
+        node.powerOff();
+        assertThat(segment).hasBinaryContent(damaged);
+      }
+      Files.write(segment, sound);
+      node.start();
+      cluster.assertNothingLost();
+    }
+  }
+
   @Test
   void onlyAnOperatorCanAcceptTheLossOfAMajorityOfDisks() throws Exception {
     try (Cluster cluster = new Cluster(directory, 3).form()) {

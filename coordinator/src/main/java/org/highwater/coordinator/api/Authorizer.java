@@ -103,7 +103,10 @@ final class Authorizer {
             && !token.getExpiresByDefault()
             && token.getRevokedAtMs() == 0
             && !endpoint.path().equals(Endpoints.STATUS);
-    long nowMs = needsTime ? backend.timeToCompareWith(token.getExpiresAtMs()) : backend.fleet().clusterTimeMs();
+    long nowMs =
+        needsTime
+            ? backend.timeToCompareWith(token.getExpiresAtMs())
+            : backend.fleet().clusterTimeMs();
     if (!TokenState.isValid(token, nowMs)) {
       throw unauthenticated("this token is revoked or has expired");
     }

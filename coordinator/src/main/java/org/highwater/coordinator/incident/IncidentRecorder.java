@@ -92,7 +92,8 @@ public final class IncidentRecorder implements AutoCloseable {
         if (session == null || !session.isCurrent()) {
           session = new IncidentSession(state, admission, this::apply, fleet.clusterTimeMs());
         }
-        session.step(KnownAlerts.in(state, progressOf), fleet.clusterTimeMs(), fleet.knowsClusterTime());
+        session.step(
+            KnownAlerts.in(state, progressOf), fleet.clusterTimeMs(), fleet.knowsClusterTime());
       }
     } catch (CompletionException e) {
       LOG.debug("Could not save incidents; starting again from what was saved", e);

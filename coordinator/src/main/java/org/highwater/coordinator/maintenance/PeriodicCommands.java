@@ -164,14 +164,16 @@ public final class PeriodicCommands implements Runnable {
     return pending.isDone() && log.inTouch() && !state.isSealed();
   }
 
-  /** Whether this coordinator is the one that gives such commands, and they may name epochs. Safe for any thread. */
+  /**
+   * Whether this coordinator is the one that gives such commands, and they may name epochs. Safe
+   * for any thread.
+   */
   public boolean leads() {
     return fleet.knowsClusterTime() && leadsTheLog();
   }
 
   private boolean leadsTheLog() {
-    return log.inTouch()
-        && log.leader().filter(config.name()::equals).isPresent();
+    return log.inTouch() && log.leader().filter(config.name()::equals).isPresent();
   }
 
   /** Safe for any thread. If the command is lost, the next epoch's answers call for it again. */

@@ -23,6 +23,7 @@ final class StillFleet implements Fleet {
 
   /** If it is set, the time has passed though it is not known. */
   volatile long disagreementMs;
+
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;

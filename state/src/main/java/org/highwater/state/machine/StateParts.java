@@ -116,7 +116,8 @@ final class StateParts {
       return;
     }
     installedSwitches =
-        Math.min(cluster.enrolled().size(), Math.max(installedSwitches, tick.getConnectedSwitches()));
+        Math.min(
+            cluster.enrolled().size(), Math.max(installedSwitches, tick.getConnectedSwitches()));
     answers.finalizeEpochs(queries.plan(), nowMs, tick);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {

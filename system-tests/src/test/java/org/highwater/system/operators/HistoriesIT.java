@@ -97,7 +97,8 @@ class HistoriesIT {
     cluster.kill(A, B, C);
     for (String name : List.of(B, C)) {
       Process copying =
-          new ProcessBuilder("cp", "-a", diskOf(name, "").toString(), diskOf(name, ".old").toString())
+          new ProcessBuilder(
+                  "cp", "-a", diskOf(name, "").toString(), diskOf(name, ".old").toString())
               .start();
       assertThat(copying.waitFor()).isZero();
     }

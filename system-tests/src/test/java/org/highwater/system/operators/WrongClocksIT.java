@@ -74,7 +74,8 @@ class WrongClocksIT {
       operator.start(Operator.A);
       operator.awaitWords(Operator.A, "/v1/status", "\"awaits_switch_clocks\":true");
       Thread.sleep(Epochs.LENGTH_MS);
-      assertThat(operator.status(Operator.A, Operator.answerPath(query, unpublished))).isEqualTo(404);
+      assertThat(operator.status(Operator.A, Operator.answerPath(query, unpublished)))
+          .isEqualTo(404);
 
       assertThat(operator.send(Operator.A, "DELETE", "/v1/devices/0-1", cluster.token()).status())
           .isEqualTo(200);

@@ -108,7 +108,9 @@ public record Backend(
     return fleet.clusterTimeMs();
   }
 
-  /** As {@link #knownTimeMs}, but also a 503 if the clocks disagree on whether that moment has come. */
+  /**
+   * As {@link #knownTimeMs}, but also a 503 if the clocks disagree on whether that moment has come.
+   */
   public long timeToCompareWith(long momentMs) {
     long nowMs = knownTimeMs();
     if (nowMs < momentMs && momentMs <= nowMs + Math.abs(fleet.clockDisagreementMs())) {

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
+import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
 /** The cluster's time while many clocks are wrong at once. */
 @Tag("slow")
@@ -175,7 +175,8 @@ class WrongClocksTest {
     step(running.subList(0, running.size() / 2), WRONG_MS);
     step(cluster.coordinatorHosts(), WRONG_MS);
     if (powerCut) {
-      List<Host> all = Stream.concat(running.stream(), cluster.coordinatorHosts().stream()).toList();
+      List<Host> all =
+          Stream.concat(running.stream(), cluster.coordinatorHosts().stream()).toList();
       all.forEach(host -> cluster.network.crash(host, true));
       all.forEach(Host::start);
     }
@@ -209,7 +210,8 @@ class WrongClocksTest {
     timeline.runUntil(timeline.nowMs() + 30_000);
   }
 
-  private void stopAllAndStartTheVoters(int switchesLeft, int stopMs, int fastMs, boolean powerCut) {
+  private void stopAllAndStartTheVoters(
+      int switchesLeft, int stopMs, int fastMs, boolean powerCut) {
     startWithQueries();
     cluster.switches.stream()
         .skip(switchesLeft)
