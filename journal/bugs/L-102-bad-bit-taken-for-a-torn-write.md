@@ -22,4 +22,4 @@ The simpler rule, that it is damage if a sound entry follows, was rejected by re
 
 ## Cost, and what remains
 
-A sole voter with such damage waits for an operator. Damage that zeroes a whole sector still looks torn. So may a bad bit in a last entry whose checksum ends in a zero byte, or in an entry that holds a sector of zeros. Only the mark, the trail or another disk can show those.
+A sole voter with such damage waits for an operator. Damage that zeroes a whole sector still looks torn. So may a bad bit in a last entry whose checksum ends in a zero byte, or in an entry that holds a sector of zeros. The mark, the trail, another disk or the switches' receipts show those, and nothing is then cut off: `RecoveryIT.aZeroedSectorAmidSavedEntriesIsNotCutOff` has a sole voter after a power cut.

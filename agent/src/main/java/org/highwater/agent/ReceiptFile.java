@@ -81,7 +81,7 @@ final class ReceiptFile {
 
   private static int checksum(ByteBuffer content) {
     CRC32C crc = new CRC32C();
-    crc.update(content.array(), 0, CONTENT_BYTES);
+    crc.update(content.slice(0, CONTENT_BYTES));
     return (int) crc.getValue();
   }
 }

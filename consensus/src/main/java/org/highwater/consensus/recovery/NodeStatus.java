@@ -27,8 +27,13 @@ public record NodeStatus(
     @Nullable Salvage salvage,
     Witnesses.@Nullable Testimony testimony) {
 
-  /** How far a forced start could read a disk that is damaged, and so counts as empty. */
-  public record Salvage(ClusterIdentity cluster, LogPosition last) {}
+  /**
+   * What can be read of a disk that is damaged, and so counts as empty.
+   *
+   * @param last how far a forced start could read it
+   * @param saved the last entry that it shows to be committed
+   */
+  public record Salvage(ClusterIdentity cluster, LogPosition last, LogPosition saved) {}
 
   /** A start goes through all of these, unless it resumes a run that had caught up. */
   public enum Stage {

@@ -34,7 +34,7 @@ public final class Recovery {
     DiskContents inspect();
 
     /** Of a disk in which {@link #inspect} found no log. */
-    default Optional<NodeStatus.Salvage> salvageable() throws IOException {
+    default Optional<NodeStatus.Salvage> salvageable() {
       return Optional.empty();
     }
 

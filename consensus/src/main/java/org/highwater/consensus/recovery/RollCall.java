@@ -125,13 +125,24 @@ final class RollCall {
                   newestOfAll()));
     }
     return answers.stream()
-        .filter(one -> isMember(one) && !newest.log().last().reaches(one.saved()))
+        .filter(one -> !newest.log().last().reaches(knownSaved(one)))
         .findFirst()
         .map(
             witness ->
                 "a disk with %s, which %s knows to be saved (the newest log here is on %s)"
-                    .formatted(witness.saved(), witness.name(), newestOfAll()))
+                    .formatted(knownSaved(witness), witness.name(), newestOfAll()))
         .or(() -> objectionOfSwitches(newest, !blank.isEmpty()));
+  }
+
+  /**
+   * The last entry of this cluster that a node's mark or disk, even a damaged one, has as saved.
+   */
+  private LogPosition knownSaved(NodeStatus one) {
+    LogPosition saved = isMember(one) ? one.saved() : LogPosition.NONE;
+    NodeStatus.Salvage salvage = one.salvage();
+    return salvage != null && salvage.cluster().equals(cluster)
+        ? saved.max(salvage.saved())
+        : saved;
   }
 
   /** Old disks and replaced machines agree with each other, and only the switches know better. */

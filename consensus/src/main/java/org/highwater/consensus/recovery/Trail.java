@@ -27,6 +27,10 @@ public final class Trail {
   public record Step(long term, long index, long hash) {
     private static final int BYTES = 3 * Long.BYTES;
 
+    public LogPosition position() {
+      return new LogPosition(term, index);
+    }
+
     private static Step from(ByteBuffer in) {
       return new Step(in.getLong(), in.getLong(), in.getLong());
     }

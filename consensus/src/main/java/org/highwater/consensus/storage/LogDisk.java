@@ -188,11 +188,17 @@ public final class LogDisk implements Recovery.Disk {
   }
 
   @Override
-  public Optional<NodeStatus.Salvage> salvageable() throws IOException {
-    DiskContents found = salvage();
-    return found.holdsLog()
-        ? Optional.of(new NodeStatus.Salvage(seatTable().cluster(), found.last()))
-        : Optional.empty();
+  public Optional<NodeStatus.Salvage> salvageable() {
+    LogPosition last = salvage().last();
+    // Without a trail, any of its entries may be committed.
+    LogPosition saved = readTrail().claim().map(claim -> claim.last().position()).orElse(last);
+    try {
+      return saved.equals(LogPosition.NONE)
+          ? Optional.empty()
+          : Optional.of(new NodeStatus.Salvage(seatTable().cluster(), last, saved));
+    } catch (IOException ofNoKnownCluster) {
+      return Optional.empty();
+    }
   }
 
   /** Ratis's file of the members has no checksum, but the voters are the seats for good. */
@@ -357,10 +363,12 @@ public final class LogDisk implements Recovery.Disk {
    * If the log has lost some of those entries, this tells a roll call that they were saved.
    */
   public Trail trail(LogPosition last) {
+    return last.equals(LogPosition.NONE) ? new Trail() : readTrail();
+  }
+
+  private Trail readTrail() {
     try {
-      return last.equals(LogPosition.NONE)
-          ? new Trail()
-          : Trail.decode(Files.readAllBytes(root.resolve(TRAIL)));
+      return Trail.decode(Files.readAllBytes(root.resolve(TRAIL)));
     } catch (IOException absentOrDamaged) {
       return new Trail();
     }

@@ -165,10 +165,7 @@ final class Polls {
   private Said say() throws IOException {
     ClusterIdentity cluster = context.seats().cluster();
     Trail.Claim claim = context.replica().trail().claim().orElse(null);
-    LogPosition applied =
-        claim == null
-            ? LogPosition.NONE
-            : new LogPosition(claim.last().term(), claim.last().index());
+    LogPosition applied = claim == null ? LogPosition.NONE : claim.last().position();
     DiskContents log = held.get().orElseThrow(() -> new IOException("still checking its disk"));
     NodeStatus status = recovery.status(log, applied, context.bootstrap().forming());
     if (!status.cluster().equals(cluster)) {

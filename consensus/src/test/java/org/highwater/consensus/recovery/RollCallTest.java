@@ -100,9 +100,22 @@ class RollCallTest {
     NodeStatus a = starting("a", 7);
     assertWaits(
         "on b, up to entry 8 of term 8, though its disk is damaged",
-        decide(a, empty("b", false, new NodeStatus.Salvage(THREE, entry(8)))));
+        decide(a, empty("b", false, new NodeStatus.Salvage(THREE, entry(8), entry(7)))));
     assertWaits(
-        "on a, up to", decide(a, empty("b", false, new NodeStatus.Salvage(FIVE, entry(8)))));
+        "on a, up to",
+        decide(a, empty("b", false, new NodeStatus.Salvage(FIVE, entry(8), entry(7)))));
+  }
+
+  /** O-501. */
+  @Test
+  void aDamagedDiskStillTellsWhatWasSaved() {
+    NodeStatus a = starting("a", 7);
+    NodeStatus c = starting("c", 7);
+    assertWaits(
+        "which b knows to be saved",
+        decide(a, c, empty("b", false, new NodeStatus.Salvage(THREE, entry(5), entry(8)))));
+    assertThat(decide(a, c, empty("b", false, new NodeStatus.Salvage(THREE, entry(8), entry(7)))))
+        .isInstanceOf(StartDecision.Admit.class);
   }
 
   @Test

@@ -283,6 +283,20 @@ class LogDiskTest {
     assertThat(disk.salvage().last()).isEqualTo(new LogPosition(1, 4));
   }
 
+  /** O-501. */
+  @Test
+  void aDamagedLogStillKnowsWhatWasApplied() throws IOException {
+    Path segment = writeOpenSegment(9);
+    Files.write(
+        segment, flipped(Files.readAllBytes(segment), 8 * (HEADER_BYTES + 4 * ENTRY_BYTES + 2)));
+    assertThat(disk.salvageable().orElseThrow().saved()).isEqualTo(new LogPosition(1, 4));
+
+    Trail applied = Trail.ofANewCluster();
+    applied.add(new Trail.Step(1, 8, 77));
+    disk.save(applied);
+    assertThat(disk.salvageable().orElseThrow().saved()).isEqualTo(new LogPosition(1, 8));
+  }
+
   @Test
   void aLogThatHasLostItsEndStillKnowsWhatWasApplied() throws IOException {
     writeOpenSegment(5);
