@@ -17,7 +17,7 @@ Voters cannot tell fast clocks from a stop of that length, so the plain rule wou
 
 - Monotonic clocks carry the proof: a peer's, the machine's own through the durability mark, and that of any switch that kept running.
 - "Most" is of the switches that were ever connected at once, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
-- Retiring switches needs no time, so an operator can end the wait.
+- Retiring switches needs no time, so an operator can end the wait. That is refused between a forced start and its `Begin`, so a forced start needs only one switch.
 
 If the switches are split in halves, the half that agrees with the proven time counts. Before, the voters broke the tie, so half of the switches could vouch for fast voters.
 

@@ -33,6 +33,10 @@ final class Succession {
     parts.cluster.replaceMembers(form.getCluster().getMembersList());
     parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
     audit("forced_start", form);
+    // Most switches may be lost too, and none can be retired before the cluster has begun.
+    if (parts.installedSwitches > 1) {
+      parts.installedSwitches = 1;
+    }
     parts.tokens.suspendAll();
     parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
     // A backup that was waiting for Begin goes on waiting.
