@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import java.util.function.LongFunction;
+import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -93,6 +95,7 @@ final class Assembler {
 
   private final Merge merge;
   private final int group;
+  private final LongFunction<WindowQueue> queues;
   private final List<Declarations> declarations = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
 
@@ -117,7 +120,8 @@ final class Assembler {
   /** By the answers that have no window. */
   private int listedKeys;
 
-  Assembler(Merge merge, int group) {
+  Assembler(Merge merge, int group, LongFunction<WindowQueue> queues) {
+    this.queues = queues;
     this.merge = merge;
     this.group = group;
   }
@@ -414,44 +418,53 @@ final class Assembler {
     }
     List<Answer> answers = List.of(made);
     listedKeys = IntStream.of(allowed).sum();
-    return merge.released.thenCompose(_ -> offer(answers));
+    return merge.released.thenCompose(_ -> merge.offer(answers));
   }
 
   /** The same for the windows, each of which is a task of its own. */
   private CompletableFuture<Integer> proposeWindows() {
-    if (ofWindows.isEmpty()) {
-      return CompletableFuture.completedFuture(0);
+    CompletableFuture<Integer> queued = CompletableFuture.completedFuture(0);
+    List<Asked> due = new ArrayList<>();
+    for (Asked asked : ofWindows) {
+      long query = asked.query().number();
+      if (merge.request.containsFollowsRevisions(query)) {
+        int revision = asked.question().wanted().revision();
+        queued =
+            queued.thenCombine(
+                queues.apply(query).add(merge, revision, unsaved -> answerOfWindow(asked, unsaved)),
+                Integer::sum);
+      } else {
+        due.add(asked);
+      }
     }
-    long spareKeys = Math.max(0, merge.spareKeys(group) - listedKeys) / ofWindows.size();
+    return due.isEmpty() ? queued : queued.thenCombine(proposeAtOnce(due), Integer::sum);
+  }
+
+  private CompletableFuture<Integer> proposeAtOnce(List<Asked> windows) {
     CompletableFuture<List<Answer>> all = new CompletableFuture<>();
     List<Optional<Answer>> made = new ArrayList<>();
-    for (Asked asked : ofWindows) {
+    for (Asked asked : windows) {
       merge.run(
-          () ->
-              merge.answerOfWindow(
-                  asked.question(),
-                  parts.stream().filter(part -> part.getScan() == asked.scan()).toList(),
-                  wanted ->
-                      (int) Math.min(wanted, merge.assuredKeys(asked.query(), wanted) + spareKeys)),
+          () -> answerOfWindow(asked, new UnsavedPanes()),
           answer -> {
             made.add(answer);
-            if (made.size() == ofWindows.size()) {
+            if (made.size() == windows.size()) {
               // Proposing encodes them, which is work for a worker.
               merge.run(
                   () -> all.complete(made.stream().flatMap(Optional::stream).toList()), _ -> {});
             }
           });
     }
-    return all.thenCompose(answers -> merge.released.thenCompose(_ -> offer(answers)));
+    return all.thenCompose(answers -> merge.released.thenCompose(_ -> merge.offer(answers)));
   }
 
-  private CompletableFuture<Integer> offer(List<Answer> made) {
-    long nowMs = merge.host.clusterTimeMs().getAsLong();
-    List<Answer> answers =
-        made.stream().map(each -> AnswerBuilder.proposedAt(nowMs, each, each.reason())).toList();
-    return answers.isEmpty()
-        ? CompletableFuture.completedFuture(0)
-        : merge.host.log().propose(answers, merge.catalog).thenApply(_ -> answers.size());
+  private Optional<Answer> answerOfWindow(Asked asked, UnsavedPanes unsaved) {
+    long spareKeys = Math.max(0, merge.spareKeys(group) - listedKeys) / ofWindows.size();
+    return merge.answerOfWindow(
+        asked.question(),
+        parts.stream().filter(part -> part.getScan() == asked.scan()).toList(),
+        unsaved,
+        wanted -> (int) Math.min(wanted, merge.assuredKeys(asked.query(), wanted) + spareKeys));
   }
 
   /** By scan, the places in {@link #questions} of those that it serves. */

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -251,9 +252,9 @@ final class Merge {
         : Math.max(ListingCutoff.MAX_KEYS, (KeyAllowance.KEYS_PER_EPOCH - reserved) * part / whole);
   }
 
-  /** It changes with the epoch, so that the largest group does not always fall to one node. */
+  /** It changes with the epoch, so that the largest group does not always fall to one node. But merges that follow each other must share a {@link WindowQueue}. */
   String assemblerOf(int group) {
-    return reducerOf(group, 0);
+    return request.getFollowsEpoch() == 0 ? reducerOf(group, 0) : turns.at(group);
   }
 
   String reducerOf(int group, int shard) {
@@ -270,9 +271,19 @@ final class Merge {
 
   /** See {@link Windows#answer}. */
   Optional<Answer> answerOfWindow(
-      AnswerBuilder.Question ofEpoch, List<Part> totals, IntUnaryOperator allowedKeys) {
+      AnswerBuilder.Question ofEpoch, List<Part> totals, UnsavedPanes unsaved, IntUnaryOperator allowedKeys) {
     return host.windows()
-        .answer(ofEpoch, totals, paneBytes(ofEpoch.wanted().query()), answers, allowedKeys);
+        .answer(ofEpoch, totals, paneBytes(ofEpoch.wanted().query()), unsaved, answers, allowedKeys);
+  }
+
+  /** Completes with the number of answers, once the log has decided. */
+  CompletableFuture<Integer> offer(List<Answer> made) {
+    long nowMs = host.clusterTimeMs().getAsLong();
+    List<Answer> stamped =
+        made.stream().map(each -> AnswerBuilder.proposedAt(nowMs, each, each.reason())).toList();
+    return stamped.isEmpty()
+        ? CompletableFuture.completedFuture(0)
+        : host.log().propose(stamped, catalog).thenApply(_ -> stamped.size());
   }
 
   KeyLayout layoutOf(PlannedQuery query) {

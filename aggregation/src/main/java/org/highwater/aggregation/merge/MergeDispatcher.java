@@ -1,5 +1,7 @@
 package org.highwater.aggregation.merge;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -109,7 +111,7 @@ public final class MergeDispatcher {
     }
   }
 
-  private static final class Roles {
+  private final class Roles {
     final Merge merge;
     final Scanner scanner;
     final Map<Integer, Assembler> assemblers = new HashMap<>();
@@ -121,7 +123,7 @@ public final class MergeDispatcher {
     }
 
     Assembler assembler(int group) {
-      return assemblers.computeIfAbsent(group, unused -> new Assembler(merge, group));
+      return assemblers.computeIfAbsent(group, unused -> new Assembler(merge, group, query -> windowQueues.computeIfAbsent(query, WindowQueue::new)));
     }
 
     Reducer reducer(int group, int shard) {
@@ -136,6 +138,7 @@ public final class MergeDispatcher {
 
   private final Host host;
   private final LongPredicate awaitsCopies;
+  private final Map<Long, WindowQueue> windowQueues = new LinkedHashMap<>();
   private final Map<Long, Roles> running = new LinkedHashMap<>();
 
   /** When each merge was first heard of. It outlives the merge, so late messages start nothing. */
@@ -232,6 +235,12 @@ public final class MergeDispatcher {
         });
     running.values().removeIf(roles -> roles.merge.isStopped());
     startedMs.values().removeIf(sinceMs -> now - sinceMs > TIMEOUT_MS);
+    windowQueues.values().removeIf(WindowQueue::isEmpty);
+    if (!windowQueues.isEmpty()) {
+      Set<Long> merging = new HashSet<>();
+      running.values().forEach(roles -> merging.add(roles.merge.request.getEpoch()));
+      windowQueues.values().forEach(queue -> queue.tick(merging::contains, now));
+    }
     precombiner.tick();
     pollScanners();
   }

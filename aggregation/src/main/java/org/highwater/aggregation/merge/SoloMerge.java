@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -265,6 +266,7 @@ public final class SoloMerge {
     return merge.answerOfWindow(
         ofEpoch,
         List.of(Part.newBuilder().setData(totals).build()),
+        new UnsavedPanes(),
         wanted -> takeKeys(new int[] {wanted}, new int[] {merge.assuredKeys(query, wanted)})[0]);
   }
 

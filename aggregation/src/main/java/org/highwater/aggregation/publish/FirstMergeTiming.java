@@ -61,7 +61,7 @@ final class FirstMergeTiming {
 
   /**
    * A further stall interrupts the wait, and does not begin it anew: stalls may never end. The
-   * switches then need only the time to come back.
+   * switches then get the time to come back, once.
    */
   private boolean hasWaitedForBacklog(long epoch, long steadyMs) {
     long newestOverdue = Math.max(epoch, Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS) - 1);
@@ -70,7 +70,7 @@ final class FirstMergeTiming {
     }
     backlogSinceMs.putIfAbsent(newestOverdue, mesh.totalSteadyMs());
     long waitedMs = mesh.totalSteadyMs() - backlogSinceMs.ceilingEntry(epoch).getValue();
-    return steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
+    return waitedMs >= BACKLOG_MS + ExpectedSwitches.RECONNECT_MS || steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
   }
 
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {

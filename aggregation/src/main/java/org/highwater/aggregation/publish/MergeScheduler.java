@@ -1,5 +1,9 @@
 package org.highwater.aggregation.publish;
 
+import org.highwater.core.catalog.AnswerLog;
+import org.highwater.aggregation.window.Windows;
+import java.util.HashMap;
+import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -63,10 +67,19 @@ public final class MergeScheduler {
   private static final int EXTENSION_DELAY_MS = Epochs.REVISION_MS / 2;
 
   /**
-   * The most epochs that are merged at once, and the most merges of one epoch: the first, and one
+   * The most epochs of full size that are merged at once, and the most merges of one epoch: the first, and one
    * for each tolerated failure.
    */
   private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
+
+  /**
+   * An epoch with so many queries, switches or bytes at one node is of full size. A smaller merge
+   * mostly waits for messages, so more of them run at once. Chosen by judgement.
+   */
+  private static final double FULL_QUERIES = 500;
+
+  private static final double FULL_SWITCHES = 10_000;
+  private static final double FULL_BYTES = 8 << 20;
 
   /** A merge that this node has started. */
   private static final class Attempt {
@@ -83,6 +96,12 @@ public final class MergeScheduler {
     @SuppressWarnings("NullAway.Init")
     BitSet switches;
 
+    /** By query, the revision that it makes of each window. */
+    final Map<Long, Integer> windows = new HashMap<>();
+
+    /** As a part of a merge of full size. */
+    double size;
+
     int groupsLeft;
     int answers;
   }
@@ -94,7 +113,7 @@ public final class MergeScheduler {
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
 
-    /** Whether its last revision left out windows, which may yet gain by the same switches. */
+    /** Whether its last revision may have left out windows, which may yet gain by the same switches. */
     boolean windowsWait;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
@@ -122,6 +141,11 @@ public final class MergeScheduler {
 
   /** The oldest epoch that a window lacked, when last seen. */
   private long epochOfWindows;
+
+  /** The sizes of the epochs that are being merged, added up, and whether one of them is large. */
+  private double load;
+
+  private boolean mergesALargeEpoch;
 
   /**
    * @param keepingUp a new set of the switches that were alive and keeping up in the last so many
@@ -173,6 +197,9 @@ public final class MergeScheduler {
     if (!isFirst()) {
       return;
     }
+    load = 0;
+    mergesALargeEpoch = false;
+    epochs.forEach((epoch, state) -> running(state).ifPresent(attempt -> addLoad(epoch, attempt)));
     if (!hasDiskForNewestEpoch()) {
       if (mesh.disks().room() != DiskRoom.NO_ANSWERS) {
         consider(watermark.firstOpenEpoch(), catalog, now);
@@ -221,9 +248,16 @@ public final class MergeScheduler {
       epochOfWindows = epoch;
       state.restUntilMs = Long.MIN_VALUE;
     }
-    if (epoch == lastClosed) {
-      return;
+    for (long next = epoch; next < lastClosed && (next == epoch || hasRoom()); next++) {
+      catchUpWindows(next, lastClosed, catalog, now);
+      if (windowsBeingMerged(next).isEmpty()) {
+        return;
+      }
     }
+  }
+
+  private void catchUpWindows(long epoch, long lastClosed, Catalog catalog, long now) {
+    EpochState state = epochs.computeIfAbsent(epoch, _ -> new EpochState());
     if (isQuiet()) {
       consider(epoch, catalog, now);
     }
@@ -235,7 +269,7 @@ public final class MergeScheduler {
       if (!windows.isEmpty()
           && (timing.trigger(epoch, catalog, available) != null
               || mesh.sinceOutageMs() >= ExpectedSwitches.RECONNECT_MS)) {
-        start(epoch, state, Trigger.OVERDUE, windows, available, now);
+        start(epoch, state, Trigger.OVERDUE, windows, available, epoch - 1, now);
       }
     }
   }
@@ -268,8 +302,17 @@ public final class MergeScheduler {
   }
 
   private boolean hasRoom() {
-    long merging = epochs.values().stream().filter(this::isMerging).count();
-    return merging < (isShort() ? 1 : MAX_MERGES);
+    return isShort() ? load == 0 : load < (isQuiet() ? MAX_MERGES : 1);
+  }
+
+  private void addLoad(long epoch, Attempt attempt) {
+    load += attempt.size;
+    mergesALargeEpoch |= timing.isLarge(epoch);
+  }
+
+  private double sizeOf(long epoch, int queries, int switches) {
+    double size = Math.max(queries / FULL_QUERIES, Math.max(switches / FULL_SWITCHES, locations.bytesHere(epoch) / FULL_BYTES));
+    return Math.clamp(size, (double) MAX_MERGES / EpochWatermark.MAX_EPOCHS, 1);
   }
 
   /**
@@ -280,12 +323,20 @@ public final class MergeScheduler {
     return mesh.view().congested()
         || mesh.isOverloaded()
         || mesh.isBehindSwitches()
-        || epochs.entrySet().stream()
-            .anyMatch(each -> isMerging(each.getValue()) && timing.isLarge(each.getKey()));
+        || mergesALargeEpoch;
   }
 
   private boolean isMerging(EpochState state) {
-    return state.attempts.stream().anyMatch(attempt -> !attempt.isProvisional && isInView(attempt));
+    return running(state).isPresent();
+  }
+
+  private Optional<Attempt> running(EpochState state) {
+    return state.attempts.stream().filter(each -> !each.isProvisional && isInView(each)).findFirst();
+  }
+
+  /** By query, the revision that is being made. */
+  private Map<Long, Integer> windowsBeingMerged(long epoch) {
+    return Optional.ofNullable(epochs.get(epoch)).flatMap(this::running).map(each -> each.windows).orElse(Map.of());
   }
 
   private boolean isInView(Attempt attempt) {
@@ -319,7 +370,12 @@ public final class MergeScheduler {
     OwedRevision owed = owedRevision(epoch, catalog, available);
     state.revisableSinceMs =
         owed.queries().isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
-    List<PlannedQuery> ready = withoutWaitingWindows(owed.queries(), epoch, catalog);
+    long earlier = lastOwedInWindows(owed.queries(), epoch, catalog);
+    Map<Long, Integer> ahead = windowsBeingMerged(earlier);
+    List<PlannedQuery> ready =
+        owed.queries().stream()
+            .filter(each -> each.query().windowEpochs() <= epoch - earlier || ahead.containsKey(each.number()))
+            .toList();
     boolean hasWaited =
         owed.trigger() == Trigger.EXTENSION
             ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs()) >= EXTENSION_DELAY_MS
@@ -330,8 +386,8 @@ public final class MergeScheduler {
         && mesh.disks().room().takesRevisions()
         && isQuiet()
         && (!isShort() || hasRoom())) {
-      state.windowsWait = ready.size() < owed.queries().size();
-      start(epoch, state, owed.trigger(), ready, owed.switches(), now);
+      state.windowsWait = earlier > 0;
+      start(epoch, state, owed.trigger(), ready, owed.switches(), earlier, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
@@ -340,24 +396,27 @@ public final class MergeScheduler {
   /**
    * A window's epochs are revised in order. Only a report of its last epoch revises an answer, so
    * one that overtook an earlier epoch's revision would keep that gap for good.
+   *
+   * @return the last earlier epoch of these windows that is owed a revision; 0 if none is
    */
-  private List<PlannedQuery> withoutWaitingWindows(
-      List<PlannedQuery> queries, long epoch, Catalog catalog) {
+  private long lastOwedInWindows(List<PlannedQuery> queries, long epoch, Catalog catalog) {
     int longest = queries.stream().mapToInt(each -> each.query().windowEpochs()).max().orElse(1);
-    for (long earlier : epochs.subMap(epoch - longest, false, epoch, false).descendingKeySet()) {
-      if (owesRevision(earlier, catalog)) {
-        return queries.stream()
-            .filter(each -> each.query().windowEpochs() <= epoch - earlier)
-            .toList();
-      }
-    }
-    return queries;
+    return epochs.subMap(epoch - longest, false, epoch, false).descendingKeySet().stream()
+        .filter(earlier -> owesRevision(earlier, catalog))
+        .findFirst()
+        .orElse(0L);
   }
 
   private boolean lacksAnswers(long epoch, Catalog catalog) {
     return catalog.plan().queries().stream()
-        .anyMatch(
-            query -> query.isActiveIn(epoch) && EpochWatermark.lacks(host.log(), query, epoch));
+        .anyMatch(query -> query.isActiveIn(epoch) && isAnswerable(query, epoch));
+  }
+
+  /** A window may be merged as soon as its epoch before is. */
+  private boolean isAnswerable(PlannedQuery query, long epoch) {
+    return Windows.awaitsEarlierEpoch(host.log(), query, epoch)
+        ? windowsBeingMerged(epoch - 1).containsKey(query.number())
+        : EpochWatermark.lacks(host.log(), query, epoch);
   }
 
   private void considerFirstAnswers(
@@ -377,15 +436,15 @@ public final class MergeScheduler {
       if (timing.isLarge(epoch)) {
         endProvisional(state);
       }
-      start(epoch, state, trigger, unanswered(epoch, catalog), available, now);
+      start(epoch, state, trigger, unanswered(epoch, catalog), available, epoch - 1, now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
-      start(epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, now);
+      start(epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, epoch - 1, now);
     }
   }
 
   private List<PlannedQuery> unanswered(long epoch, Catalog catalog) {
     return catalog.plan().activeIn(epoch).stream()
-        .filter(query -> EpochWatermark.lacks(host.log(), query, epoch))
+        .filter(query -> isAnswerable(query, epoch))
         .toList();
   }
 
@@ -430,12 +489,16 @@ public final class MergeScheduler {
     return OwedRevision.of(host.log(), catalog.plan(), epoch, available, inVain);
   }
 
+  /**
+   * @param earlier the epoch whose answers of windows come first, if they are being made
+   */
   private void start(
       long epoch,
       EpochState state,
       Trigger trigger,
       List<PlannedQuery> queries,
       BitSet switches,
+      long earlier,
       long now) {
     Attempt attempt = new Attempt();
     attempt.id = random.nextLong();
@@ -446,10 +509,12 @@ public final class MergeScheduler {
     attempt.participants = List.copyOf(shares.keySet());
     attempt.switches = switches;
     attempt.groupsLeft = MergeDispatcher.GROUPS;
-    List<Attempt> earlier = state.attempts.stream().filter(each -> !each.isProvisional).toList();
-    if (earlier.size() >= MAX_MERGES) {
-      end(state, earlier.get(0));
+    attempt.size = sizeOf(epoch, queries.size(), switches.cardinality());
+    List<Attempt> others = state.attempts.stream().filter(each -> !each.isProvisional).toList();
+    if (others.size() >= MAX_MERGES) {
+      end(state, others.get(0));
     }
+    addLoad(epoch, attempt);
     state.attempts.add(attempt);
     state.revisableSinceMs = Long.MAX_VALUE;
 
@@ -464,7 +529,18 @@ public final class MergeScheduler {
             .setRevision(attempt.isRevision)
             .setExtension(trigger == Trigger.EXTENSION)
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
-    queries.forEach(query -> request.addQueries(query.number()));
+    Map<Long, Integer> ahead = windowsBeingMerged(earlier);
+    for (PlannedQuery query : queries) {
+      request.addQueries(query.number());
+      if (query.query().hasWindow()) {
+        AnswerLog.Published latest = host.log().latest(query.number(), epoch);
+        attempt.windows.put(query.number(), latest == null ? 0 : latest.revision() + 1);
+      }
+      Integer awaited = ahead.get(query.number());
+      if (awaited != null && (attempt.isRevision || Windows.awaitsEarlierEpoch(host.log(), query, epoch))) {
+        request.setFollowsEpoch(earlier).putFollowsRevisions(query.number(), awaited);
+      }
+    }
     shares.values().forEach(share -> request.addSwitches(SwitchSets.write(share)));
     if (timing.isLarge(epoch)) {
       shares.values().forEach(share -> request.addWeights(share.cardinality()));

@@ -163,6 +163,11 @@ public final class ReportLocations {
     return coordinators.stream().anyMatch(each -> heldBy(each, epoch).getLarge());
   }
 
+  long bytesHere(long epoch) {
+    EpochReports held = store.epochs().get(epoch);
+    return held == null ? 0 : held.bytes();
+  }
+
   /** The switches that are known never to contribute to the epoch. */
   BitSet excused(long epoch) {
     BitSet excused = new BitSet();

@@ -36,9 +36,13 @@ final class SlidingWindow {
   /**
    * @param isFinal whether the log takes no more revisions of its epoch
    */
-  private record Held(Pane pane, DeviceSet contributors, int revision, boolean isFinal) {
+  record Held(Pane pane, DeviceSet contributors, int revision, boolean isFinal) {
     Held(Pane pane, int revision) {
       this(pane, DeviceSet.parse(pane.getContributors()), revision, false);
+    }
+
+    Held asProposed() {
+      return new Held(pane, contributors, PROPOSED, false);
     }
   }
 
@@ -66,7 +70,7 @@ final class SlidingWindow {
 
   /** Takes in the panes before this epoch, so that its answer has only its own to add. */
   synchronized void prepareFor(long epoch) {
-    NavigableMap<Long, Held> earlier = panesBefore(epoch);
+    NavigableMap<Long, Held> earlier = panesBefore(epoch, Map.of());
     if (!earlier.isEmpty()) {
       moveTo(earlier);
       totals.narrowWatch();
@@ -81,17 +85,19 @@ final class SlidingWindow {
    * @param allowedKeys how many keys it may list, given how many it would
    */
   synchronized Answer answer(
-      Question ofEpoch, Pane.Builder pane, AnswerBuilder answers, IntUnaryOperator allowedKeys) {
+      Question ofEpoch, Pane.Builder pane, UnsavedPanes unsaved, AnswerBuilder answers, IntUnaryOperator allowedKeys) {
     long epoch = answers.epoch();
     PlannedQuery planned = ofEpoch.wanted().query();
-    NavigableMap<Long, Held> panes = panesBefore(epoch);
+    NavigableMap<Long, Held> panes = panesBefore(epoch, unsaved.byEpoch);
     WindowRestarts.decide(
         pane,
         panes.isEmpty() ? null : panes.lastEntry().getValue().pane(),
         planned,
         answers.catalog().plan(),
         epoch);
-    panes.put(epoch, new Held(pane.build(), PROPOSED));
+    Held made = new Held(pane.build(), ofEpoch.wanted().revision());
+    unsaved.byEpoch.put(epoch, made);
+    panes.put(epoch, made.asProposed());
     moveTo(panes);
 
     SortedMap<Long, Pane> counted = new TreeMap<>();
@@ -111,7 +117,7 @@ final class SlidingWindow {
     long start = Math.max(pane.getRestartEpoch(), epoch - epochs + 1);
     List<Integer> revisions =
         LongStream.range(start, epoch)
-            .mapToObj(held::get)
+            .mapToObj(at -> unsaved.byEpoch.getOrDefault(at, held.get(at)))
             .map(each -> each == null ? SavedPane.NONE : each.revision())
             .toList();
     return answer
@@ -143,11 +149,11 @@ final class SlidingWindow {
   }
 
   /** The newest revision of each. Only an epoch that was lost with its cluster has none. */
-  private NavigableMap<Long, Held> panesBefore(long last) {
+  private NavigableMap<Long, Held> panesBefore(long last, Map<Long, Held> unsaved) {
     NavigableMap<Long, Held> panes = new TreeMap<>();
     long first = Math.max(0, last - epochs + 1);
     for (long epoch = last - 1; epoch >= first; epoch--) {
-      Held newest = newest(epoch);
+      Held newest = unsaved.containsKey(epoch) ? unsaved.get(epoch).asProposed() : newest(epoch);
       if (newest != null) {
         panes.put(epoch, newest);
         first = Math.max(first, newest.pane().getRestartEpoch());

@@ -184,10 +184,11 @@ public final class Windows {
       Question ofEpoch,
       List<Part> partitions,
       long paneBytes,
+      UnsavedPanes unsaved,
       AnswerBuilder answers,
       IntUnaryOperator allowedKeys) {
     PlannedQuery query = ofEpoch.wanted().query();
-    if (awaitsEarlierEpoch(log, query, answers.epoch())) {
+    if (awaitsEarlierEpoch(log, query, answers.epoch()) && !unsaved.byEpoch.containsKey(answers.epoch() - 1)) {
       return Optional.empty();
     }
     try {
@@ -200,7 +201,7 @@ public final class Windows {
             paneBytes,
             new PaneWriter(query, Scan.newBuilder().setCutoff(1).build(), answers));
       }
-      return Optional.of(of(query).answer(ofEpoch, pane, answers, allowedKeys));
+      return Optional.of(of(query).answer(ofEpoch, pane, unsaved, answers, allowedKeys));
     } catch (RuntimeException e) {
       LOG.error("The window of query {} could not be read", query.number(), e);
       return Optional.empty();

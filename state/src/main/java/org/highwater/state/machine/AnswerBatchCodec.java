@@ -95,7 +95,7 @@ public final class AnswerBatchCodec {
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
       IdentityHashMap<byte[], Integer> listNumbers = new IdentityHashMap<>();
       long paneBytes = 0;
-      while (next < answers.size() && json.size() + paneBytes < FULL_BYTES) {
+      while (next < answers.size() && (json.size() + paneBytes < FULL_BYTES || continuesAWindow(answers, next))) {
         Answer answer = answers.get(next++);
         paneBytes += answer.pane() == null ? 0 : answer.pane().content().length;
         SplitAnswer rendered = writer.write(answer);
@@ -125,6 +125,12 @@ public final class AnswerBatchCodec {
               .build());
     }
     return batches;
+  }
+
+  /** Such an answer counts the pane of the one before, so the log must decide on both at once. */
+  private static boolean continuesAWindow(List<Answer> answers, int index) {
+    Answer answer = answers.get(index);
+    return answer.pane() != null && answer.query() == answers.get(index - 1).query();
   }
 
   /** Empty unless the answer has a pane. */

@@ -1,5 +1,7 @@
 package org.highwater.state.machine;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -299,6 +301,8 @@ public final class AnswerState {
     Map<String, DeviceSet> sets = new HashMap<>();
     for (AnswerBatch batch : publish.getBatchesList()) {
       List<SplitAnswer> unpacked = null;
+      // A window's later answers in a batch count the panes of its earlier ones.
+      Set<Long> refusedWindows = new HashSet<>();
       for (int index = 0; index < batch.getHeadsCount(); index++) {
         AnswerHead head = batch.getHeads(index);
         DeviceSet contributors =
@@ -307,6 +311,7 @@ public final class AnswerState {
         StoredQuery query = queries.find(head.getQuery()).orElse(null);
         if (query != null
             && unconfirmed == null
+            && !refusedWindows.contains(head.getQuery())
             && !queries.isPending(query.number())
             && isCurrent(batch, head, query.at(head.getEpoch()), queries.plan(), fleet)
             && revisions.isNext(query.planned(), head, contributors)
@@ -323,6 +328,8 @@ public final class AnswerState {
           answerWriter.accept(key, json);
           changes.put(Table.POSITIONS, Keys.of(position), key);
           events.add(new StreamEvent(position, head.getQuery(), head.getEpoch(), json));
+        } else if (!head.getPane().isEmpty()) {
+          refusedWindows.add(head.getQuery());
         }
       }
     }

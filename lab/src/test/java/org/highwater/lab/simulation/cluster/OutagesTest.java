@@ -236,6 +236,30 @@ class OutagesTest {
     assertThat(cluster.seen.revisions(1, EPOCH).getFirst().answer().missing().size()).isOne();
   }
 
+  /** The elections come too often for the switch that restarted ever to be given up on calmly. */
+  @ParameterizedTest
+  @ValueSource(ints = {1_900, 3_100})
+  void norDoElectionsPutItOff(int everyMs) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    submit("dst_port", ", 'window_seconds': 60");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 2_000);
+    restartAll(100_000);
+    cluster.network.crash(cluster.switches.get(0), false);
+    timeline.after(90_000, cluster.switches.get(0)::start);
+    timeline.runUntil(timeline.nowMs() + 101_000);
+    for (int atMs = everyMs; atMs < 30_000; atMs += everyMs) {
+      timeline.after(atMs, () -> cluster.coordinatorHosts().forEach(host -> host.pause(800)));
+    }
+    for (int ledMs = 0; ledMs < 13_000; ledMs += cluster.consensus.leader() == null ? 0 : 10) {
+      timeline.runUntil(timeline.nowMs() + 10);
+    }
+
+    assertThat(LongStream.range(EPOCH, EPOCH + 20))
+        .noneMatch(epoch -> cluster.seen.revisions(1, epoch).isEmpty())
+        .noneMatch(epoch -> cluster.seen.revisions(2, epoch).isEmpty());
+  }
+
   /** It has had no room to keep what its former home took, and the links have none for copies. */
   @Test
   void aLateReportThatIsSplitBetweenTwoHomesIsRevised() {
@@ -693,9 +717,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-36: a backlog is merged three epochs at a time, however long it is",
-      withExceptions = AssertionError.class)
   void soAreThoseOfAnHours() {
     assertThat(unpublished13SecondsAfterAnOutageOf(700)).isEmpty();
   }
@@ -756,9 +777,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "T-402: a window's newest revision waits for its whole backlog",
-      withExceptions = AssertionError.class)
   void aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut() {
     start(Scenario.STANDARD);
     submit("src_ip", ", 'window_seconds': 60");
@@ -1058,9 +1076,6 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W-1: a window's newest answer waits for its whole backlog",
-      withExceptions = AssertionError.class)
   void aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage() {
     assertThatAWindowIsOnTimeAndWholeAfter(360);
   }
