@@ -1,23 +1,25 @@
 # K-211. Each election puts an outage's backlog off
 
-**Open.** On starved cores with repeated elections, an outage's epochs were published 100 s after the majority's return, and windows had no answers meanwhile.
+**Fixed.**
 
 ## How it showed
 
-Found by a model that read what the journal admitted, in [a check of the promises](../runs/promises-after-the-redesigns.md).
+Found by a model that read what the journal admitted, in [a check of the promises](../runs/promises-after-the-redesigns.md). On starved cores with repeated elections, an outage's epochs were published 100 s after the majority's return, and windows had no answers meanwhile.
 
 ## Cause
 
-Not traced. A backlog rests while the newest epoch lacks answers, which is most of the time when merges keep being abandoned. See [K-36](K-36-backlog-takes-long.md).
+An overdue epoch that lacks a live switch waited for 2 s without a stall, so that switches could come back. While stalls came more often than that, it was never merged.
 
 ## Fix
 
-None was tried.
+The wait ends after 7 s of service in all, however that is broken up (`FirstMergeTiming`). A switch that comes later still is in a revision.
+
+This cause was found in the simulation, and the run on starved cores was not repeated. The time that starved cores need for the merges themselves is [K-36](K-36-backlog-takes-long.md).
 
 ## Test
 
-None of its own. `OutagesTest.aBacklogIsAnsweredThoughTheCoordinatorsKeepStalling` has milder stalls, and passes.
+`OutagesTest.norDoElectionsPutItOff` stalls all coordinators every 1.9 s. Without the fix, the outage's epochs stay unpublished.
 
 ## Cost
 
-None.
+Amid such stalls, an overdue revision 0 may have fewer contributors.

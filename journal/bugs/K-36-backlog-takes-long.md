@@ -1,6 +1,6 @@
 # K-36. An outage's epochs can take over the promised 13 s
 
-**Open.** After an outage of about an hour, or a shorter one on starved cores, its epochs are published later than 13 s after the majority's return. None is lost by that.
+**Open.** An outage's epochs are published later than 13 s after the majority's return if merging them takes the processors longer than that. None is lost by it.
 
 ## How it showed
 
@@ -8,16 +8,18 @@ Found by a model that read what the journal admitted: [a campaign](../runs/campa
 
 ## Cause
 
-A backlog is merged three epochs at a time, or one when processors are short, and rests around each close so that new epochs are on time. Its time therefore grows with the outage.
+A backlog was merged three epochs at a time, however small they were, so the processors mostly waited for messages. It also rests around each close, so that new epochs are on time.
 
 ## Fix
 
-None. Any fixed time fails for some length of outage, and merging more at once would put new epochs' deadlines at risk.
+`MergeScheduler` weighs each merge by its queries, switches and bytes, and runs up to 64 small ones in place of three of full size. When processors or links are short, it still runs one.
+
+**The rest cannot be fixed.** Every epoch of an outage is owed an answer to every query, and each must be computed and stored. That work grows with the outage, so any fixed time fails for some length.
 
 ## Test
 
-`OutagesTest.theEpochsOfSixMinutesOutageArePublishedWithin13Seconds` passes, and `soAreThoseOfAnHours` is marked as expected to fail. On real processes, an outage of six minutes was published 7.9 s after the majority was ready, in one run.
+`OutagesTest.soAreThoseOfAnHours` failed, and passes. `soAreThoseOfAnHoursOnOneSlowProcessor` is marked as expected to fail.
 
 ## Cost
 
-None.
+Up to 64 small epochs are decoded at once.

@@ -23,7 +23,7 @@ These were weighed, and not built:
 - Having the switch refuse to start twice. The other process may be on another machine.
 - Calling it a duplicate as soon as a displaced run connects again. One delayed connection of a dead process looks the same.
 
-**What remains.** No coordinator can know of a process that it has not heard. If a network cut gives the two processes no coordinator in common, each one's reports still count. Coordinators do not tell each other which runs they hear.
+**What remains.** No coordinator can know of a process that it has not heard. Coordinators now [tell each other](PF-501-duplicate-at-two-homes.md) of the runs that they hear.
 
 Two gaps in this fix were found later: [PF-301](PF-301-duplicate-after-a-restart.md) and [PF-305](PF-305-duplicate-that-pauses.md).
 

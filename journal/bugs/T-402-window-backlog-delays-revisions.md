@@ -1,6 +1,6 @@
 # T-402. After a long cut, a window's newest epochs are revised late
 
-**Open.** After a switch and a coordinator were cut off together for minutes, a window's revisions can take longer than the promised 10 s. None is lost.
+**Open.** After a long cut, a window's revisions take over the promised 10 s if merging the cut's epochs takes the processors longer than that. None is lost.
 
 ## How it showed
 
@@ -10,16 +10,18 @@ After a cut of 130 s, a window of 60 s got one revision each 0.45 s, so its last
 
 ## Cause
 
-A window's epochs are revised in order, and each step may rest twice for 200 ms.
+A window's epochs are revised in order, and each waited for the merge, the commit and two rests of the one before.
 
 ## Fix
 
-None was built. Shorter rests would only move the length of cut at which it shows, and revising the newest first would bring W-207's gaps back. A full fix lets an earlier epoch's report revise a window's answer again.
+They are now merged side by side, and only their answers are made in order, as for [W-1](W-1-window-waits-for-its-backlog.md). So a window is revised about as soon as any other query.
+
+**The rest cannot be fixed,** for the reason given in [K-36](K-36-backlog-takes-long.md): any number of reports may arrive at once, and each takes work.
 
 ## Test
 
-`OutagesTest.aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut` is marked as expected to fail. The test after it shows that every epoch is revised in the end.
+`OutagesTest.aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut` failed, and passes. `soIsThatWindowsNewestEpochOnOneSlowProcessor` is marked as expected to fail.
 
 ## Cost
 
-None.
+See W-1.

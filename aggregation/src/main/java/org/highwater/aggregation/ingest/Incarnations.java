@@ -1,5 +1,9 @@
 package org.highwater.aggregation.ingest;
 
+import org.highwater.wire.message.HeardIncarnation;
+import com.google.protobuf.ByteString;
+import java.util.Comparator;
+import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -16,8 +20,7 @@ import org.highwater.wire.tls.Identity;
  * one epoch, nobody can tell which of them saw the traffic, so neither's report may count.
  *
  * <p>A restart never looks like that, since an incarnation reports only epochs that began after its
- * start. All incarnations of a switch connect to the same holders, so each one's home hears the
- * others.
+ * start. Two incarnations may have different homes, so coordinators tell each other what they hear of any switch that has two homes or a rival.
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
  * so it is taken for dead once it has been silent for as long as a late report is awaited.
@@ -28,6 +31,9 @@ final class Incarnations {
 
   /** Of each switch. Those that were heard last are kept, so two that run are always among them. */
   private static final int KEPT = 4;
+
+  /** About 10 kB. */
+  private static final int NEWS_AT_ONCE = 150;
 
   /** Times are by this node's monotonic clock, unless they say otherwise. */
   private static final class Run {
@@ -44,6 +50,9 @@ final class Incarnations {
 
     boolean isRival;
 
+    /** Whether it has spoken here since the peers were last told of it. */
+    boolean hasNews;
+
     /** By its own clock, which does not count the time that a dead one's last words travelled. */
     long lastSpokeUnixMs;
 
@@ -56,6 +65,16 @@ final class Incarnations {
       this.identity = identity;
       this.incarnation = incarnation;
       this.beganMs = beganMs;
+      lastHeardMs = beganMs;
+    }
+
+    HeardIncarnation describe(long now) {
+      return HeardIncarnation.newBuilder()
+          .setName(identity.name())
+          .setSerial(ByteString.copyFrom(identity.serial().toByteArray()))
+          .setStatus(SwitchStatus.newBuilder().setIncarnation(incarnation).setUnixMs(lastSpokeUnixMs).setRunningMs(lastHeardMs - beganMs))
+          .setAgoMs(now - lastHeardMs)
+          .build();
     }
 
     boolean ranIn(long epoch, long clusterAheadMs) {
@@ -69,6 +88,9 @@ final class Incarnations {
 
   /** The one that was heard last is at the end. */
   private final Int2ObjectMap<List<Run>> byDevice = new Int2ObjectOpenHashMap<>();
+
+  /** The switches that have a rival, or also another home, and of which peers are to be told. */
+  private final BitSet suspects = new BitSet();
 
   private final LongSupplier listenedMs;
 
@@ -90,10 +112,46 @@ final class Incarnations {
       run.connectedLast = true;
       runs.forEach(other -> other.connectedLast = false);
     }
-    run.lastHeardMs = now;
-    run.silentSinceMs = listenedMs.getAsLong();
-    run.lastSpokeUnixMs = status.getUnixMs();
+    run.hasNews = true;
+    if (run.isRival) {
+      suspects.set(from.switchId());
+    }
+    putBack(runs, run, status, now, 0);
+  }
+
+  void suspect(BitSet switches) {
+    suspects.or(switches);
+  }
+
+  /** What has been heard here of the suspects since the last call, as far as it fits. */
+  List<HeardIncarnation> takeNews(long now) {
+    List<HeardIncarnation> news = new ArrayList<>();
+    for (int id = suspects.nextSetBit(0); id >= 0 && news.size() < NEWS_AT_ONCE; id = suspects.nextSetBit(id)) {
+      suspects.clear(id);
+      for (Run run : byDevice.getOrDefault(id, List.of())) {
+        if (run.hasNews) {
+          run.hasNews = false;
+          news.add(run.describe(now));
+        }
+      }
+    }
+    return news;
+  }
+
+  void hearOf(Identity from, HeardIncarnation news, long now) {
+    List<Run> runs = byDevice.computeIfAbsent(from.switchId(), _ -> new ArrayList<>(1));
+    Run run = take(runs, from, news.getStatus(), now - news.getAgoMs());
+    putBack(runs, run, news.getStatus(), now, news.getAgoMs());
+  }
+
+  private void putBack(List<Run> runs, Run run, SwitchStatus status, long now, long agoMs) {
+    if (now - agoMs >= run.lastHeardMs) {
+      run.lastHeardMs = now - agoMs;
+      run.silentSinceMs = listenedMs.getAsLong() - agoMs;
+      run.lastSpokeUnixMs = status.getUnixMs();
+    }
     runs.add(run);
+    runs.sort(Comparator.comparingLong(each -> each.lastHeardMs));
     if (runs.size() > KEPT) {
       runs.removeFirst();
     }

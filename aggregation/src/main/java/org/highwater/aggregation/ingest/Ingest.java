@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import org.highwater.wire.message.HeardIncarnation;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -92,6 +94,7 @@ public final class Ingest implements Connection.Listener {
 
   private final PlanDelivery delivery = new PlanDelivery();
   private Delivery described = Delivery.NONE;
+  private BitSet describedSwitches = new BitSet();
   private boolean mayHaveDeliveredMore;
   private long loggedEpoch;
   private int lastWitness;
@@ -342,12 +345,27 @@ public final class Ingest implements Connection.Listener {
     long now = clock.monotonicMs();
     // Once the whole fleet has the plan, no switch can take that back.
     described = isDeliveringPlan() ? confirmed(now) : delivery.delivered();
+    describedSwitches = table.connected(now);
     heartbeat
         .setPlanDelivered(described.planVersion())
         .setListsDelivered(described.listsVersion())
         .setHasSwitches(true)
-        .setSwitches(SwitchSets.write(table.connected(now)))
-        .setKeepingUp(SwitchSets.write(table.keepingUp(now)));
+        .setSwitches(SwitchSets.write(describedSwitches))
+        .setKeepingUp(SwitchSets.write(table.keepingUp(now)))
+        .addAllIncarnations(incarnations.takeNews(now));
+  }
+
+  /** Takes what a peer says of its own switches. */
+  public void hearPeer(PeerHeartbeat heartbeat) {
+    BitSet atBoth = SwitchSets.read(heartbeat.getSwitches());
+    atBoth.and(describedSwitches);
+    incarnations.suspect(atBoth);
+    for (HeardIncarnation news : heartbeat.getIncarnationsList()) {
+      Identity from = new Identity(Identity.Role.SWITCH, news.getName(), new BigInteger(1, news.getSerial().toByteArray()));
+      if (reasonToRefuse(from) == null) {
+        incarnations.hearOf(from, news, clock.monotonicMs());
+      }
+    }
   }
 
   @Override

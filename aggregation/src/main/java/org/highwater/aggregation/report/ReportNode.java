@@ -522,6 +522,7 @@ public final class ReportNode {
       heartbeat.getHoldingsList().forEach(holding -> locations.onHolding(peer, holding));
       unfinished.claim(heartbeat.getFirstNeededEpoch());
       fleet.hear(peer, heartbeat);
+      ingest.hearPeer(heartbeat);
       heartbeat.getEarlyList().forEach(early::hearPeer);
 
       fleet.resend(name, heartbeat, newStats::addUnlessWaiting);

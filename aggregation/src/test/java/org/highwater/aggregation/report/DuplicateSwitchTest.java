@@ -44,6 +44,23 @@ class DuplicateSwitchTest {
   }
 
   @Test
+  void soItIsIfTheTwoHaveNoCoordinatorInCommon() {
+    assertThat(isInAnswersAfterConnectingToTwoHomesAs(1, 2)).containsOnly(false);
+  }
+
+  @Test
+  void oneThatOnlyChangesHomesCounts() {
+    assertThat(isInAnswersAfterConnectingToTwoHomesAs(1, 1)).containsOnly(true);
+  }
+
+  private List<Boolean> isInAnswersAfterConnectingToTwoHomesAs(long first, long second) {
+    connect("a", first, status -> status.setPlanVersion(1));
+    Link link = connect(second, status -> status.setPlanVersion(1));
+    cluster.run(400);
+    return isInAnswersAfterReportOf(link);
+  }
+
+  @Test
   void oneThatOnlyReconnectsCounts() {
     connect(1, 0);
 
@@ -128,9 +145,13 @@ class DuplicateSwitchTest {
   }
 
   private Link connect(long incarnation, UnaryOperator<SwitchStatus.Builder> change) {
+    return connect("b", incarnation, change);
+  }
+
+  private Link connect(String node, long incarnation, UnaryOperator<SwitchStatus.Builder> change) {
     Link link =
         cluster
-        .new Link(cluster.nodes.get("b").switches(), Identity.Role.SWITCH, "switch-1", _ -> {});
+        .new Link(cluster.nodes.get(node).switches(), Identity.Role.SWITCH, "switch-1", _ -> {});
     Upstream.Builder first =
         Messages.parseControl(cluster.status(true, incarnation), Upstream.parser()).toBuilder();
     first.setStatus(change.apply(first.getStatus().toBuilder()));

@@ -1,5 +1,9 @@
 package org.highwater.state.machine;
 
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
+import org.highwater.core.answer.Answer;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -56,6 +60,30 @@ class StaleAnswersTest {
 
     assertThat(isKept(changed - 1, before)).isTrue();
     assertOnlyACurrentAnswerIsKept(changed);
+  }
+
+  @Test
+  void soIsAWindowThatCountsAPaneWhichAnotherMergeHasOvertaken() {
+    Command.Builder submission = replica.submission("", 1_000);
+    String json =
+        "{'key': ['src_ip'], 'measure': 'bytes', 'threshold': {'absolute': 2000}, 'epsilon': 0.25, 'window_seconds': 60}";
+    submission.setSubmit(
+        submission.getSubmit().toBuilder().setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"'))));
+    query = StoredQuery.load(replica.request(submission).getQuery()).planned();
+    long first = query.firstEpoch();
+    replica.publish(ofWindow(first));
+
+    replica.publish(ofWindow(first), ofWindow(first + 1));
+    assertThat(replica.state.firstUnpublishedEpoch(query.number())).isEqualTo(first + 1);
+
+    replica.publish(ofWindow(first + 1), ofWindow(first + 2));
+    assertThat(replica.state.firstUnpublishedEpoch(query.number())).isEqualTo(first + 3);
+  }
+
+  private Answer ofWindow(long epoch) {
+    List<Integer> earlier = Collections.nCopies((int) (epoch - query.firstEpoch()), 0);
+    return Samples.answer(query.number(), epoch, 0, "0")
+        .withPane(new SavedPane(new byte[1], earlier), null, new Answer.Traffic(0, 0), DeviceSet.EMPTY);
   }
 
   @Test

@@ -44,6 +44,9 @@ class OutagesTest {
   private SimulatedCluster cluster;
   private int requests;
 
+  /** See {@link CoordinatorProcess#turnMs}. */
+  private int turnMs;
+
   @Test
   void aLateReportIsRevisedAfterOneRestart() {
     assertThat(missingAfterRestarts(1)).isEmpty();
@@ -721,6 +724,15 @@ class OutagesTest {
     assertThat(unpublished13SecondsAfterAnOutageOf(700)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "K-36: a backlog's work grows with the outage",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfAnHoursOnOneSlowProcessor() {
+    turnMs = 2;
+    soAreThoseOfAnHours();
+  }
+
   private LongStream unpublished13SecondsAfterAnOutageOf(int epochs) {
     start(Scenario.STANDARD);
     submit("src_ip");
@@ -784,6 +796,15 @@ class OutagesTest {
     timeline.runUntil(timeline.nowMs() + 15_000);
 
     assertThat(missingFrom(EPOCH + 58, EPOCH + 58)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "T-402: a backlog's work grows with the cut",
+      withExceptions = AssertionError.class)
+  void soIsThatWindowsNewestEpochOnOneSlowProcessor() {
+    turnMs = 10;
+    aWindowsNewestEpochIsRevisedWithinTenSecondsOfALongCut();
   }
 
   @Test
@@ -1080,6 +1101,15 @@ class OutagesTest {
     assertThatAWindowIsOnTimeAndWholeAfter(360);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "W-1: a window's newest answer waits for its whole backlog",
+      withExceptions = AssertionError.class)
+  void soIsThatWindowOnOneSlowProcessor() {
+    turnMs = 2;
+    aWindowIsOnTimeAndWholeAfterHalfAnHoursOutage();
+  }
+
   private void assertThatAWindowIsOnTimeAndWholeAfter(int outageEpochs) {
     start(Scenario.STANDARD);
     submit("src_ip", ", 'window_seconds': 300");
@@ -1166,6 +1196,7 @@ class OutagesTest {
     } while (cluster.coordinators.size() != 3
         || (scenario == Scenario.STANDARD
             && cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy)));
+    cluster.coordinators.forEach(each -> each.turnMs = turnMs);
     timeline.runUntil(Timeline.START_MS + 2_000);
   }
 
