@@ -2,7 +2,7 @@
 
 **Open.** If every copy of an earlier contributor's report is lost, a late report's revision can be `degraded` inside its envelope, and after a forced start or a restore it gets none.
 
-On full links a revision can also be late, while its report waits for a link.
+A revision can also be late, while a report that it needs waits for a link or is at a coordinator that is away.
 
 ## How it showed
 
@@ -120,4 +120,4 @@ That covers a loss of power, large epochs, slow or lost disks, revoked certifica
   Only more copies before the first answer would help, and the deadline forbids waiting for them without limit. `suchARevisionIsOkInsideTheEnvelope` is the marked test.
 - **A forced start or a restore** makes another cluster, as above.
 
-An extension is final: if the lost report turns up later, no revision can have more contributors, so the wider bound stays. `MergeRequest` has a new field.
+An extension is final: if the lost report turns up later, no revision can have more contributors, so the wider bound stays. Seed 16 of `FULL_LINKS` showed that, with reports behind a cut of 10 s. So while an aggregator is away or links are paced, the wait is 30 s, and such a revision is late. `MergeRequest` has a new field.

@@ -1,17 +1,17 @@
 package org.highwater.aggregation.ingest;
 
-import org.highwater.wire.message.HeardIncarnation;
 import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import java.util.BitSet;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
 
@@ -20,7 +20,8 @@ import org.highwater.wire.tls.Identity;
  * one epoch, nobody can tell which of them saw the traffic, so neither's report may count.
  *
  * <p>A restart never looks like that, since an incarnation reports only epochs that began after its
- * start. Two incarnations may have different homes, so coordinators tell each other what they hear of any switch that has two homes or a rival.
+ * start. Two incarnations may have different homes, so coordinators tell each other what they hear
+ * of any switch that has two homes or a rival.
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
  * so it is taken for dead once it has been silent for as long as a late report is awaited.
@@ -72,7 +73,11 @@ final class Incarnations {
       return HeardIncarnation.newBuilder()
           .setName(identity.name())
           .setSerial(ByteString.copyFrom(identity.serial().toByteArray()))
-          .setStatus(SwitchStatus.newBuilder().setIncarnation(incarnation).setUnixMs(lastSpokeUnixMs).setRunningMs(lastHeardMs - beganMs))
+          .setStatus(
+              SwitchStatus.newBuilder()
+                  .setIncarnation(incarnation)
+                  .setUnixMs(lastSpokeUnixMs)
+                  .setRunningMs(lastHeardMs - beganMs))
           .setAgoMs(now - lastHeardMs)
           .build();
     }
@@ -126,7 +131,9 @@ final class Incarnations {
   /** What has been heard here of the suspects since the last call, as far as it fits. */
   List<HeardIncarnation> takeNews(long now) {
     List<HeardIncarnation> news = new ArrayList<>();
-    for (int id = suspects.nextSetBit(0); id >= 0 && news.size() < NEWS_AT_ONCE; id = suspects.nextSetBit(id)) {
+    for (int id = suspects.nextSetBit(0);
+        id >= 0 && news.size() < NEWS_AT_ONCE;
+        id = suspects.nextSetBit(id)) {
       suspects.clear(id);
       for (Run run : byDevice.getOrDefault(id, List.of())) {
         if (run.hasNews) {

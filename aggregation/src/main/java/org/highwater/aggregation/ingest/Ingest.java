@@ -1,7 +1,5 @@
 package org.highwater.aggregation.ingest;
 
-import org.highwater.wire.message.HeardIncarnation;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -11,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +41,7 @@ import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.message.EarlyReport;
 import org.highwater.wire.message.EarlyTuning;
+import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
@@ -361,7 +361,11 @@ public final class Ingest implements Connection.Listener {
     atBoth.and(describedSwitches);
     incarnations.suspect(atBoth);
     for (HeardIncarnation news : heartbeat.getIncarnationsList()) {
-      Identity from = new Identity(Identity.Role.SWITCH, news.getName(), new BigInteger(1, news.getSerial().toByteArray()));
+      Identity from =
+          new Identity(
+              Identity.Role.SWITCH,
+              news.getName(),
+              new BigInteger(1, news.getSerial().toByteArray()));
       if (reasonToRefuse(from) == null) {
         incarnations.hearOf(from, news, clock.monotonicMs());
       }

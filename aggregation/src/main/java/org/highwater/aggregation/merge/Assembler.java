@@ -1,7 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import java.util.function.LongFunction;
-import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -16,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.AnswerExtension;
@@ -25,6 +24,7 @@ import org.highwater.aggregation.answer.KeyTable;
 import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Partitioner;
 import org.highwater.aggregation.window.Panes;
+import org.highwater.aggregation.window.UnsavedPanes;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.KeyAllowance;

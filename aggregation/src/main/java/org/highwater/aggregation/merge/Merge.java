@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +28,7 @@ import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.ReportStore;
+import org.highwater.aggregation.window.UnsavedPanes;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.aggregation.work.Workers;
@@ -252,7 +252,10 @@ final class Merge {
         : Math.max(ListingCutoff.MAX_KEYS, (KeyAllowance.KEYS_PER_EPOCH - reserved) * part / whole);
   }
 
-  /** It changes with the epoch, so that the largest group does not always fall to one node. But merges that follow each other must share a {@link WindowQueue}. */
+  /**
+   * It changes with the epoch, so that the largest group does not always fall to one node. But
+   * merges that follow each other must share a {@link WindowQueue}.
+   */
   String assemblerOf(int group) {
     return request.getFollowsEpoch() == 0 ? reducerOf(group, 0) : turns.at(group);
   }
@@ -271,9 +274,13 @@ final class Merge {
 
   /** See {@link Windows#answer}. */
   Optional<Answer> answerOfWindow(
-      AnswerBuilder.Question ofEpoch, List<Part> totals, UnsavedPanes unsaved, IntUnaryOperator allowedKeys) {
+      AnswerBuilder.Question ofEpoch,
+      List<Part> totals,
+      UnsavedPanes unsaved,
+      IntUnaryOperator allowedKeys) {
     return host.windows()
-        .answer(ofEpoch, totals, paneBytes(ofEpoch.wanted().query()), unsaved, answers, allowedKeys);
+        .answer(
+            ofEpoch, totals, paneBytes(ofEpoch.wanted().query()), unsaved, answers, allowedKeys);
   }
 
   /** Completes with the number of answers, once the log has decided. */

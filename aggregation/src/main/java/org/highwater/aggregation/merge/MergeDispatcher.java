@@ -1,15 +1,15 @@
 package org.highwater.aggregation.merge;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
@@ -123,7 +123,11 @@ public final class MergeDispatcher {
     }
 
     Assembler assembler(int group) {
-      return assemblers.computeIfAbsent(group, unused -> new Assembler(merge, group, query -> windowQueues.computeIfAbsent(query, WindowQueue::new)));
+      return assemblers.computeIfAbsent(
+          group,
+          unused ->
+              new Assembler(
+                  merge, group, query -> windowQueues.computeIfAbsent(query, WindowQueue::new)));
     }
 
     Reducer reducer(int group, int shard) {

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.aggregation.window.UnsavedPanes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -25,6 +24,7 @@ import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
 import org.highwater.aggregation.window.Panes;
+import org.highwater.aggregation.window.UnsavedPanes;
 import org.highwater.aggregation.work.DividedTask;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;

@@ -70,7 +70,8 @@ final class FirstMergeTiming {
     }
     backlogSinceMs.putIfAbsent(newestOverdue, mesh.totalSteadyMs());
     long waitedMs = mesh.totalSteadyMs() - backlogSinceMs.ceilingEntry(epoch).getValue();
-    return waitedMs >= BACKLOG_MS + ExpectedSwitches.RECONNECT_MS || steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
+    return waitedMs >= BACKLOG_MS + ExpectedSwitches.RECONNECT_MS
+        || steadyMs >= (waitedMs < BACKLOG_MS ? BACKLOG_MS : ExpectedSwitches.RECONNECT_MS);
   }
 
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {

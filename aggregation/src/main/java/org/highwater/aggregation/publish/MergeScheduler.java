@@ -1,14 +1,11 @@
 package org.highwater.aggregation.publish;
 
-import org.highwater.core.catalog.AnswerLog;
-import org.highwater.aggregation.window.Windows;
-import java.util.HashMap;
-import java.util.Optional;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -16,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -24,7 +22,9 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
+import org.highwater.aggregation.window.Windows;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Placement;
@@ -67,8 +67,8 @@ public final class MergeScheduler {
   private static final int EXTENSION_DELAY_MS = Epochs.REVISION_MS / 2;
 
   /**
-   * The most epochs of full size that are merged at once, and the most merges of one epoch: the first, and one
-   * for each tolerated failure.
+   * The most epochs of full size that are merged at once, and the most merges of one epoch: the
+   * first, and one for each tolerated failure.
    */
   private static final int MAX_MERGES = 1 + Placement.MAX_FAILURES;
 
@@ -113,7 +113,9 @@ public final class MergeScheduler {
     long restUntilMs = Long.MIN_VALUE;
     long revisableSinceMs = Long.MAX_VALUE;
 
-    /** Whether its last revision may have left out windows, which may yet gain by the same switches. */
+    /**
+     * Whether its last revision may have left out windows, which may yet gain by the same switches.
+     */
     boolean windowsWait;
 
     /** Switches that improved no answer. One with an old plan is missing from some for good. */
@@ -311,7 +313,10 @@ public final class MergeScheduler {
   }
 
   private double sizeOf(long epoch, int queries, int switches) {
-    double size = Math.max(queries / FULL_QUERIES, Math.max(switches / FULL_SWITCHES, locations.bytesHere(epoch) / FULL_BYTES));
+    double size =
+        Math.max(
+            queries / FULL_QUERIES,
+            Math.max(switches / FULL_SWITCHES, locations.bytesHere(epoch) / FULL_BYTES));
     return Math.clamp(size, (double) MAX_MERGES / EpochWatermark.MAX_EPOCHS, 1);
   }
 
@@ -331,12 +336,17 @@ public final class MergeScheduler {
   }
 
   private Optional<Attempt> running(EpochState state) {
-    return state.attempts.stream().filter(each -> !each.isProvisional && isInView(each)).findFirst();
+    return state.attempts.stream()
+        .filter(each -> !each.isProvisional && isInView(each))
+        .findFirst();
   }
 
   /** By query, the revision that is being made. */
   private Map<Long, Integer> windowsBeingMerged(long epoch) {
-    return Optional.ofNullable(epochs.get(epoch)).flatMap(this::running).map(each -> each.windows).orElse(Map.of());
+    return Optional.ofNullable(epochs.get(epoch))
+        .flatMap(this::running)
+        .map(each -> each.windows)
+        .orElse(Map.of());
   }
 
   private boolean isInView(Attempt attempt) {
@@ -374,11 +384,15 @@ public final class MergeScheduler {
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     List<PlannedQuery> ready =
         owed.queries().stream()
-            .filter(each -> each.query().windowEpochs() <= epoch - earlier || ahead.containsKey(each.number()))
+            .filter(
+                each ->
+                    each.query().windowEpochs() <= epoch - earlier
+                        || ahead.containsKey(each.number()))
             .toList();
     boolean hasWaited =
         owed.trigger() == Trigger.EXTENSION
-            ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs()) >= EXTENSION_DELAY_MS
+            ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
+                >= extensionDelayMs(catalog)
             : now - state.revisableSinceMs >= REVISION_DELAY_MS
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
     if (!ready.isEmpty()
@@ -391,6 +405,15 @@ public final class MergeScheduler {
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
+  }
+
+  /**
+   * A report may only be out of reach, or wait for a link, and a late revision beats a wide one.
+   */
+  private int extensionDelayMs(Catalog catalog) {
+    return mesh.view().members().size() < catalog.aggregators().size() || mesh.areLinksPaced()
+        ? Epochs.LATE_REPORT_MS
+        : EXTENSION_DELAY_MS;
   }
 
   /**
@@ -438,7 +461,8 @@ public final class MergeScheduler {
       }
       start(epoch, state, trigger, unanswered(epoch, catalog), available, epoch - 1, now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
-      start(epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, epoch - 1, now);
+      start(
+          epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, epoch - 1, now);
     }
   }
 
@@ -537,7 +561,8 @@ public final class MergeScheduler {
         attempt.windows.put(query.number(), latest == null ? 0 : latest.revision() + 1);
       }
       Integer awaited = ahead.get(query.number());
-      if (awaited != null && (attempt.isRevision || Windows.awaitsEarlierEpoch(host.log(), query, epoch))) {
+      if (awaited != null
+          && (attempt.isRevision || Windows.awaitsEarlierEpoch(host.log(), query, epoch))) {
         request.setFollowsEpoch(earlier).putFollowsRevisions(query.number(), awaited);
       }
     }

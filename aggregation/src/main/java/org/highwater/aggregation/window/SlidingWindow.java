@@ -85,7 +85,11 @@ final class SlidingWindow {
    * @param allowedKeys how many keys it may list, given how many it would
    */
   synchronized Answer answer(
-      Question ofEpoch, Pane.Builder pane, UnsavedPanes unsaved, AnswerBuilder answers, IntUnaryOperator allowedKeys) {
+      Question ofEpoch,
+      Pane.Builder pane,
+      UnsavedPanes unsaved,
+      AnswerBuilder answers,
+      IntUnaryOperator allowedKeys) {
     long epoch = answers.epoch();
     PlannedQuery planned = ofEpoch.wanted().query();
     NavigableMap<Long, Held> panes = panesBefore(epoch, unsaved.byEpoch);

@@ -188,7 +188,8 @@ public final class Windows {
       AnswerBuilder answers,
       IntUnaryOperator allowedKeys) {
     PlannedQuery query = ofEpoch.wanted().query();
-    if (awaitsEarlierEpoch(log, query, answers.epoch()) && !unsaved.byEpoch.containsKey(answers.epoch() - 1)) {
+    if (awaitsEarlierEpoch(log, query, answers.epoch())
+        && !unsaved.byEpoch.containsKey(answers.epoch() - 1)) {
       return Optional.empty();
     }
     try {

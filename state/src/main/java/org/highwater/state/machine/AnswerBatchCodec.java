@@ -95,7 +95,8 @@ public final class AnswerBatchCodec {
       ByteArrayOutputStream json = new ByteArrayOutputStream(1 << 16);
       IdentityHashMap<byte[], Integer> listNumbers = new IdentityHashMap<>();
       long paneBytes = 0;
-      while (next < answers.size() && (json.size() + paneBytes < FULL_BYTES || continuesAWindow(answers, next))) {
+      while (next < answers.size()
+          && (json.size() + paneBytes < FULL_BYTES || continuesAWindow(answers, next))) {
         Answer answer = answers.get(next++);
         paneBytes += answer.pane() == null ? 0 : answer.pane().content().length;
         SplitAnswer rendered = writer.write(answer);

@@ -1,16 +1,16 @@
 package org.highwater.state.machine;
 
-import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.answer.SavedPane;
-import org.highwater.core.answer.Answer;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.SavedPane;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
@@ -68,7 +68,8 @@ class StaleAnswersTest {
     String json =
         "{'key': ['src_ip'], 'measure': 'bytes', 'threshold': {'absolute': 2000}, 'epsilon': 0.25, 'window_seconds': 60}";
     submission.setSubmit(
-        submission.getSubmit().toBuilder().setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"'))));
+        submission.getSubmit().toBuilder()
+            .setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"'))));
     query = StoredQuery.load(replica.request(submission).getQuery()).planned();
     long first = query.firstEpoch();
     replica.publish(ofWindow(first));
@@ -83,7 +84,8 @@ class StaleAnswersTest {
   private Answer ofWindow(long epoch) {
     List<Integer> earlier = Collections.nCopies((int) (epoch - query.firstEpoch()), 0);
     return Samples.answer(query.number(), epoch, 0, "0")
-        .withPane(new SavedPane(new byte[1], earlier), null, new Answer.Traffic(0, 0), DeviceSet.EMPTY);
+        .withPane(
+            new SavedPane(new byte[1], earlier), null, new Answer.Traffic(0, 0), DeviceSet.EMPTY);
   }
 
   @Test
