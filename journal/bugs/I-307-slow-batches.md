@@ -13,6 +13,7 @@ sFlow lets an agent hold a sample for a second, so `BatchTimer` took longer peri
 ## Fix
 
 Learning longer periods too left an agent's first five batches wrong. `SampleBatches` now learns no period: many samples that come at once after a silence are in the bounds of every epoch that the silence touches. See [I-19](I-19-samples-have-no-time.md).
+With batches of over 2.5 s, some epochs have no other samples. Such a switch was left out as if it had seen no traffic, and now stays in a `degraded` answer.
 
 ## Test
 

@@ -61,9 +61,15 @@ final class SampledContributors {
     BitSet ids = new BitSet();
     for (Contributor each : all) {
       ids.set(
-          each.device(), declared.sampledMass(Stratum.numberOf(each.seal().samplingRate())) == 0);
+          each.device(), declared.sampledMass(Stratum.numberOf(each.seal().samplingRate())) == 0 && !isAllInBound(each.seal()));
     }
     return behind(query).intersect(DeviceSet.copyOf(ids));
+  }
+
+  /** Its many samples all came in batches that span a close, so it may have any traffic. */
+  private static boolean isAllInBound(EpochTrailer seal) {
+    return seal.packets() == 0
+        && seal.sampling().lostPackets() > (long) InputSampling.FEW_LOST_SAMPLES * seal.samplingRate();
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.merge;
 
+import org.highwater.core.flow.InputSampling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -157,6 +158,19 @@ class ExclusionsTest {
 
     start(SHARE, 2);
     report(ODD, 1_024, 65_536, 1, new Summary(65_536, 0, 0, 0, 0));
+    Answer answer = merge.merge().get(0);
+    assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+    assertThat(answer.sampled()).hasToString("" + ODD);
+  }
+
+  @Test
+  void oneWhoseSamplesAreAllInItsBoundStays() {
+    start(SHARE, 2);
+    FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(ODD, frame));
+    frames.open(EPOCH);
+    InputSampling inBatches = new InputSampling(1_024, 1_500, 0, 3_600 * 1_024);
+    frames.seal(new EpochTrailer(1, 1, 0, 0, inBatches, List.of(), catalog.plan().secrets().newest().version()));
+
     Answer answer = merge.merge().get(0);
     assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
     assertThat(answer.sampled()).hasToString("" + ODD);

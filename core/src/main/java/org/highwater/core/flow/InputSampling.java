@@ -26,6 +26,12 @@ public record InputSampling(int rate, int largestPacketBytes, long jumboBytes, l
   /** Chernoff's bound fails with a chance of e to minus this, which is far below any delta. */
   private static final int CERTAIN_NATS = 50;
 
+  /**
+   * A quiet agent may lose so many samples, however few arrived, and still contribute. It is about
+   * eight full datagrams.
+   */
+  public static final int FEW_LOST_SAMPLES = 150;
+
   /** The switch saw every packet. */
   public static final InputSampling NONE = new InputSampling(1, 0, 0, 0);
 

@@ -11,12 +11,6 @@ public final class EpochLossTracker {
   /** Ten minutes: far longer than a switch may trail and still be of use. */
   private static final int REMEMBERED_EPOCHS = 120;
 
-  /**
-   * A quiet agent may lose so many samples, however few arrived, and still contribute. It is about
-   * eight full datagrams.
-   */
-  private static final int FEW_SAMPLES = 150;
-
   private static final class Entry {
     final long epoch;
     @Nullable Counter gap;
@@ -143,7 +137,7 @@ public final class EpochLossTracker {
     // A wide gap in the bound would cost the other switches' traffic its accuracy too.
     boolean unbounded =
         isMuch(entry.lostSamples, entry)
-            && (samplingRate(epoch) == 1 || entry.lostSamples > FEW_SAMPLES);
+            && (samplingRate(epoch) == 1 || entry.lostSamples > InputSampling.FEW_LOST_SAMPLES);
     return unbounded ? entry.lossCause : null;
   }
 
