@@ -1,6 +1,6 @@
 # I-20. pcap does not record what was dropped before the capture
 
-**Open.** Drops before a remote tcpdump, and a card's first drops if its driver counts them late, are in no bound.
+**Open.** Drops before a remote tcpdump, and the first drops that another pcapng writer declares late, are in no bound.
 
 ## How it showed
 
@@ -61,6 +61,14 @@ One drop at the card costs its epoch, the one before if that is not yet sealed, 
 `LocalCapture` is gone. A local tcpdump or dumpcap now stops the switch, with the line that sets [the switch's own capture](../own-capture.md). That reads the kernel's count and the card's, and puts both in the bound; `highwater capture` carries them to another host. The waits for a late driver are unchanged.
 `PipeLimitsTest.dropsBeforeAWriterThatKeepsUpLookLikeLessTraffic` and `LiveCaptureRulesTest.firstDropsThatADriverCountsAfterTheSealLookLikeNoneAndThenGuardLaterEpochs` play the two pairs of histories.
 
-## Why it is open again
+## A late driver's first drops
 
-That a count cannot be known does not make it exact. A driver's delay could be measured from its count of received frames. Waiting for it would keep such a card out of every first answer, and no such card was at hand, so that was not tried. `PipeLimitsTest` and `LiveCaptureRulesTest` each have a marked test.
+The own capture no longer needs a drop to learn that a driver is late. It asks for the driver's statistics after each close, as `ethtool -S` does, which should make a driver read its card.
+And `DriverDelay` holds the seal while the count of received frames stands still although frames are captured. A card that counts at once waits no longer than before. One with a timer of 2 s can miss the first answer.
+`DriverDelayTest` and `RemoteCaptureTest.anEpochWaitsWhileTheCaptureWaitsForItsDriver` cover the wait. No physical card was tried, so what the request does to a real driver was not seen.
+
+## Why the rest has no fix
+
+A pipe from another writer holds nothing about its card. A link that drops n packets before tcpdump gives the same bytes at the same times as a sound one without them, for every n, so no bound is true of both.
+Only keeping every such pipe out would be right for the first, and the documented tcpdump must contribute. A line in the configuration would change no answer, since an operator cannot know of future drops.
+`PipeLimitsTest` and `LiveCaptureRulesTest` each have a marked test.

@@ -21,12 +21,6 @@ import org.highwater.traffic.packet.LinkType;
 
 /** The source {@code capture://}: the switch is its own meter, so it knows what it has missed. */
 final class CaptureSource implements RecordSource {
-  /**
-   * A seal waits so long for drops that a driver counts late. Chosen by judgement: the first answer
-   * stays well in reach, even by a clock that is as slow as is allowed.
-   */
-  private static final int SETTLE_MS = 500;
-
   private final String name;
   private final Clock clock;
   private final Capture capture;
@@ -130,7 +124,7 @@ final class CaptureSource implements RecordSource {
   @Override
   public synchronized boolean isSettled(long epoch) {
     long closeMs = Epochs.closeMs(epoch);
-    if (accountedMs >= closeMs + Math.max(SETTLE_MS, losses.cardLagMs())) {
+    if (accountedMs >= closeMs + Math.max(CaptureLosses.SETTLE_MS, losses.cardLagMs())) {
       return true;
     }
     if (clock.unixMs() >= closeMs + CaptureLosses.GIVE_UP_MS) {

@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.live.CaptureLosses.GIVE_UP_MS;
+import static org.highwater.traffic.live.CaptureLosses.SETTLE_MS;
 
 import java.io.IOException;
 import java.util.Map;
@@ -50,12 +51,6 @@ final class PipedTrace implements RecordSource {
    * it is a few of the scheduler's turns.
    */
   private static final int DISORDER_MS = 100;
-
-  /**
-   * An epoch is never settled sooner after its close. Chosen by judgement: the first answer stays
-   * well in reach, even by a clock that is as slow as is allowed.
-   */
-  private static final int SETTLE_MS = 500;
 
   /** Disorder beyond this could not be waited for in any case. */
   private static final int MOST_DISORDER_MS = 25_000;
@@ -111,6 +106,9 @@ final class PipedTrace implements RecordSource {
 
   private long promisedMs;
   private boolean behind;
+
+  /** Its statistics may be {@code SETTLE_MS} ahead of what a card's driver has counted. */
+  private volatile boolean ownCapture;
 
   /** Something of an unknown time was skipped, and the writer has not shown its time since. */
   private @Nullable Counter openGap;
@@ -189,7 +187,8 @@ final class PipedTrace implements RecordSource {
     boolean ended = input == null || lastEpoch != Long.MAX_VALUE;
     if (!ended && nowMs < closeMs + GIVE_UP_MS) {
       return losses.hasGap(epoch)
-          || (stragglersAreIn(closeMs, nowMs) && accountedMs >= closeMs + losses.cardLagMs());
+          || (stragglersAreIn(closeMs, nowMs)
+              && accountedMs >= closeMs + Math.max(ownCapture ? SETTLE_MS : 0, losses.cardLagMs()));
     }
     if (accountedMs < closeMs) {
       counters.add(Counter.PIPE_SILENCES);
@@ -290,6 +289,7 @@ final class PipedTrace implements RecordSource {
         takeFrame(frames, decoded);
       }
       if (decoder instanceof PcapngDecoder pcapng && pcapng.accountedMs() != lastAccountedMs) {
+        ownCapture = pcapng.isOwnCapture();
         lastAccountedMs = pcapng.accountedMs();
         decoded.accountedMs = lastAccountedMs;
       }

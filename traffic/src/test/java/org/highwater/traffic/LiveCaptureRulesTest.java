@@ -186,7 +186,7 @@ class LiveCaptureRulesTest extends DrivenPipe {
 
   @Test
   @ExpectedToFail(
-      value = "I-20: a card's first drops are in no bound if its driver counts them late",
+      value = "I-20: another writer's first drops are in no bound if it declares them late",
       withExceptions = AssertionError.class)
   void firstDropsThatADriverCountsLateLeaveNoEpochExact() throws Exception {
     countNothingUntilTheFirstAnswer();

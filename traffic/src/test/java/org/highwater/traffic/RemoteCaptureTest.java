@@ -57,6 +57,18 @@ class RemoteCaptureTest extends DrivenPipe {
   }
 
   @Test
+  void anEpochWaitsWhileTheCaptureWaitsForItsDriver() throws Exception {
+    accountUntil(10_500);
+    nowMs = 11_500;
+    assertThat(source.isSettled(1)).isFalse();
+
+    capture.lost(0, Counter.CARD_DROPS, 11_400, 11_450, InputLoss.dropped(2, 3_000));
+    accountUntil(12_500);
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1).loss().dropped().packets()).isEqualTo(2);
+  }
+
+  @Test
   void aGapSpoilsItsEpochsAndNoOthers() throws Exception {
     accountUntil(12_000);
     capture.gap(Counter.CARD_DOWN, 11_950, 16_000);

@@ -61,7 +61,9 @@ final class SampledContributors {
     BitSet ids = new BitSet();
     for (Contributor each : all) {
       ids.set(
-          each.device(), declared.sampledMass(Stratum.numberOf(each.seal().samplingRate())) == 0 && !isAllInBound(each.seal()));
+          each.device(),
+          declared.sampledMass(Stratum.numberOf(each.seal().samplingRate())) == 0
+              && !isAllInBound(each.seal()));
     }
     return behind(query).intersect(DeviceSet.copyOf(ids));
   }
@@ -69,7 +71,8 @@ final class SampledContributors {
   /** Its many samples all came in batches that span a close, so it may have any traffic. */
   private static boolean isAllInBound(EpochTrailer seal) {
     return seal.packets() == 0
-        && seal.sampling().lostPackets() > (long) InputSampling.FEW_LOST_SAMPLES * seal.samplingRate();
+        && seal.sampling().lostPackets()
+            > (long) InputSampling.FEW_LOST_SAMPLES * seal.samplingRate();
   }
 
   /**

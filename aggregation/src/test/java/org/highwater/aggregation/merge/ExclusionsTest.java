@@ -1,6 +1,5 @@
 package org.highwater.aggregation.merge;
 
-import org.highwater.core.flow.InputSampling;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.catalog.Catalog;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
@@ -169,7 +169,9 @@ class ExclusionsTest {
     FrameBuilder frames = new FrameBuilder((epoch, frame, last) -> merge.add(ODD, frame));
     frames.open(EPOCH);
     InputSampling inBatches = new InputSampling(1_024, 1_500, 0, 3_600 * 1_024);
-    frames.seal(new EpochTrailer(1, 1, 0, 0, inBatches, List.of(), catalog.plan().secrets().newest().version()));
+    frames.seal(
+        new EpochTrailer(
+            1, 1, 0, 0, inBatches, List.of(), catalog.plan().secrets().newest().version()));
 
     Answer answer = merge.merge().get(0);
     assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);

@@ -18,6 +18,7 @@ import org.highwater.traffic.capture.DropBounds.Counts;
 import org.highwater.traffic.capture.Frame.Merging;
 import org.highwater.traffic.capture.NativeSocket.CallException;
 import org.highwater.traffic.decode.Counter;
+import org.highwater.traffic.live.CaptureLosses;
 
 /**
  * The packets that enter some of this host's cards, as they were on the wire, in the order of their
@@ -256,6 +257,7 @@ public final class Capture implements AutoCloseable {
     // A frame that was on its way to the ring at a close is stamped as it got there.
     frame.timeMs = Math.max(frame.timeMs, startMs);
     Card card = cards.get(frame.card);
+    card.driver.sawFrame(frame.timeMs);
     if (frame.isDiscardable()) {
       card.bounds.sawDiscardable(frame.timeMs);
     }
@@ -287,9 +289,11 @@ public final class Capture implements AutoCloseable {
   private Look look() throws IOException {
     while (true) {
       long beforeMs = clock.unixMs();
+      boolean afterClose =
+          looks.isEmpty() || Epochs.at(looks.getLast().timeMs()) != Epochs.at(beforeMs);
       List<Counts> counts = new ArrayList<>();
       for (Card card : cards) {
-        counts.add(card.look(states));
+        counts.add(card.look(states, afterClose));
       }
       long afterMs = clock.unixMs();
       if (Epochs.at(afterMs) == Epochs.at(beforeMs)) {
@@ -320,9 +324,17 @@ public final class Capture implements AutoCloseable {
     Look last = looks.removeFirst();
     while (!looks.isEmpty() && looks.getFirst().endMs() + IN_FLIGHT_MS <= watermarkMs) {
       Look next = looks.removeFirst();
+      long countedMs = next.timeMs();
       for (int card = 0; card < cards.size(); card++) {
         Counts before = last.counts().get(card);
         Counts after = next.counts().get(card);
+        countedMs =
+            Math.min(
+                countedMs,
+                cards
+                    .get(card)
+                    .driver
+                    .countedUntilMs(after.card().received(), next.timeMs(), next.endMs()));
         if (after.continues(before)) {
           DropBounds bounds = cards.get(card).bounds;
           InputLoss inRings = bounds.inRings(before, after);
@@ -335,7 +347,7 @@ public final class Capture implements AutoCloseable {
           }
         }
       }
-      sink.accounted(next.timeMs());
+      sink.accounted(Math.min(next.timeMs(), countedMs + CaptureLosses.SETTLE_MS));
       last = next;
     }
     looks.addFirst(last);

@@ -17,6 +17,9 @@ public interface CaptureSink {
   /** Any amount may have been missed between the two times. */
   void gap(Counter why, long fromMs, long untilMs);
 
-  /** Every packet, loss and gap that is known of before this time has been passed on. */
+  /**
+   * Every packet, loss and gap that is known of before this time has been passed on. Drivers have
+   * counted the drops up to {@code CaptureLosses.SETTLE_MS} before it.
+   */
   void accounted(long untilMs);
 }

@@ -20,6 +20,7 @@ final class Card implements AutoCloseable {
 
   final String name;
   final DropBounds bounds = new DropBounds();
+  final DriverDelay driver = new DriverDelay();
 
   /** The ring for long frames, and then the fanout group; none until the card has been up. */
   final List<PacketRing> rings = new ArrayList<>();
@@ -43,8 +44,8 @@ final class Card implements AutoCloseable {
     return shortBytes;
   }
 
-  Counts look(CardStates states) throws IOException {
-    state = states.of(name);
+  Counts look(CardStates states, boolean afresh) throws IOException {
+    state = states.of(name, afresh);
     if (!areRingsBound()) {
       close();
     }

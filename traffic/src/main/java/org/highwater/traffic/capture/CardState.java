@@ -11,6 +11,7 @@ import java.util.Set;
  * @param lowerCards the indexes of the cards beneath it
  * @param gro whether Linux merges the packets that it receives, which can be undone
  * @param lro whether the card itself merges them, which cannot
+ * @param received the frames that the lowest of those cards have received
  * @param missed the packets that the card has had no room for, or has found damaged or too long, or
  *     that its driver says an XDP program has taken
  * @param discarded the frames that its driver or Linux has dropped, before or after a capture
@@ -26,6 +27,7 @@ record CardState(
     Set<Integer> lowerCards,
     boolean gro,
     boolean lro,
+    long received,
     long missed,
     long discarded,
     long backlogDrops,
@@ -33,7 +35,7 @@ record CardState(
   static final long NO_UNCOUNTED_XDP = -1;
 
   static final CardState ABSENT =
-      new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0, NO_UNCOUNTED_XDP);
+      new CardState(0, false, 0, 0, Set.of(), false, false, 0, 0, 0, 0, NO_UNCOUNTED_XDP);
 
   boolean hasUncountedXdp() {
     return offeredToXdp != NO_UNCOUNTED_XDP;

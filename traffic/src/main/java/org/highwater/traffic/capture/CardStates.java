@@ -120,6 +120,17 @@ final class CardStates implements AutoCloseable {
       return mode == null ? XDP_NONE : mode.get(0);
     }
 
+    boolean hasMembers() {
+      return List.of("bridge", "bond", "team").contains(kind());
+    }
+
+    /** A veth's link is its peer, and no card beneath it. */
+    boolean hasParent() {
+      return number(IFLA_LINK) != 0
+          && !kind().equals("veth")
+          && !attributes.containsKey(IFLA_LINK_NETNSID);
+    }
+
     String kind() {
       ByteBuffer info = attributes.get(IFLA_LINKINFO);
       return info == null ? "" : text(attributesIn(info), IFLA_INFO_KIND);
@@ -134,10 +145,26 @@ final class CardStates implements AutoCloseable {
   }
 
   CardState of(String name) throws IOException {
+    return of(name, /* afresh= */ false);
+  }
+
+  /**
+   * @param afresh whether to ask for the drivers' own statistics first. Many that count drops by a
+   *     timer then read their card, which can take milliseconds
+   */
+  CardState of(String name, boolean afresh) throws IOException {
     try {
       Link card = ask(ONE_LINK, 0, IFLA_IFNAME, (name + "\0").getBytes(UTF_8)).getFirst();
       Map<Integer, Link> stack = new HashMap<>();
       addWithLowerCards(card, stack);
+      List<Link> lowest =
+          stack.values().stream().filter(each -> !each.hasMembers() && !each.hasParent()).toList();
+      if (afresh) {
+        for (Link each : lowest) {
+          driverCounts(each.name());
+        }
+        return of(name);
+      }
       boolean gro = false;
       boolean lro = false;
       long missed = 0;
@@ -161,6 +188,7 @@ final class CardStates implements AutoCloseable {
           stack.keySet(),
           gro,
           lro,
+          lowest.stream().mapToLong(each -> each.count(RX_PACKETS)).sum(),
           missed,
           card.count(RX_DROPPED),
           backlogDrops(),
@@ -195,18 +223,15 @@ final class CardStates implements AutoCloseable {
     }
   }
 
-  /** A veth's link is its peer, and no card beneath it. */
   private void addWithLowerCards(Link card, Map<Integer, Link> stack) throws IOException {
     if (stack.putIfAbsent(card.index(), card) != null) {
       return;
     }
     List<Link> lower = List.of();
-    if (List.of("bridge", "bond", "team").contains(card.kind())) {
+    if (card.hasMembers()) {
       byte[] master = inNativeOrder(ByteBuffer.allocate(4)).putInt(card.index()).array();
       lower = ask(ALL_LINKS, 0, IFLA_MASTER, master);
-    } else if (card.number(IFLA_LINK) != 0
-        && !card.kind().equals("veth")
-        && !card.attributes().containsKey(IFLA_LINK_NETNSID)) {
+    } else if (card.hasParent()) {
       lower = ask(ONE_LINK, card.number(IFLA_LINK), 0, new byte[0]);
     }
     for (Link each : lower) {
@@ -270,24 +295,35 @@ final class CardStates implements AutoCloseable {
   /** The driver's counts, if it has any. Some give a total too, which only widens a bound. */
   private long[] takenByXdp(String card) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
-      MemorySegment sets = arena.allocateFrom(JAVA_LONG, 0, 1 << ETH_SS_STATS, 0);
-      long counters = ethtool(card, ETHTOOL_GSSET_INFO, sets).getAtIndex(JAVA_INT, 4);
+      long[] values = driverCounts(card);
+      long counters = values.length;
       if (counters == 0) {
-        return new long[0];
+        return values;
       }
       MemorySegment names = arena.allocate((counters + SPARE_COUNTERS) * ETH_GSTRING_LEN, 4);
       names.setAtIndex(JAVA_INT, 1, ETH_SS_STATS);
       ethtool(card, ETHTOOL_GSTRINGS, names);
-      MemorySegment values =
-          ethtool(card, ETHTOOL_GSTATS, arena.allocate(JAVA_LONG, counters + SPARE_COUNTERS));
       return LongStream.range(0, counters)
           .filter(
               each ->
                   TAKEN_BY_XDP
                       .matcher(names.getString(3 * Integer.BYTES + each * ETH_GSTRING_LEN))
                       .matches())
-          .map(each -> values.getAtIndex(JAVA_LONG, 1 + each))
+          .map(each -> values[(int) each])
           .toArray();
+    }
+  }
+
+  /** What {@code ethtool -S} shows. */
+  private long[] driverCounts(String card) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment sets = arena.allocateFrom(JAVA_LONG, 0, 1 << ETH_SS_STATS, 0);
+      long counters = ethtool(card, ETHTOOL_GSSET_INFO, sets).getAtIndex(JAVA_INT, 4);
+      return counters == 0
+          ? new long[0]
+          : ethtool(card, ETHTOOL_GSTATS, arena.allocate(JAVA_LONG, counters + SPARE_COUNTERS))
+              .asSlice(Long.BYTES, counters * Long.BYTES)
+              .toArray(JAVA_LONG);
     }
   }
 

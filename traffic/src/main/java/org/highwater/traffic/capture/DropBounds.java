@@ -2,6 +2,7 @@ package org.highwater.traffic.capture;
 
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
+import org.highwater.traffic.live.CaptureLosses;
 
 /**
  * Turns one card's counts of dropped frames into upper bounds on the packets and bytes of the wire.
@@ -13,9 +14,6 @@ final class DropBounds {
   private static final int MERGED_BYTES = 65_536 + Frame.SNAPSHOT_BYTES;
 
   private static final int BIG_TCP_BYTES = 8 * 65_536;
-
-  /** Drivers that read their card's counts by a timer do so every second or two. */
-  private static final int CARD_LAG_MS = 2_000;
 
   /**
    * The counts so far, at one look.
@@ -61,7 +59,8 @@ final class DropBounds {
     }
     long received = after.card.offeredToXdp() - before.card.offeredToXdp();
     long ringDrops = after.shortDrops + after.longDrops - before.shortDrops - before.longDrops;
-    return pastXdp.unexplained(Math.max(0, received - ringDrops), explainedSinceMs - CARD_LAG_MS);
+    return pastXdp.unexplained(
+        Math.max(0, received - ringDrops), explainedSinceMs - CaptureLosses.CARD_LAG_MS);
   }
 
   /** What the rings had no room for between two looks. */

@@ -28,7 +28,13 @@ public final class CaptureLosses {
   private static final int ENOUGH_BYTES = 80;
 
   /** Drivers that read their card's counts by a timer do so every second or two. */
-  private static final int CARD_LAG_MS = 2_000;
+  public static final int CARD_LAG_MS = 2_000;
+
+  /**
+   * No seal leaves sooner after its close. Chosen by judgement: the first answer stays well in
+   * reach, even by a clock that is as slow as is allowed.
+   */
+  public static final int SETTLE_MS = 500;
 
   /**
    * For so long after a card's last drop, seals wait for its driver, and miss the first answer. A

@@ -24,6 +24,7 @@ class DropBoundsTest {
             Set.of(),
             gro,
             false,
+            0,
             missed,
             discarded,
             backlog,
@@ -119,7 +120,7 @@ class DropBoundsTest {
   /** A card with an XDP program, which counts as received only what that program passes. */
   private static Counts afterXdp(int entered, int dropped) {
     return new Counts(
-        new CardState(2, true, 0, 1_500, Set.of(), false, false, 0, 0, 0, entered - dropped),
+        new CardState(2, true, 0, 1_500, Set.of(), false, false, 0, 0, 0, 0, entered - dropped),
         1,
         1_522,
         0,
