@@ -40,6 +40,8 @@ A pipe's switch seals 500 ms after the close, so first answers that wait for it 
 
 In [the switch's own capture](../own-capture.md), an epoch ends only when every ring has been read past its close. For other writers, `PipeLimitsTest.aFirstStragglerLooksLikeNoPacketUntilItComesAndThenGuardsLaterEpochs` plays both histories. Writing it showed that the pipe did not always count such a packet as `records_late`; it now does.
 
-## Why it is open again
+## Why the rest has no fix
 
-That a count cannot be known does not make it exact. Demanding `export_delay_ms` of every foreign pipe would stop those that work, and nothing shows what to state, so it was not built. The test in `PipeLimitsTest` is marked.
+Take a sound pipe, and one that differs only by a packet that is written 3 s after its close. The first must be in the first answer, by 3 s. Until then both have the same bytes at the same times, so the second gets that answer too.
+The late packets can be any number, so no bound covers them. A revision cannot mend it, since the first answer never changes. Each longer wait only moves the limit, and delays every first answer.
+Nothing in a pcap shows the risk beforehand. An operator who knows of it has `export_delay_ms`, and `highwater capture` has none. `PipeLimitsTest.theFirstStragglerIsInItsEpochOrSpoilsIt` is marked.

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Packets that a card merged count as one behind a remote pmacct, and behind tcpdump or softflowd if they come to no more than 1,500 bytes on average.
+**Open.** Packets that a card merged to 1,500 bytes or less count as one behind a remote softflowd or pmacct, and some do behind a remote tcpdump.
 
 ## How it showed
 
@@ -42,4 +42,13 @@ Linux tells [the switch's own capture](../own-capture.md) each merged frame's se
 
 A pipe doubts any packet of over 1,500 bytes, unless `highwater capture` wrote it or `max_packet_bytes` allows it. A listener does the same for a record's mean, from softflowd or from a pmacct on its own host.
 `PipeLimitsTest.twoSegmentsThatWereMergedAreNotCountedAsOne` and `MiscountingExportersTest.twoMergedPacketsAreNotCountedAsOne` show it. With real TCP, GRO and tcpdump the switch is `missing` from all six epochs, and without GRO it is right.
-A link with jumbo frames needs that setting. A remote pmacct looks like a router with jumbo frames, and smaller merges like longer packets. `twoSmallMergedPacketsAreNotCountedAsOne` is marked.
+A link with jumbo frames needs that setting.
+
+Three more signs are now used:
+
+- A local probe's card is asked. While GRO or LRO is on and frames arrive, the switch is `missing`, and prints the command (`ProbeTest.framesOfACardThatMergesMayBeSeveralPackets`).
+- pmacct's samples name no port at either end, so a remote one is held to 1,500 bytes too (`SflowCollectorTest.aProbesLongPacketMayBeMergedOnesUnlessJumbosAreStated`).
+- In a pipe, merged TCP over IPv4 has a partial checksum, and the next such packet skips IP ids. `SmallMerges` puts the hidden segments in the bound (`PipeLimitsTest.segmentsThatWereMergedIntoASmallPacketAreInTheBound`).
+  The checksum alone would also doubt every packet of a sound virtual card.
+
+That leaves IPv6, a merged packet that no other follows, and remote probes, on a link where no merge passes 1,500 bytes. Their records are those of longer packets. `twoSmallMergedPacketsAreNotCountedAsOne` is marked.

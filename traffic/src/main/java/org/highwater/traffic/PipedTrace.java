@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import org.highwater.traffic.pipe.SmallMerges;
 import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.live.CaptureLosses.GIVE_UP_MS;
 import static org.highwater.traffic.live.CaptureLosses.SETTLE_MS;
@@ -63,6 +64,8 @@ final class PipedTrace implements RecordSource {
     final long[] frameMs = new long[RecordBatch.CAPACITY];
 
     int frames;
+
+    final SmallMerges merges = new SmallMerges();
 
     /** The time of the last frame that gave no record. */
     long skippedMs;
@@ -285,11 +288,13 @@ final class PipedTrace implements RecordSource {
   private void decode(PipeInput pipe, StreamDecoder decoder, Decoded decoded) throws IOException {
     long lastAccountedMs = 0;
     while (decoder.step(decoded.batch)) {
+      if (decoder instanceof PcapngDecoder pcapng && pcapng.isOwnCapture() != ownCapture) {
+ ownCapture = pcapng.isOwnCapture();
+}
       if (decoder instanceof FrameDecoder frames) {
         takeFrame(frames, decoded);
       }
       if (decoder instanceof PcapngDecoder pcapng && pcapng.accountedMs() != lastAccountedMs) {
-        ownCapture = pcapng.isOwnCapture();
         lastAccountedMs = pcapng.accountedMs();
         decoded.accountedMs = lastAccountedMs;
       }
@@ -325,8 +330,13 @@ final class PipedTrace implements RecordSource {
       // packets.
       boolean mayBeJumbo =
           options.exports().maxPacketBytes() > 0
-              || (decoder instanceof PcapngDecoder pcapng && pcapng.isOwnCapture());
+              || ownCapture;
       checkLength(frame, timeMs, decoded.batch, mayBeJumbo);
+    } else if (options.shiftMs() == 0 && !ownCapture) {
+      SmallMerges.Merge merge = decoded.merges.follow(frame.bytes(), frame.plainIpAt(), frame.end(), timeMs);
+      if (merge != null && !decoded.batch.isFromLoopback(decoded.batch.size - 1)) {
+        bound(merge);
+      }
     }
     if (frame != null && frame.outcome() != Outcome.RECORD) {
       judge(frame, timeMs);
@@ -336,6 +346,11 @@ final class PipedTrace implements RecordSource {
   private synchronized void checkLength(
       CapturedFrame frame, long timeMs, RecordBatch batch, boolean mayBeJumbo) {
     offload.check(batch, notEarly(timeMs), frame.outcome() == Outcome.OFFLOADED, mayBeJumbo);
+  }
+
+  private synchronized void bound(SmallMerges.Merge merge) {
+    long timeMs = notEarly(merge.timeMs());
+    losses.lose(Counter.CARD_MERGES, timeMs, timeMs, merge.hidden());
   }
 
   private synchronized void judge(CapturedFrame frame, long timeMs) {
@@ -521,7 +536,7 @@ final class PipedTrace implements RecordSource {
           "long headers put ports or flags beyond the captured bytes, which widens the bounds of the queries that use those; raise the capture's -s, and its -B with it";
       case FRAMES_AMBIGUOUS ->
           "some frames can be read as two different packets, so bounds widen by those";
-      case RECORDS_OVERSIZED ->
+      case RECORDS_OVERSIZED, CARD_MERGES ->
           "the writer's card merges packets; write the pipe with 'highwater capture', or run 'ethtool -K CARD gro off lro off' there and restart this switch. If its packets really are so long, add 'max_packet_bytes: 9216' or its MTU";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
       case CARD_DROPS -> "the network card dropped packets; enlarge its ring with ethtool -G";

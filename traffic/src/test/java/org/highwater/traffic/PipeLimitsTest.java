@@ -1,5 +1,8 @@
 package org.highwater.traffic;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.highwater.core.flow.InputLoss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.Frames.TCP_V4;
 
@@ -140,6 +143,23 @@ class PipeLimitsTest extends DrivenPipe {
     deliver(new Packet(6_000, 2_960));
     assertNotSealedAsExact();
     assertThat(source.problem()).contains("add 'max_packet_bytes: 9216'");
+  }
+
+  /** Each packet has 1,072 bytes of data, and its pseudo-header has the sum 0xf081. */
+  @ParameterizedTest
+  @CsvSource({"0xf081, 2, 9", "0xf081, 1, 0", "0x1234, 2, 0"})
+  void segmentsThatWereMergedIntoASmallPacketAreInTheBound(int checksum, int ids, int hidden) throws Exception {
+    beginPcap();
+    for (int each = 0; each < 10; each++) {
+      nowMs = 6_000L + each;
+      ByteBuffer packet = ByteBuffer.wrap(new Packet(nowMs, 1_112).inPcap());
+      packet.slice(16, 40).putShort(4, (short) (ids * each)).putInt(24, 1_072 * each).putShort(36, (short) checksum);
+      write(packet.array());
+      awaitReader();
+    }
+    deliver(new Packet(SEALED_BY_MS, 40));
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1).loss()).isEqualTo(InputLoss.dropped(hidden, 40L * hidden));
   }
 
   @Test

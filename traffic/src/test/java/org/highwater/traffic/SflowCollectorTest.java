@@ -350,6 +350,18 @@ class SflowCollectorTest extends DrivenCollector {
     assertThat(timesCounted("1 1000", samples)).isEqualTo(times);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0x3fffffff, 0, false", "0x3fffffff, 9000, true", "7, 0, true"})
+  void aProbesLongPacketMayBeMergedOnesUnlessJumbosAreStated(int port, int stated, boolean counts) {
+    maxPacketBytes = stated;
+    startSflow();
+    byte[] packet = Sflow.tagged(3, big().ints(4, 2_948, 6, 1, 2, 8, 443, 0, 0));
+    Octets head = big().ints(4, 0, 7, 100, 0, 0, port, 0x3fff_ffff, 1);
+    send(6_000, Sflow.datagram(2, Sflow.tagged(1, head.add(packet))));
+    send(10_000, Sflow.datagram(3));
+    assertThat(collector.isComplete(1)).as(collector.problem(1)).isEqualTo(counts);
+  }
+
   @Test
   void sampledFieldsOfIcmpHaveNoPorts() {
     startSflow();

@@ -170,8 +170,8 @@ final class CardStates implements AutoCloseable {
       long missed = 0;
       boolean uncountedXdp = card.xdpMode() != XDP_NONE;
       for (Link each : stack.values()) {
-        gro |= (each.flags() & IFF_LOOPBACK) == 0 && ethtool(each.name(), ETHTOOL_GGRO, 2)[1] != 0;
-        lro |= (ethtool(each.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
+        gro |= hasGro(each);
+        lro |= hasLro(each);
         missed += each.missed();
         if (each.xdpMode() != XDP_NONE && each.xdpMode() != XDP_GENERIC) {
           long[] taken = takenByXdp(each.name());
@@ -210,7 +210,19 @@ final class CardStates implements AutoCloseable {
       frames += card.count(RX_PACKETS) + card.count(TX_PACKETS);
       bytes += card.count(RX_BYTES) + card.count(TX_BYTES);
     }
-    return new CardTotals(frames, bytes, stack.values().stream().mapToLong(Link::missed).sum());
+    boolean merges = false;
+    for (Link each : stack.values()) {
+      merges |= (each.flags() & IFF_LOWER_UP) != 0 && (hasGro(each) || hasLro(each));
+    }
+    return new CardTotals(frames, bytes, stack.values().stream().mapToLong(Link::missed).sum(), merges);
+  }
+
+  private boolean hasGro(Link card) throws IOException {
+    return (card.flags() & IFF_LOOPBACK) == 0 && ethtool(card.name(), ETHTOOL_GGRO, 2)[1] != 0;
+  }
+
+  private boolean hasLro(Link card) throws IOException {
+    return (ethtool(card.name(), ETHTOOL_GFLAGS, 2)[1] & ETH_FLAG_LRO) != 0;
   }
 
   /** The queues on which the card receives. */

@@ -111,6 +111,11 @@ abstract class StreamIntake implements ExportSink {
   }
 
   @Override
+  public void fromProbe() {
+    router.recognizeProbe(/* isSoftflowd= */ false);
+  }
+
+  @Override
   public void hasPort(long port) {
     router.edgePorts.saw(port, arrival.latestMs());
   }

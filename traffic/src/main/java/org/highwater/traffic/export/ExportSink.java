@@ -86,6 +86,9 @@ public interface ExportSink {
   /** The next record is softflowd's. */
   default void fromSoftflowd() {}
 
+  /** The next sample is of a program that captures behind a card, as pmacct does. */
+  default void fromProbe() {}
+
   /** The router has shown, by a sample or by counters, that it has a port with this ifIndex. */
   default void hasPort(long port) {}
 

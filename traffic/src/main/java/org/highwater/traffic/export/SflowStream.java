@@ -175,6 +175,9 @@ final class SflowStream implements ExportStream {
     int rate = sample.rate() > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate();
     Samplers.Gap gap = samplers.follow(sample, sequenceBreaks, sink.earliestArrivalMs());
     declare(gap, sink);
+    if (sample.isFromProbe()) {
+      sink.fromProbe();
+    }
     Outcome outcome = packets.read(records.copy());
     if (one.size > 0) {
       GatewayRecord.read(records.copy(), one);

@@ -69,7 +69,7 @@ final class Probe {
     return ringBytes > 0 && !process.read("cmdline").isEmpty();
   }
 
-  /** Why it may have lost packets since the last look; null if nothing shows that. */
+  /** Why it may have lost or merged packets since the last look; null if nothing shows that. */
   @Nullable Counter look() throws IOException {
     CardTotals before = totals;
     totals = readTotals();
@@ -95,6 +95,9 @@ final class Probe {
     }
     if (overflowed) {
       return Counter.CAPTURE_BACKLOGS;
+    }
+    if (totals.merges() && frames > 0) {
+      return Counter.CARD_MERGES;
     }
     return totals.missed() > before.missed() ? Counter.CARD_DROPS : null;
   }

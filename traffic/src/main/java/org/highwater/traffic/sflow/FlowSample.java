@@ -43,8 +43,12 @@ public record FlowSample(
   }
 
   /** An agent that knows no interfaces, as pmacct, says that each packet is from and to itself. */
+  public boolean isFromProbe() {
+    return output == NO_INTERFACE && input == NO_INTERFACE;
+  }
+
   public boolean knowsItsOutput() {
-    return output != 0 && !(output == NO_INTERFACE && input == NO_INTERFACE);
+    return output != 0 && !isFromProbe();
   }
 
   boolean wasTakenAtItsOutput() {

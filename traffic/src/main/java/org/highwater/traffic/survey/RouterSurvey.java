@@ -59,7 +59,7 @@ final class RouterSurvey {
 
   final LossSurvey losses = new LossSurvey();
 
-  boolean isSoftflowd;
+  boolean isProbe;
 
   /** Whether a record's packets have been of over the standard size. */
   boolean carriesJumbos;
@@ -174,9 +174,6 @@ final class RouterSurvey {
         return;
       }
       packet(one, flow.samplingRate());
-      carriesJumbos |=
-          one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES
-              && !one.isFromLoopback(0);
       long endMs = one.timeMs[0] < 0 ? nowMs : one.timeMs[0];
       long durationMs = Math.max(0, flow.durationMs());
       if (one.timeMs[0] < 0) {
@@ -199,6 +196,9 @@ final class RouterSurvey {
 
     @Override
     public void packet(RecordBatch one, int samplingRate) {
+      carriesJumbos |=
+          one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES
+              && !one.isFromLoopback(0);
       if (one.inIf[0] != 0 && interfaces.size() < MAX_VALUES) {
         interfaces.add(Integer.toUnsignedLong(one.inIf[0]));
       }
@@ -222,7 +222,12 @@ final class RouterSurvey {
 
     @Override
     public void fromSoftflowd() {
-      isSoftflowd = true;
+      fromProbe();
+    }
+
+    @Override
+    public void fromProbe() {
+      isProbe = true;
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class SourceAdvice {
     if (streams.stream().anyMatch(each -> each.decoder.cannotShowIpv6())) {
       problems.add(Counter.EXPORTER_WITHOUT_IPV6);
     }
-    if (router.isSoftflowd && router.carriesJumbos) {
+    if (router.isProbe && router.carriesJumbos) {
       problems.add(Counter.RECORDS_OVERSIZED);
     }
     problems.stream().map(new LossLog()::line).forEach(changes::add);

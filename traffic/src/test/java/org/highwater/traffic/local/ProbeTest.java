@@ -17,7 +17,7 @@ class ProbeTest {
   @TempDir Path folder;
 
   private Probe probe;
-  private CardTotals card = new CardTotals(1_000_000, 1_000_000_000, 70);
+  private CardTotals card = new CardTotals(1_000_000, 1_000_000_000, 70, false);
   private int sleeps;
 
   @BeforeEach
@@ -29,7 +29,7 @@ class ProbeTest {
   }
 
   private @Nullable Counter look(char state, long frames) throws IOException {
-    card = card.plus(new CardTotals(frames, 1_000 * frames, 0));
+    card = card.plus(new CardTotals(frames, 1_000 * frames, 0, false));
     Files.writeString(
         folder.resolve("status"), "State:\t" + state + "\nvoluntary_ctxt_switches:\t" + sleeps);
     return probe.look();
@@ -72,8 +72,15 @@ class ProbeTest {
   }
 
   @Test
+  void framesOfACardThatMergesMayBeSeveralPackets() throws IOException {
+    card = card.plus(new CardTotals(0, 0, 0, true));
+    assertThat(look('S', 1)).isEqualTo(Counter.CARD_MERGES);
+    assertThat(look('S', 0)).isNull();
+  }
+
+  @Test
   void dropsAtItsCardAreALoss() throws IOException {
-    card = card.plus(new CardTotals(0, 0, 1));
+    card = card.plus(new CardTotals(0, 0, 1, false));
     assertThat(look('S', 100)).isEqualTo(Counter.CARD_DROPS);
     assertThat(look('S', 100)).isNull();
   }
