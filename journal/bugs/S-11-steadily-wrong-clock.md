@@ -1,6 +1,6 @@
 # S-11. A live switch with a steadily wrong clock put traffic in the wrong epochs
 
-**Open.** A live switch whose clock is within a round trip of the allowed 250 ms can be `missing`.
+**Fixed.**
 
 ## How it showed
 
@@ -32,7 +32,10 @@ Real switches whose clocks were 290 ms ahead or behind were `missing` from every
 
 A live switch with such a clock is `missing` even where its input has right times of its own. So is one whose clock is just within 250 ms, if its two ways differ by over twice its margin for 30 s. `Downstream` has two new fields, and a live switch's status has one, of about 8 bytes each.
 
-## What remains
+## Uneven ways
 
-No fix exists that keeps every clock within 250 ms contributing, but one exists that gives no wrong answer: test both ends of the interval, and not its middle.
-A clock within one round trip of the limit can now be `missing`. `ClockStepTest.unevenWaysHideNoWrongClock` passes, and `overThatRoundTripAnyClockWithinTheLimitContributes` is marked.
+Testing both ends of the interval gave no wrong answer, but kept out a healthy clock within one round trip of the limit.
+Now a switch is `missing` only if the whole interval is too far off. If one end is over the limit by x ms, `ClockDoubts` leaves the records within x ms of each close unmeasured, and puts them in the bounds of both epochs.
+
+In `ClockStepTest`, `overTheLongestRoundTripAnyClockWithinTheLimitContributes` has the healthy clocks. `unevenWaysHideNoWrongClock` has their wrong twins, whose misplaced packet must be in both bounds.
+It costs such a switch up to 120 ms of traffic at each close in its bound, and the epoch or two in which its doubt begins or grows by over 5 ms.

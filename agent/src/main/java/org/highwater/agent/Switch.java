@@ -111,6 +111,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
    */
   private final NavigableMap<Long, byte[]> heldSeals = new TreeMap<>();
 
+  private final ClockDoubts clockDoubts = new ClockDoubts();
+
   private PlanCache plan;
   private boolean holdsSeal;
   private long incarnation;
@@ -166,7 +168,15 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     stats =
         new TrafficStatsReporter(
             source, uplink, random.split(), startedMs, 700 + 3 * pollSchedule.jitterMs);
-    cursor = new SourceCursor(this.source, this::measure, this::drop);
+    SourceCursor.Sink certain = this::measure;
+    // A flow cache's records are divided by its own clock, and their parts have no exact times.
+    cursor =
+        new SourceCursor(
+            this.source,
+            live && source.holding().delayMs() < TimeBudget.DEFAULT.cutoffMs()
+                ? (batch, from, to) -> clockDoubts.sift(batch, from, to, certain)
+                : certain,
+            this::drop);
     skipTo(Epochs.at(startedMs) + 1);
     source.skipTo(startedMs);
   }
@@ -202,8 +212,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     }
   }
 
+  private boolean isSettled(long sealed) {
+    return source.isSettled(sealed) && cursor.readUntilMs() >= clockDoubts.untilMs(sealed);
+  }
+
   private void sendSettledSeals() {
-    while (!heldSeals.isEmpty() && source.isSettled(heldSeals.firstKey())) {
+    while (!heldSeals.isEmpty() && isSettled(heldSeals.firstKey())) {
       Map.Entry<Long, byte[]> held = heldSeals.pollFirstEntry();
       byte[] frame = held.getValue();
       String problem = "";
@@ -213,8 +227,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
             Frame.resealed(
                 frame,
                 seal ->
-                    seal.withUnknownFields(seal.unknownFields() | quality.unknownFields())
-                        .withLoss(quality.loss()));
+                    clockDoubts.widen(
+                        held.getKey(),
+                        seal.withUnknownFields(seal.unknownFields() | quality.unknownFields())
+                            .withLoss(quality.loss())));
       } else {
         frame = Frame.resealed(frame, seal -> EpochTrailer.PARTIAL);
         events.count("epochs_incomplete");
@@ -259,6 +275,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       meter.seal(new InputQuality(false, InputSampling.NONE));
     }
     heldSeals.clear();
+    clockDoubts.clear();
     stats.startOver();
     incarnation = random.nextLong();
     open = false;
@@ -389,6 +406,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       source.skipTo(cursor.readUntilMs());
     }
     stats.open(epoch);
+    clockDoubts.open(epoch, live ? clusterClock.doubt() : ClusterClock.Excess.NONE);
     backlog.open(plan.get());
     meter.open(epoch, plan.get(), plan.compile(epoch, id));
     meter.recall(tuningBeforeOpen);
@@ -457,7 +475,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return;
     }
     watchClock();
-    if (live && (epoch <= steppedEpoch || clusterClock.disagrees())) {
+    if (live && (epoch <= steppedEpoch || clusterClock.disagrees(clockDoubts.covered()))) {
       return;
     }
     EarlyReport report =
@@ -472,7 +490,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   private void seal() {
-    boolean settled = source.isSettled(epoch);
+    boolean settled = source.isSettled(epoch) && !clockDoubts.any();
     InputQuality quality = source.quality(epoch);
     String problem = quality.complete() ? "" : source.problem();
     // Only now, since the source's own thread may have seen a step that came during this poll.
@@ -480,7 +498,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (live && epoch <= steppedEpoch) {
       quality = new InputQuality(false, quality.sampling());
       problem = "clock_steps: its clock stepped, so the traffic's times cannot be trusted";
-    } else if (live && clusterClock.disagrees()) {
+    } else if (live && clusterClock.disagrees(clockDoubts.covered())) {
       events.count("epochs_by_wrong_clock");
       quality = new InputQuality(false, quality.sampling());
       problem = "epochs_by_wrong_clock: its clock is over 250 ms from the coordinators'; set it";

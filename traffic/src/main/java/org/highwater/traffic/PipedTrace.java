@@ -1,6 +1,5 @@
 package org.highwater.traffic;
 
-import org.highwater.traffic.pipe.SmallMerges;
 import static java.util.Objects.requireNonNull;
 import static org.highwater.traffic.live.CaptureLosses.GIVE_UP_MS;
 import static org.highwater.traffic.live.CaptureLosses.SETTLE_MS;
@@ -29,6 +28,7 @@ import org.highwater.traffic.pipe.Disorder;
 import org.highwater.traffic.pipe.OffloadGuard;
 import org.highwater.traffic.pipe.PipeInput;
 import org.highwater.traffic.pipe.RecordQueue;
+import org.highwater.traffic.pipe.SmallMerges;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -289,8 +289,8 @@ final class PipedTrace implements RecordSource {
     long lastAccountedMs = 0;
     while (decoder.step(decoded.batch)) {
       if (decoder instanceof PcapngDecoder pcapng && pcapng.isOwnCapture() != ownCapture) {
- ownCapture = pcapng.isOwnCapture();
-}
+        ownCapture = pcapng.isOwnCapture();
+      }
       if (decoder instanceof FrameDecoder frames) {
         takeFrame(frames, decoded);
       }
@@ -328,12 +328,11 @@ final class PipedTrace implements RecordSource {
     } else if (options.shiftMs() == 0 && OffloadGuard.isLong(decoded.batch)) {
       // Only the operator, or a writer that undoes merges, can tell a jumbo frame from merged
       // packets.
-      boolean mayBeJumbo =
-          options.exports().maxPacketBytes() > 0
-              || ownCapture;
+      boolean mayBeJumbo = options.exports().maxPacketBytes() > 0 || ownCapture;
       checkLength(frame, timeMs, decoded.batch, mayBeJumbo);
     } else if (options.shiftMs() == 0 && !ownCapture) {
-      SmallMerges.Merge merge = decoded.merges.follow(frame.bytes(), frame.plainIpAt(), frame.end(), timeMs);
+      SmallMerges.Merge merge =
+          decoded.merges.follow(frame.bytes(), frame.plainIpAt(), frame.end(), timeMs);
       if (merge != null && !decoded.batch.isFromLoopback(decoded.batch.size - 1)) {
         bound(merge);
       }

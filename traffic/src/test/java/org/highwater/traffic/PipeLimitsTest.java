@@ -1,8 +1,5 @@
 package org.highwater.traffic;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.highwater.core.flow.InputLoss;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.Frames.TCP_V4;
 
@@ -13,7 +10,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.highwater.core.flow.InputLoss;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -148,12 +148,17 @@ class PipeLimitsTest extends DrivenPipe {
   /** Each packet has 1,072 bytes of data, and its pseudo-header has the sum 0xf081. */
   @ParameterizedTest
   @CsvSource({"0xf081, 2, 9", "0xf081, 1, 0", "0x1234, 2, 0"})
-  void segmentsThatWereMergedIntoASmallPacketAreInTheBound(int checksum, int ids, int hidden) throws Exception {
+  void segmentsThatWereMergedIntoASmallPacketAreInTheBound(int checksum, int ids, int hidden)
+      throws Exception {
     beginPcap();
     for (int each = 0; each < 10; each++) {
       nowMs = 6_000L + each;
       ByteBuffer packet = ByteBuffer.wrap(new Packet(nowMs, 1_112).inPcap());
-      packet.slice(16, 40).putShort(4, (short) (ids * each)).putInt(24, 1_072 * each).putShort(36, (short) checksum);
+      packet
+          .slice(16, 40)
+          .putShort(4, (short) (ids * each))
+          .putInt(24, 1_072 * each)
+          .putShort(36, (short) checksum);
       write(packet.array());
       awaitReader();
     }

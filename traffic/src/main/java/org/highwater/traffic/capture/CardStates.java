@@ -214,7 +214,8 @@ final class CardStates implements AutoCloseable {
     for (Link each : stack.values()) {
       merges |= (each.flags() & IFF_LOWER_UP) != 0 && (hasGro(each) || hasLro(each));
     }
-    return new CardTotals(frames, bytes, stack.values().stream().mapToLong(Link::missed).sum(), merges);
+    return new CardTotals(
+        frames, bytes, stack.values().stream().mapToLong(Link::missed).sum(), merges);
   }
 
   private boolean hasGro(Link card) throws IOException {

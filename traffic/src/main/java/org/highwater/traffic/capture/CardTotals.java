@@ -19,6 +19,7 @@ public record CardTotals(long frames, long bytes, long missed, boolean merges) {
   }
 
   public CardTotals plus(CardTotals other) {
-    return new CardTotals(frames + other.frames, bytes + other.bytes, missed + other.missed, merges || other.merges);
+    return new CardTotals(
+        frames + other.frames, bytes + other.bytes, missed + other.missed, merges || other.merges);
   }
 }

@@ -1,6 +1,7 @@
 package org.highwater.traffic.packet;
 
 import static org.highwater.traffic.decode.Bytes.u16;
+
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 

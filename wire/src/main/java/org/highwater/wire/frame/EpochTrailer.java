@@ -121,6 +121,19 @@ public record EpochTrailer(
         counted);
   }
 
+  public EpochTrailer withSampling(InputSampling other) {
+    return new EpochTrailer(
+        planVersion,
+        planBaseVersion,
+        bytes,
+        packets,
+        other,
+        lists,
+        secretVersion,
+        unknownFields,
+        loss);
+  }
+
   public boolean isPartial() {
     return samplingRate() == 0;
   }
