@@ -41,6 +41,12 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  @Tag("slow")
+  void editsListsAndRevocationsLoseNoReportThroughSeededFaults() {
+    assertThat(Sweep.run(1, 60, Scenario.CHANGES, KINDS, THREADS, failure -> {}).failures()).isEmpty();
+  }
+
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
   @Test
   @Tag("slow")

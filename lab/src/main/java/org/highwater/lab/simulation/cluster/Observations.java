@@ -1,5 +1,9 @@
 package org.highwater.lab.simulation.cluster;
 
+import java.util.Set;
+import java.util.NavigableMap;
+import org.highwater.core.plan.ListVersion;
+import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -66,6 +70,8 @@ public final class Observations {
   private final ClusterState committed =
       new ClusterState(new NoTables(), new SimpleMeterRegistry());
   private final Map<Long, Revision> byPosition = new HashMap<>();
+  private final NavigableMap<Long, ListVersion> lists = new TreeMap<>();
+  private final NavigableMap<Long, PlannedQuery> edits = new TreeMap<>();
   private long position;
 
   Observations(Timeline timeline) {
@@ -90,6 +96,29 @@ public final class Observations {
   void noticed(Host coordinator, EarlyNotice notice) {
     timeline.tell(() -> coordinator + " gives " + notice);
     notices.add(new Noticed(coordinator, notice, timeline.nowMs()));
+  }
+
+  /** With the query as it was edited for this epoch. */
+  public Asked in(long epoch, Asked asked) {
+    return edits.values().stream()
+        .filter(edit -> edit.number() == asked.planned().number() && edit.isActiveIn(epoch))
+        .map(edit -> new Asked(asked.question(), asked.planned().withQuery(edit.query()), asked.acknowledgedMs()))
+        .findAny()
+        .orElse(asked);
+  }
+
+  /** The epochs with which the query's edits begin. */
+  public Set<Long> editEpochs(long query) {
+    return edits.values().stream().filter(edit -> edit.number() == query && !edit.isPendingEdit()).map(PlannedQuery::firstEpoch).collect(Collectors.toSet());
+  }
+
+  /** By source, its label in this epoch. */
+  public Map<Long, String> labelsIn(long epoch) {
+    return lists.descendingMap().values().stream()
+        .filter(list -> list.firstEpoch() <= epoch)
+        .limit(1)
+        .flatMap(list -> requireNonNull(list.content()).entries().entrySet().stream())
+        .collect(Collectors.toMap(entry -> entry.getKey().low(), Map.Entry::getValue));
   }
 
   Plan plan() {
@@ -123,6 +152,8 @@ public final class Observations {
 
   byte[] commit(long index, byte[] command) {
     byte[] reply = ConsensusModel.apply(committed, index, command);
+    plan().lists().forEach(list -> lists.put(list.id(), list));
+    plan().queries().stream().filter(entry -> entry.queryVersion() > 1).forEach(entry -> edits.put(entry.entryId(), entry));
     position = NoTables.readOn(committed, position, this::published);
     return reply;
   }

@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.core.list.PrefixList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -65,6 +66,10 @@ public final class Operator {
       }
       timeline.after(1_500, this::saveListAndItsQuery);
     }
+    if (cluster.scenario == Scenario.CHANGES) {
+      timeline.after(1_500, () -> submit(Question.SOURCES_OVER_A_WINDOW, false));
+      timeline.after(1_500, this::saveListAndItsQuery);
+    }
     for (long atMs = timeline.nowMs() + 2_000; atMs < endMs; atMs += random.nextInt(12_000)) {
       timeline.at(atMs, this::change);
     }
@@ -102,7 +107,12 @@ public final class Operator {
   }
 
   private void change() {
-    if (cancellable.size() > random.nextInt(3)) {
+    if (cluster.scenario == Scenario.CHANGES) {
+      // The log refuses a query that was assessed before its list changed.
+      if (cluster.seen.queries.values().stream().anyMatch(each -> each.question() == Question.LABELS)) {
+        new PlanChanges(cluster, random, command -> signed(command, "request-" + requests++)).makeOne();
+      }
+    } else if (cancellable.size() > random.nextInt(3)) {
       long number = cancellable.remove(random.nextInt(cancellable.size()));
       request(Command.newBuilder().setCancel(number), cluster.seen::cancelled);
     } else {
@@ -122,7 +132,8 @@ public final class Operator {
   }
 
   private void submit(Question question, boolean temporary) {
-    if (cluster.scenario == Scenario.WINDOWS && !answered.contains(Question.LIST)) {
+    boolean hasList = cluster.scenario == Scenario.WINDOWS || cluster.scenario == Scenario.CHANGES;
+if (hasList && !answered.contains(Question.LIST)) {
       // The log refuses a query that was assessed before a list changed.
       cluster.timeline.after(RETRY_MS / 10, () -> submit(question, temporary));
       return;
@@ -150,19 +161,17 @@ public final class Operator {
     if (answered.contains(Question.LIST)) {
       return;
     }
-    SavedList.Builder list =
-        SavedList.newBuilder()
-            .setName(Question.LIST)
-            .setContent(ByteString.copyFrom(Question.list().encoded()));
-    cluster
+    boolean changes = cluster.scenario == Scenario.CHANGES;
+PrefixList list = changes ? PlanChanges.randomList(new SplittableRandom(1)) : Question.list();
+cluster
         .coordinators
         .get(random.nextInt(cluster.coordinators.size()))
         .append(
-            signed(Command.newBuilder().setPutList(list), Question.LIST),
+            signed(PlanChanges.put(list), Question.LIST),
             reply -> {
               if (answered.add(Question.LIST)) {
                 assessedVersion = cluster.seen.plan().version();
-                submit(Question.SOURCES_BY_LABEL, false);
+                submit(changes ? Question.LABELS : Question.SOURCES_BY_LABEL, false);
               }
             });
     cluster.timeline.after(RETRY_MS, this::saveListAndItsQuery);

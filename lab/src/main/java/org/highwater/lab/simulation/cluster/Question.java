@@ -47,7 +47,8 @@ public enum Question {
       "'key':['src_ip'],'measure':'bytes','threshold':{'share':0.02},'epsilon':0.1,'limit':3"),
   SOURCES_BY_LABEL(
       "'key':['src_ip'],'measure':'bytes','epsilon':0.2,"
-          + "'threshold':{'absolute':30000,'by_label':'src_ip@sources.limit'}");
+          + "'threshold':{'absolute':30000,'by_label':'src_ip@sources.limit'}"),
+LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'epsilon':0.1");
 
   static final String LIST = "sources";
   private static final int LISTED_SOURCES = 8;
@@ -80,7 +81,10 @@ public enum Question {
     return 2.0 * perRecord * records;
   }
 
-  public Truth count(List<Traffic.Flow> flows) {
+  /**
+ * @param labels by source, its label in the epoch's version of the list
+ */
+public Truth count(List<Traffic.Flow> flows, Map<Long, String> labels) {
     Long2LongOpenHashMap values = new Long2LongOpenHashMap();
     long total = 0;
     if (this == PAIRS || this == VICTIMS || this == PAIRS_OVER_A_WINDOW) {
@@ -100,7 +104,13 @@ public enum Question {
     }
     boolean byPort = this == UDP_PORTS || this == TCP_PORTS;
     for (Traffic.Flow flow : flows) {
-      if (!byPort || flow.udp() == (this == UDP_PORTS)) {
+      if (this == LABELS) {
+        String label = labels.get(flow.source());
+        if (label != null) {
+          values.addTo(Long.parseLong(label), flow.bytes());
+        }
+        total += flow.bytes();
+      } else if (!byPort || flow.udp() == (this == UDP_PORTS)) {
         long amount = this == UDP_PORTS ? flow.packets() : flow.bytes();
         values.addTo(
             byPort ? flow.port() : this == FLOODED ? flow.destination() : flow.source(), amount);

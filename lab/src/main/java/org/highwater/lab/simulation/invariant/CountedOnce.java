@@ -34,7 +34,7 @@ final class CountedOnce implements Invariant {
             .map(revision -> new WindowRules.Published(revision.answer(), revision.committedMs()))
             .toList();
     List<String> faults =
-        WindowRules.faults(planned.query(), planned.firstEpoch(), Set.of(), revisions);
+        WindowRules.faults(planned.query(), planned.firstEpoch(), run.seen.editEpochs(planned.number()), revisions);
     findings.require(faults.isEmpty(), () -> faults.get(0));
   }
 }

@@ -52,7 +52,7 @@ public final class Evidence {
     for (Observations.Asked asked : seen.queries.values()) {
       PlannedQuery planned = asked.planned();
       for (long e = planned.firstEpoch(); e <= Math.min(lastEpoch, planned.lastEpoch()); e++) {
-        expected.add(new Expected(asked, e, seen.revisions(planned.number(), e)));
+        expected.add(new Expected(seen.in(e, asked), e, seen.revisions(planned.number(), e)));
       }
     }
     return expected;
@@ -86,7 +86,7 @@ public final class Evidence {
                   (epoch, counted) ->
                       counted.stream()
                           .forEach(device -> flows.addAll(cluster.traffic.flows(device, epoch))));
-          return count.question().count(flows);
+          return count.question().count(flows, seen.labelsIn(count.reports().byEpoch().lastKey()));
         });
   }
 }
