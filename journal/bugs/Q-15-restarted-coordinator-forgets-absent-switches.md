@@ -1,8 +1,6 @@
 # Q-15. A restarted coordinator admits queries as if absent switches did not exist
 
-**Open.** After all coordinators restart, admission ignores a switch that is away, and can overbook it.
-
-The rest of this bug is fixed.
+**Fixed.** A restarted coordinator gets an absent switch's statistics from a peer, or from its own disk.
 
 ## How it showed
 
@@ -32,6 +30,11 @@ It asks as soon as it hears a peer or learns of the fleet, so the reply comes wi
 
 One more bit set in a heartbeat, about once a second.
 
-## What remains
+## After a restart of all
 
-A model that tested heavy use, and had not written the code, paused a busy switch across a restart of all coordinators. 60 queries were admitted where one fits, and 50 answers were `degraded` on its return. Statistics are only in memory. No fix has been tried: each switch's last totals would have to be saved. `StatsCoverageTest.aViewAfterARestartAllowsForASwitchThatIsAway` is marked as expected to fail.
+A model that tested heavy use, and had not written the code, paused a busy switch across a restart of all coordinators. 60 queries were admitted where one fits, and 50 answers were `degraded` on its return.
+
+Each coordinator now saves every switch's newest statistics (`StatsFile`), once an epoch or at 100 kB a second. After a start they count as a silent switch's for three minutes, however long the outage was, and never as fresh.
+That costs one synced write between closes. Putting them in the log would have cost megabytes of it in a large fleet.
+
+`StatsFileTest` restarts real report nodes. It replaces a marked test in `StatsCoverageTest`, whose fake fleet had never been told of the switch.

@@ -255,7 +255,7 @@ public final class Admission implements AutoCloseable {
     return startMs + Math.min(MAX_POLL_REST_MS, read.size() / MESSAGES_A_MS_OF_REST);
   }
 
-  private List<TrafficStats> believed(List<TrafficStats> recentStats) {
+  private OutlierLimit limited(List<TrafficStats> recentStats) {
     OutlierLimit limit = new OutlierLimit(recentStats, catalog.get().enrolled(), trustedSwitches);
     limit
         .implausible()
@@ -266,7 +266,7 @@ public final class Admission implements AutoCloseable {
               }
             });
     implausible = limit.implausible();
-    return limit.believed();
+    return limit;
   }
 
   private void refreshIfDue(List<TrafficStats> recentStats, double[] weights) {
@@ -276,7 +276,7 @@ public final class Admission implements AutoCloseable {
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
     if (schedule.isDue(round, weights, merging, startMs)) {
-      policy.refresh(believed(recentStats), catalog.get());
+      policy.refresh(limited(recentStats), catalog.get());
       schedule.refreshed(weights, startMs, nowMs());
     }
   }

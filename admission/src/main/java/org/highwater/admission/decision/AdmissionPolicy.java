@@ -1,5 +1,9 @@
 package org.highwater.admission.decision;
 
+import java.util.OptionalLong;
+import org.highwater.admission.stats.OutlierLimit;
+import org.highwater.core.answer.DeviceSet;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -34,12 +38,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
 public final class AdmissionPolicy {
+  /** Switches whose figures may be false, and the policy that takes them for true. */
+  private record Doubt(DeviceSet switches, AdmissionPolicy ifTrue) {
+    boolean concerns(Query query) {
+      return switches.stream().anyMatch(query.filter()::includesDevice);
+    }
+  }
+
   private final AdmissionSettings settings;
   private final CostModel model = new CostModel();
   private final EnvelopeGrowth growth;
   private final ExportLag lag = new ExportLag();
   private final SampleHistory history = new SampleHistory();
   private Reservations reservations;
+private volatile @Nullable Doubt doubt;
   private volatile boolean keepsRoomForFollowUps;
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
@@ -58,6 +70,8 @@ public final class AdmissionPolicy {
     AdmissionPolicy copy = new AdmissionPolicy(settings);
     copy.reservations = standing(catalog).with(catalog.plan());
     copy.newestInputs = newestInputs;
+Doubt present = doubt;
+copy.doubt = present == null ? null : new Doubt(present.switches(), present.ifTrue().fork(catalog));
     copy.keepsRoomForFollowUps = keepsRoomForFollowUps;
     return copy;
   }
@@ -86,6 +100,20 @@ public final class AdmissionPolicy {
       reservations = refreshed;
     }
     growth.retain(latest);
+  }
+
+  /** The same, with a second set of prices while any switch is doubted. */
+  void refresh(OutlierLimit recent, Catalog catalog) {
+    Doubt before = doubt;
+    if (recent.doubted().isEmpty()) {
+      refresh(recent.winsorised(), catalog);
+      doubt = null;
+      return;
+    }
+    AdmissionPolicy ifTrue = before == null ? new AdmissionPolicy(settings) : before.ifTrue();
+    ifTrue.refresh(recent.believed(), catalog);
+    doubt = new Doubt(recent.doubted(), ifTrue);
+    refresh(recent.winsorised(), catalog);
   }
 
   /** Has verdicts allow for a coarser sampling at once, however long a refresh takes. */
@@ -134,7 +162,7 @@ public final class AdmissionPolicy {
           fit.ownMeasurement,
           fit.quotaCost());
     }
-    Offers offers = CounterOffers.to(fit, proposal.maxShare(), catalog.enrolled());
+    Offers offers = offersTo(fit, proposal, catalog);
     return new Verdict.Refused(
         fit.envelope,
         fit.added.highest(),
@@ -149,8 +177,26 @@ public final class AdmissionPolicy {
 
   /** For a query that fits the budgets, but not its caller's quota. */
   public Offers offers(Proposal proposal, Catalog catalog) {
-    return CounterOffers.to(
-        check(proposal, catalog, null), proposal.maxShare(), catalog.enrolled());
+    return offersTo(check(proposal, catalog, null), proposal, catalog);
+  }
+
+  /** A doubted switch's figures can fill the coordinators' budgets too, but not for other queries. */
+  private Offers offersTo(AdmissionCheck fit, Proposal proposal, Catalog catalog) {
+    Offers offers = CounterOffers.to(fit, proposal.maxShare(), catalog.enrolled());
+    Doubt present = doubt;
+    if (present == null || !present.concerns(proposal.query()) || offers.withoutDevices().isPresent()) {
+      return offers;
+    }
+    return proposal.query().filter().withoutDevices(present.switches())
+        .filter(rest -> catalog.enrolled().stream().anyMatch(rest::includesDevice))
+        .map(proposal.query()::withFilter)
+        .filter(narrowed -> {
+          AdmissionCheck without = check(narrowed, proposal.replaces(), catalog, null);
+          return without.shortage(1) == null && without.share() <= proposal.maxShare();
+        })
+        .map(narrowed -> new Offers(offers.epsilon(), offers.threshold(), Optional.of(narrowed),
+            "It would fit without switch " + present.switches() + ", which claims far more traffic than any other."))
+        .orElse(offers);
   }
 
   /** The largest part of any budget that this cost takes. */
@@ -160,9 +206,13 @@ public final class AdmissionPolicy {
 
   private AdmissionCheck check(
       Proposal proposal, Catalog catalog, AdmissionCheck.@Nullable Released released) {
-    Reservations others = standing(catalog);
-    if (proposal.replaces().isPresent()) {
-      long number = proposal.replaces().getAsLong();
+    return check(proposal.query(), proposal.replaces(), catalog, released);
+  }
+
+  private AdmissionCheck check(Query query, OptionalLong replaces, Catalog catalog, AdmissionCheck.@Nullable Released released) {
+    Reservations others = pricesFor(List.of(query), catalog);
+    if (replaces.isPresent()) {
+      long number = replaces.getAsLong();
       Reservations all = others;
       others = all.with(all.plan.asIfCancelled(number));
       released =
@@ -175,12 +225,13 @@ public final class AdmissionPolicy {
     }
     SampledInputs inputs =
         others.snapshot.sampledInputs.orCoarser(newestInputs, catalog.enrolled());
-    return new AdmissionCheck(proposal.query(), others, inputs, model, limits(catalog), released);
+    return new AdmissionCheck(query, others, inputs, model, limits(catalog), released);
   }
 
   /** Whether a prefix list may be given this content. */
   public ListVerdict assessList(String name, PrefixList entries, Catalog catalog) {
-    return new ListAssessment(name, entries, standing(catalog), model, limits(catalog)).verdict();
+    List<Query> users = catalog.plan().standing().stream().filter(each -> each.uses(name)).map(PlannedQuery::query).toList();
+return new ListAssessment(name, entries, pricesFor(users, catalog), model, limits(catalog)).verdict();
   }
 
   /** Takes note of the matching traffic that an answer states. */
@@ -233,6 +284,12 @@ public final class AdmissionPolicy {
       uses.add(new Capacity.Use(budget, limits(catalog).of(budget), reserved, measured, device));
     }
     return new Capacity(snapshot.epoch, standing.queries(), standing.measurements(), uses);
+  }
+
+  private Reservations pricesFor(List<Query> queries, Catalog catalog) {
+    Doubt present = doubt;
+    boolean isConcerned = present != null && queries.stream().anyMatch(present::concerns);
+    return (isConcerned ? requireNonNull(present).ifTrue() : this).standing(catalog);
   }
 
   /** With the catalog's plan, or a newer one that another caller has brought. */

@@ -1,5 +1,6 @@
 package org.highwater.admission.stats;
 
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,9 +25,14 @@ import org.highwater.core.plan.Budgets;
  * most four times the next largest. Two switches that agree are believed, and so is the only switch
  * of a fleet, and any that the configuration trusts. An honest switch that is far busier than all
  * others looks the same as a liar, so the switch is named to the operators.
+ *
+ * <p>If some real switch could have its figures, it is <em>doubted</em>: queries that would run on it are priced as if they were true, and all others as if they were not.
  */
 public final class OutlierLimit {
   private static final int MAX_TIMES_THE_NEXT = 4;
+
+  /** No switch has over so many times any ordinary figure: it would carry 51.2 Tbit/s. */
+  private static final int MAX_TIMES_ORDINARY = 512;
 
   /**
    * Figures of a statistics message that raise the cost of queries, and what any switch may claim
@@ -59,6 +65,8 @@ public final class OutlierLimit {
   private final Map<Figure, Long> limits = new EnumMap<>(Figure.class);
   private final Map<Integer, String> implausible = new TreeMap<>();
   private final List<TrafficStats> believed = new ArrayList<>();
+private final List<TrafficStats> winsorised = new ArrayList<>();
+private final BitSet doubted = new BitSet();
 
   public OutlierLimit(List<TrafficStats> recentStats, DeviceSet enrolled, DeviceSet trusted) {
     for (Figure figure : Figure.values()) {
@@ -67,11 +75,34 @@ public final class OutlierLimit {
     Predicate<TrafficStats> isTrusted =
         stats -> enrolled.size() == 1 || trusted.contains(stats.device());
     recentStats.stream().filter(isTrusted.negate()).forEach(this::check);
+    implausible.keySet().forEach(doubted::set);
+    recentStats.stream().filter(OutlierLimit::isImpossible).forEach(stats -> doubted.clear(stats.device()));
     for (TrafficStats stats : recentStats) {
-      believed.add(isTrusted.test(stats) ? stats : limited(stats, enrolled.size()));
+      TrafficStats capped = isTrusted.test(stats) ? stats : limited(stats, enrolled.size(), figure -> capped(figure, stats));
+      winsorised.add(capped);
+      believed.add(doubted.get(stats.device()) ? limited(stats, enrolled.size(), figure -> figure.claimed.applyAsLong(stats)) : capped);
     }
   }
 
+  private static boolean isImpossible(TrafficStats stats) {
+    for (Figure figure : Figure.values()) {
+      if (figure.claimed.applyAsLong(stats) > MAX_TIMES_ORDINARY * figure.ordinary) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public DeviceSet doubted() {
+    return DeviceSet.copyOf(doubted);
+  }
+
+  /** With every switch that is out of line cut down. */
+  public List<TrafficStats> winsorised() {
+    return winsorised;
+  }
+
+  /** With the doubted switches' figures in full. */
   public List<TrafficStats> believed() {
     return believed;
   }
@@ -98,10 +129,10 @@ public final class OutlierLimit {
     return (long) (MAX_TIMES_THE_NEXT * (double) largestOfOthers);
   }
 
-  private TrafficStats limited(TrafficStats stats, int switches) {
-    long records = believe(Figure.RECORDS, stats);
-    long packets = believe(Figure.PACKETS, stats);
-    long bytes = believe(Figure.BYTES, stats);
+  private static TrafficStats limited(TrafficStats stats, int switches, ToLongFunction<Figure> figures) {
+    long records = figures.applyAsLong(Figure.RECORDS);
+    long packets = figures.applyAsLong(Figure.PACKETS);
+    long bytes = figures.applyAsLong(Figure.BYTES);
     // Rows of all switches are pooled, so a switch must not supply more than its part of them.
     int rows = Budgets.sampleSize(Long.MAX_VALUE, switches);
     return new TrafficStats(
@@ -114,11 +145,11 @@ public final class OutlierLimit {
         within(first(rows, stats.sample()), packets, bytes),
         first(rows, stats.flowSample()),
         first(Budgets.pairSampleSize(Long.MAX_VALUE, switches), stats.pairSample()),
-        believe(Figure.FLOWS, stats),
-        believe(Figure.ADDRESS_PAIRS, stats),
+        figures.applyAsLong(Figure.FLOWS),
+        figures.applyAsLong(Figure.ADDRESS_PAIRS),
         stats.countersPeak(),
         stats.countersNeeded(),
-        (int) believe(Figure.REPORT_BYTES, stats),
+        (int) figures.applyAsLong(Figure.REPORT_BYTES),
         stats.sampledPairs(),
         stats.throttled(),
         stats.input(),
@@ -126,7 +157,7 @@ public final class OutlierLimit {
         stats.forecast());
   }
 
-  private long believe(Figure figure, TrafficStats stats) {
+  private long capped(Figure figure, TrafficStats stats) {
     long claim = figure.claimed.applyAsLong(stats);
     return implausible.containsKey(stats.device())
         ? Math.min(claim, requireNonNull(limits.get(figure)))
@@ -142,7 +173,8 @@ public final class OutlierLimit {
             device ->
                 String.format(
                     Locale.ROOT,
-                    "Switch %d claims %,d %s an epoch, far more than any other, and admission counts %,d."
+                    "Switch %d claims %,d %s an epoch, far more than any other, and admission counts %,d"
+ + " for queries that leave it out, or for all if no switch could have so many."
                         + " If the claim is true, add the switch to admission.trusted_switches."
                         + " If not, revoke its certificate.",
                     device,

@@ -240,7 +240,7 @@ public final class SampledInputs {
         volume(query, query.filter(), matching.snapshot, matching.massSums, growth);
     SampledVolume whole = volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth);
     ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
-    int epochs = query.windowEpochs();
+    int epochs = epochsOfWidestBound(query);
     double threshold =
         allocator.thresholdAtLeast(matched.estimate() / epochs, whole.estimate() / epochs);
     SumNoise noise =
@@ -249,6 +249,11 @@ public final class SampledInputs {
             .overWindow(epochs, PaneFloor.ofSum(query, envelope, threshold));
     SampledSumBound bound = new SampledSumBound(query, noise, matched, whole);
     return bound.epsilonAt(bound.cutoff());
+  }
+
+  /** A share's threshold grows as its window fills, so its first answer has the fewest samples. */
+  private static int epochsOfWidestBound(Query query) {
+    return query.threshold().isShare() ? 1 : query.windowEpochs();
   }
 
   private SampledVolume volume(
@@ -270,7 +275,7 @@ public final class SampledInputs {
     for (int at = 0; at < requireNonNull(mass).length; at++) {
       int device = snapshot.device(at);
       int rate = byDevice.getOrDefault(device, InputSampling.NONE).rate();
-      masses[Stratum.numberOf(rate)] += query.windowEpochs() * growth * mass[at];
+      masses[Stratum.numberOf(rate)] += epochsOfWidestBound(query) * growth * mass[at];
     }
     List<Stratum> strata = new ArrayList<>();
     for (int number = 1; number < Stratum.LIMIT; number++) {
@@ -282,7 +287,7 @@ public final class SampledInputs {
     InputSampling ofEpoch = all.plus(new InputSampling(1, 0, moreJumboBytes, 0));
     InputSampling spare = new InputSampling(1, 0, 0, (long) SPARE_SAMPLES * all.rate());
     InputSampling inWindow =
-        Collections.nCopies(query.windowEpochs(), ofEpoch).stream()
+        Collections.nCopies(epochsOfWidestBound(query), ofEpoch).stream()
             .reduce(spare, InputSampling::plus);
     return new SampledVolume(
         query.measure().kind() == Measure.Kind.BYTES, masses[0], strata, inWindow);

@@ -21,8 +21,7 @@ class OutlierLimitTest {
         List.of(stats(0, FULL_LINK), stats(1, 100), stats(0, FULL_LINK + 1), stats(2, 1_000));
     OutlierLimit limit = new OutlierLimit(recentStats, FLEET, DeviceSet.EMPTY);
 
-    assertThat(limit.believed())
-        .extracting(TrafficStats::records)
+    assertThat(limit.winsorised()).extracting(TrafficStats::records)
         .containsExactly(4_000L, 100L, 4_000L, 1_000L);
     assertThat(limit.implausible()).containsOnlyKeys(0);
   }
@@ -36,14 +35,18 @@ class OutlierLimitTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-58: a switch is believed only up to four times the next busiest",
-      withExceptions = AssertionError.class)
   void aSwitchsOwnBudgetsArePricedForAllThatItStates() {
     OutlierLimit limit =
         new OutlierLimit(List.of(stats(0, FULL_LINK), stats(1, 1_000_000)), FLEET, DeviceSet.EMPTY);
 
     assertThat(limit.believed().getFirst().records()).isEqualTo(FULL_LINK);
+  }
+
+  @Test
+  void butNotForMoreThanAnySwitchCouldHave() {
+    OutlierLimit limit = new OutlierLimit(List.of(stats(0, 1L << 40), stats(1, 1_000)), FLEET, DeviceSet.EMPTY);
+
+    assertThat(limit.believed().getFirst().records()).isEqualTo(4_000);
   }
 
   private static void assertBelieved(DeviceSet enrolled, DeviceSet trusted, long... records) {

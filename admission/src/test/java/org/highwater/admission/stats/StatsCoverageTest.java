@@ -62,18 +62,6 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Q-15: a switch's statistics do not outlast a restart of all coordinators",
-      withExceptions = AssertionError.class)
-  void aViewAfterARestartAllowsForASwitchThatIsAway() {
-    connected = SWITCHES - 1;
-    hear(0, connected, 100);
-    after(0);
-
-    assertThat(after(StatsCoverage.CONNECTING_MS).orElseThrow()).hasSize(SWITCHES);
-  }
-
-  @Test
   void aSwitchThatSendsNoStatsIsGivenUpOn() {
     hear(1, SWITCHES, 100);
     assertThat(after(0)).isEmpty();

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -40,6 +41,9 @@ final class FleetRegistry implements Fleet {
   /** By then a switch that is alive has reconnected after an outage, and sealed an epoch. */
   private static final int FIRST_STATS_MS = 3 * Epochs.LENGTH_MS;
 
+  /** Too old to be taken for fresh, whatever the switch's wait for exports. */
+  private static final int RESTORED_AGE_EPOCHS = TrafficStats.MAX_FRESH_EPOCHS + 1;
+
   private record Homes(BitSet switches, long heardMs) {}
 
   private record Named(BitSet switches, long heardMs) {}
@@ -52,6 +56,11 @@ final class FleetRegistry implements Fleet {
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
+  
+  /** What an earlier process had heard. It stands in for switches of which this one knows nothing. */
+  private final TrafficStatsHistory restored = new TrafficStatsHistory();
+
+  private List<StatsMessage> toRestore = List.of();
   private long startedMs = Long.MAX_VALUE;
   private volatile int revisableEpochs = Epochs.revisableEpochs(0);
   private long askAtMs = Long.MIN_VALUE;
@@ -92,6 +101,23 @@ final class FleetRegistry implements Fleet {
         named.poll();
       }
     }
+  }
+
+  /** They count from when the time is known, as an outage does not show that a switch has gone. */
+  void restore(List<StatsMessage> saved) {
+    toRestore = saved;
+  }
+
+  /** Empty until what was saved before has been taken in. */
+  List<StatsMessage> statsToSave() {
+    long epoch = Epochs.at(clusterTimeMs());
+    return Stream.concat(recentStats.newestIn(epoch), restored.newestIn(epoch).filter(stats -> isUnheard(stats.getDevice())))
+        .filter(_ -> toRestore.isEmpty())
+        .toList();
+  }
+
+  private boolean isUnheard(int device) {
+    return recentStats.of(device).all().isEmpty();
   }
 
   void hear(StatsMessage stats) {
@@ -182,11 +208,17 @@ final class FleetRegistry implements Fleet {
     return revisableEpochs;
   }
 
-  void refresh(Catalog catalog, long firstUnfinishedEpoch) {
+  void refresh(Catalog catalog, long firstUnfinishedEpoch, boolean isCaughtUp) {
     askAtMs = enrolled.equals(catalog.enrolled()) ? askAtMs : Long.MIN_VALUE;
     firstRevisableEpoch = firstUnfinishedEpoch;
     enrolled = catalog.enrolled();
     recentStats.keepOnly(enrolled, catalog.revokedSerials());
+    restored.keepOnly(enrolled, catalog.revokedSerials());
+    if (!toRestore.isEmpty() && isCaughtUp && knowsClusterTime()) {
+      long epoch = Epochs.at(clusterTimeMs()) - RESTORED_AGE_EPOCHS;
+      toRestore.forEach(stats -> restored.add(stats.toBuilder().setEpoch(epoch).build()));
+      toRestore = List.of();
+    }
     peers =
         catalog.members().stream()
             .map(Member::name)
@@ -275,7 +307,10 @@ final class FleetRegistry implements Fleet {
 
   @Override
   public List<TrafficStats> recentStats() {
-    return recentStats.upTo(Epochs.at(clusterTimeMs()) + 1);
+    long epoch = Epochs.at(clusterTimeMs()) + 1;
+    List<TrafficStats> all = recentStats.upTo(epoch);
+    restored.upTo(epoch).stream().filter(stats -> isUnheard(stats.device())).forEach(all::add);
+    return all;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
@@ -92,6 +93,7 @@ public final class ReportNode {
   private final ClusterTime time;
   private final TimeMemory timeMemory;
   private final FleetRegistry fleet;
+private @Nullable StatsFile statsFile;
   private final EpochWatermark watermark;
   private final UnfinishedEpochs unfinished;
   private final CutOffSwitches cutOff = new CutOffSwitches();
@@ -198,6 +200,12 @@ public final class ReportNode {
   /** Tells what this coordinator runs. Call it before the first tick. */
   void describeAs(Software own) {
     mesh.describeAs(own);
+  }
+
+  /** Call it before the first tick. */
+  void keepStatsIn(StatsFile file) {
+    statsFile = file;
+    fleet.restore(file.read());
   }
 
   public Fleet fleet() {
@@ -414,6 +422,9 @@ public final class ReportNode {
     if (due && heartbeats % FINALIZE_EVERY == 0) {
       followLog();
       saved.follow();
+if (statsFile != null && log.caughtUp() && isDiskFree()) {
+statsFile.saveIfDue(fleet::statsToSave, clock.monotonicMs());
+}
     }
   }
 
@@ -468,7 +479,7 @@ public final class ReportNode {
     // An overdue epoch's first answers may yet turn out to lack a report that is held.
     unfinished.claim(watermark.firstOpenEpoch());
     long firstUnfinished = unfinished.first(fleet.refreshRevisableEpochs(catalog));
-    fleet.refresh(catalog, Math.max(firstUnfinished, watermark.windowStart()));
+    fleet.refresh(catalog, Math.max(firstUnfinished, watermark.windowStart()), log.caughtUp());
   }
 
   /** The log finishes nothing before the first query. This node may not yet know a recent one. */

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -180,6 +181,11 @@ final class TrafficStatsHistory {
     return !revokedSerials.isEmpty()
         && !serial.isEmpty()
         && revokedSerials.contains(new BigInteger(serial.toByteArray()));
+  }
+
+  /** Each switch's newest message, unless that is too old to stand for it. */
+  Stream<StatsMessage> newestIn(long epoch) {
+    return bySwitch.values().stream().filter(heard -> heard.isRecentIn(epoch)).map(Heard::newest);
   }
 
   /** Without those from a clock that is far ahead. */

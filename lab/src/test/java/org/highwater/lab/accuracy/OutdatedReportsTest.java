@@ -222,6 +222,28 @@ class OutdatedReportsTest {
     assertThat(answers).extracting(Answer::reason).containsOnlyNulls();
   }
 
+  /** The first load fits an uplink twice, and the second only once. */
+  @ParameterizedTest
+  @CsvSource({"20000, true", "45000, false"})
+  void aSecondMeasurementGetsOnlyTheRoomThatIsSpare(int pairs, boolean fitsTwice) {
+    scan(0, 1, pairs);
+    List<Query> queries =
+        Stream.of("src_ip@names", "src_ip")
+            .map(key -> QueryText.parse("SELECT " + key + " HAVING COUNT(DISTINCT dst_ip) > 20 WITHIN 10%"))
+            .toList();
+    ListVersion next = version(2, EPOCH + ListVersion.PENDING, randomEntries());
+    Plan pending =
+        withLists(
+            Pipeline.planOf(queries, _ -> new Envelope(2 * pairs, 2 * pairs), SWITCHES, 1),
+            version(1, 0, randomEntries()).endingWith(next.firstEpoch() - 1),
+            next);
+
+    assertThat(run(pending, pending, SWITCHES)).extracting(Answer::reason).containsOnlyNulls();
+    assertThat(run(begun(pending, next.startingWith(EPOCH)), pending, SWITCHES))
+        .extracting(answer -> answer.status() == Answer.Status.OK)
+        .containsExactly(fitsTwice, true);
+  }
+
   /** Every revision, once it is checked. The first so many switches have the old plan. */
   private List<Answer> run(Plan now, Plan old, int unaware) {
     Pipeline.Result result =

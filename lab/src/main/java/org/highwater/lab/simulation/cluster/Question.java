@@ -81,7 +81,11 @@ LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'ep
     return 2.0 * perRecord * records;
   }
 
-  /**
+  public Truth count(List<Traffic.Flow> flows) {
+return count(flows, Map.of());
+}
+
+/**
  * @param labels by source, its label in the epoch's version of the list
  */
 public Truth count(List<Traffic.Flow> flows, Map<Long, String> labels) {

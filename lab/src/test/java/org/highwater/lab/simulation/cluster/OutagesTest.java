@@ -608,12 +608,13 @@ class OutagesTest {
 
   @Test
   void aSwitchThatWasCutOffReachesTheRevisionsOfAListsQuery() {
-    assertThat(missingAfterASwitchIsCutOff(() -> {})).isEmpty();
+    assertThat(missingAfterASwitchIsCutOff(6, () -> {})).isEmpty();
   }
 
-  @Test
-  void alsoIfTheListWasReplacedMeanwhile() {
-    assertThat(missingAfterASwitchIsCutOff(() -> putList("acme"))).isEmpty();
+  /** In the longer cut, the version that the switch measures by leaves the plan. */
+@ParameterizedTest
+@ValueSource(ints = {6, 40})
+void alsoIfTheListWasReplacedMeanwhile(int epochs) { assertThat(missingAfterASwitchIsCutOff(epochs, () -> putList("acme"))).isEmpty();
   }
 
   @Test
@@ -665,8 +666,8 @@ class OutagesTest {
             .setRotateSecret(RotateSecret.newBuilder().setExposures(1).setSecret(7)));
   }
 
-  /** The cut lasts 30 s, and the change comes just after it has begun. */
-  private List<String> missingAfterASwitchIsCutOff(Runnable change) {
+  /** The change comes just after the cut has begun. */
+private List<String> missingAfterASwitchIsCutOff(int epochs, Runnable change) {
     start(Scenario.STANDARD);
     putList("zenith");
     submit("src_ip@customers");
@@ -675,12 +676,11 @@ class OutagesTest {
     cut(away, cluster.coordinatorHosts(), 1);
     cut(cluster.coordinatorHosts(), away, 1);
     timeline.runUntil(timeline.nowMs() + 500);
-    change.run();
-    timeline.runUntil(Epochs.startMs(EPOCH + 6) + 1_000);
+    change.run(); timeline.runUntil(Epochs.startMs(EPOCH + epochs) + 1_000);
     cut(away, cluster.coordinatorHosts(), -1);
     cut(cluster.coordinatorHosts(), away, -1);
     timeline.runUntil(timeline.nowMs() + 40_000);
-    return missingFrom(EPOCH + 2, EPOCH + 5);
+    return missingFrom(EPOCH + epochs - 4, EPOCH + epochs - 1);
   }
 
   @Test
