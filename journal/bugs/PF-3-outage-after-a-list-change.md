@@ -26,7 +26,8 @@ The seal names each alternative, and its reports have ids of their own. A coordi
 An earlier prototype chose a measurement's id by the parity of its list's version. That changed the meaning of every stored report, and covered only one list and one version.
 Postponing the version after the outage would have lost the switches that did hear.
 
-Nothing is reserved for a second measurement, so it counts as beyond its envelope, and a switch that runs short degrades it first. One that the classifier has no room for is left out, and the switch then counts as in [PF-18](PF-18-cut-off-switch-loses-the-secret.md).
+Admission reserves nothing for a second measurement. If the reservations leave no room for it, it counts as beyond its envelope, and gives way first. Treating it so always cut a distinct count of 20,000 pairs to 30%, where 45,000 fit.
+One that the classifier has no room for is left out, and the switch then counts as in [PF-18](PF-18-cut-off-switch-loses-the-secret.md).
 
 ## Test
 
@@ -36,3 +37,4 @@ Nothing is reserved for a second measurement, so it counts as beyond its envelop
 ## Cost
 
 Replacing a small list takes a median of about 105 ms, where it took about 40 ms before versions were pending. While an outage or a cut keeps a version pending, its queries are measured and reported twice.
+On a switch with no room for that, their answers can be `degraded`, and in a surge so can others.

@@ -1,14 +1,13 @@
 package org.highwater.admission.decision;
 
-import java.util.OptionalLong;
-import org.highwater.admission.stats.OutlierLimit;
-import org.highwater.core.answer.DeviceSet;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.highwater.admission.AdmissionSettings;
@@ -17,11 +16,13 @@ import org.highwater.admission.Shortage;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.stats.ExportLag;
+import org.highwater.admission.stats.OutlierLimit;
 import org.highwater.admission.stats.SampleHistory;
 import org.highwater.admission.traffic.MatchedTraffic;
 import org.highwater.admission.traffic.SampledInputs;
 import org.highwater.admission.traffic.TrafficSnapshot;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.budget.EnvelopeIncrease;
@@ -51,7 +52,7 @@ public final class AdmissionPolicy {
   private final ExportLag lag = new ExportLag();
   private final SampleHistory history = new SampleHistory();
   private Reservations reservations;
-private volatile @Nullable Doubt doubt;
+  private volatile @Nullable Doubt doubt;
   private volatile boolean keepsRoomForFollowUps;
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
@@ -70,8 +71,9 @@ private volatile @Nullable Doubt doubt;
     AdmissionPolicy copy = new AdmissionPolicy(settings);
     copy.reservations = standing(catalog).with(catalog.plan());
     copy.newestInputs = newestInputs;
-Doubt present = doubt;
-copy.doubt = present == null ? null : new Doubt(present.switches(), present.ifTrue().fork(catalog));
+    Doubt present = doubt;
+    copy.doubt =
+        present == null ? null : new Doubt(present.switches(), present.ifTrue().fork(catalog));
     copy.keepsRoomForFollowUps = keepsRoomForFollowUps;
     return copy;
   }
@@ -180,22 +182,37 @@ copy.doubt = present == null ? null : new Doubt(present.switches(), present.ifTr
     return offersTo(check(proposal, catalog, null), proposal, catalog);
   }
 
-  /** A doubted switch's figures can fill the coordinators' budgets too, but not for other queries. */
+  /**
+   * A doubted switch's figures can fill the coordinators' budgets too, but not for other queries.
+   */
   private Offers offersTo(AdmissionCheck fit, Proposal proposal, Catalog catalog) {
     Offers offers = CounterOffers.to(fit, proposal.maxShare(), catalog.enrolled());
     Doubt present = doubt;
-    if (present == null || !present.concerns(proposal.query()) || offers.withoutDevices().isPresent()) {
+    if (present == null
+        || !present.concerns(proposal.query())
+        || offers.withoutDevices().isPresent()) {
       return offers;
     }
-    return proposal.query().filter().withoutDevices(present.switches())
+    return proposal
+        .query()
+        .filter()
+        .withoutDevices(present.switches())
         .filter(rest -> catalog.enrolled().stream().anyMatch(rest::includesDevice))
         .map(proposal.query()::withFilter)
-        .filter(narrowed -> {
-          AdmissionCheck without = check(narrowed, proposal.replaces(), catalog, null);
-          return without.shortage(1) == null && without.share() <= proposal.maxShare();
-        })
-        .map(narrowed -> new Offers(offers.epsilon(), offers.threshold(), Optional.of(narrowed),
-            "It would fit without switch " + present.switches() + ", which claims far more traffic than any other."))
+        .filter(
+            narrowed -> {
+              AdmissionCheck without = check(narrowed, proposal.replaces(), catalog, null);
+              return without.shortage(1) == null && without.share() <= proposal.maxShare();
+            })
+        .map(
+            narrowed ->
+                new Offers(
+                    offers.epsilon(),
+                    offers.threshold(),
+                    Optional.of(narrowed),
+                    "It would fit without switch "
+                        + present.switches()
+                        + ", which claims far more traffic than any other."))
         .orElse(offers);
   }
 
@@ -209,7 +226,11 @@ copy.doubt = present == null ? null : new Doubt(present.switches(), present.ifTr
     return check(proposal.query(), proposal.replaces(), catalog, released);
   }
 
-  private AdmissionCheck check(Query query, OptionalLong replaces, Catalog catalog, AdmissionCheck.@Nullable Released released) {
+  private AdmissionCheck check(
+      Query query,
+      OptionalLong replaces,
+      Catalog catalog,
+      AdmissionCheck.@Nullable Released released) {
     Reservations others = pricesFor(List.of(query), catalog);
     if (replaces.isPresent()) {
       long number = replaces.getAsLong();
@@ -230,8 +251,13 @@ copy.doubt = present == null ? null : new Doubt(present.switches(), present.ifTr
 
   /** Whether a prefix list may be given this content. */
   public ListVerdict assessList(String name, PrefixList entries, Catalog catalog) {
-    List<Query> users = catalog.plan().standing().stream().filter(each -> each.uses(name)).map(PlannedQuery::query).toList();
-return new ListAssessment(name, entries, pricesFor(users, catalog), model, limits(catalog)).verdict();
+    List<Query> users =
+        catalog.plan().standing().stream()
+            .filter(each -> each.uses(name))
+            .map(PlannedQuery::query)
+            .toList();
+    return new ListAssessment(name, entries, pricesFor(users, catalog), model, limits(catalog))
+        .verdict();
   }
 
   /** Takes note of the matching traffic that an answer states. */

@@ -1,9 +1,9 @@
 package org.highwater.admission.stats;
 
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +26,8 @@ import org.highwater.core.plan.Budgets;
  * of a fleet, and any that the configuration trusts. An honest switch that is far busier than all
  * others looks the same as a liar, so the switch is named to the operators.
  *
- * <p>If some real switch could have its figures, it is <em>doubted</em>: queries that would run on it are priced as if they were true, and all others as if they were not.
+ * <p>If some real switch could have its figures, it is <em>doubted</em>: queries that would run on
+ * it are priced as if they were true, and all others as if they were not.
  */
 public final class OutlierLimit {
   private static final int MAX_TIMES_THE_NEXT = 4;
@@ -65,8 +66,8 @@ public final class OutlierLimit {
   private final Map<Figure, Long> limits = new EnumMap<>(Figure.class);
   private final Map<Integer, String> implausible = new TreeMap<>();
   private final List<TrafficStats> believed = new ArrayList<>();
-private final List<TrafficStats> winsorised = new ArrayList<>();
-private final BitSet doubted = new BitSet();
+  private final List<TrafficStats> winsorised = new ArrayList<>();
+  private final BitSet doubted = new BitSet();
 
   public OutlierLimit(List<TrafficStats> recentStats, DeviceSet enrolled, DeviceSet trusted) {
     for (Figure figure : Figure.values()) {
@@ -76,11 +77,19 @@ private final BitSet doubted = new BitSet();
         stats -> enrolled.size() == 1 || trusted.contains(stats.device());
     recentStats.stream().filter(isTrusted.negate()).forEach(this::check);
     implausible.keySet().forEach(doubted::set);
-    recentStats.stream().filter(OutlierLimit::isImpossible).forEach(stats -> doubted.clear(stats.device()));
+    recentStats.stream()
+        .filter(OutlierLimit::isImpossible)
+        .forEach(stats -> doubted.clear(stats.device()));
     for (TrafficStats stats : recentStats) {
-      TrafficStats capped = isTrusted.test(stats) ? stats : limited(stats, enrolled.size(), figure -> capped(figure, stats));
+      TrafficStats capped =
+          isTrusted.test(stats)
+              ? stats
+              : limited(stats, enrolled.size(), figure -> capped(figure, stats));
       winsorised.add(capped);
-      believed.add(doubted.get(stats.device()) ? limited(stats, enrolled.size(), figure -> figure.claimed.applyAsLong(stats)) : capped);
+      believed.add(
+          doubted.get(stats.device())
+              ? limited(stats, enrolled.size(), figure -> figure.claimed.applyAsLong(stats))
+              : capped);
     }
   }
 
@@ -129,7 +138,8 @@ private final BitSet doubted = new BitSet();
     return (long) (MAX_TIMES_THE_NEXT * (double) largestOfOthers);
   }
 
-  private static TrafficStats limited(TrafficStats stats, int switches, ToLongFunction<Figure> figures) {
+  private static TrafficStats limited(
+      TrafficStats stats, int switches, ToLongFunction<Figure> figures) {
     long records = figures.applyAsLong(Figure.RECORDS);
     long packets = figures.applyAsLong(Figure.PACKETS);
     long bytes = figures.applyAsLong(Figure.BYTES);
@@ -174,7 +184,7 @@ private final BitSet doubted = new BitSet();
                 String.format(
                     Locale.ROOT,
                     "Switch %d claims %,d %s an epoch, far more than any other, and admission counts %,d"
- + " for queries that leave it out, or for all if no switch could have so many."
+                        + " for queries that leave it out, or for all if no switch could have so many."
                         + " If the claim is true, add the switch to admission.trusted_switches."
                         + " If not, revoke its certificate.",
                     device,

@@ -1,16 +1,18 @@
 package org.highwater.admission.decision;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.highwater.admission.stats.OutlierLimit;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.admission.stats.OutlierLimit;
-import java.util.List;
-import org.highwater.language.QueryText;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Filter;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.stream.IntStream;
 import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import org.junit.jupiter.api.Test;
+
 /** One switch states far more traffic than any other, which may be true. */
 class DoubtedSwitchTest {
 
@@ -34,7 +36,8 @@ class DoubtedSwitchTest {
     assertThat(fill(network)).isEqualTo(100);
     carry(network, 500_000_000, DeviceSet.EMPTY);
 
-    Query offer = ((Verdict.Refused) network.assess(scans(100))).offers().withoutDevices().orElseThrow();
+    Query offer =
+        ((Verdict.Refused) network.assess(scans(100))).offers().withoutDevices().orElseThrow();
     assertThat(offer.filter().includesDevice(BUSY)).isFalse();
     assertThat(offer.withFilter(Filter.ALL)).isEqualTo(scans(100));
     assertThat(network.submit(offer)).isTrue();
@@ -45,7 +48,9 @@ class DoubtedSwitchTest {
 
   private static void carry(TestNetwork on, long busyRecords, DeviceSet trusted) {
     List<TrafficStats> stats =
-        IntStream.range(0, TestNetwork.SWITCHES).mapToObj(id -> on.stats(id, id == BUSY ? busyRecords : 5_000, 0, 1)).toList();
+        IntStream.range(0, TestNetwork.SWITCHES)
+            .mapToObj(id -> on.stats(id, id == BUSY ? busyRecords : 5_000, 0, 1))
+            .toList();
     on.policy.refresh(new OutlierLimit(stats, on.catalog().enrolled(), trusted), on.catalog());
   }
 
@@ -55,6 +60,7 @@ class DoubtedSwitchTest {
   }
 
   private static Query scans(int number) {
-    return QueryText.parse("SELECT src_ip/32/" + (20 + number) + " HAVING COUNT(DISTINCT dst_ip) > 100000 WITHIN 25%");
+    return QueryText.parse(
+        "SELECT src_ip/32/" + (20 + number) + " HAVING COUNT(DISTINCT dst_ip) > 100000 WITHIN 25%");
   }
 }

@@ -60,10 +60,13 @@ class WindowAdmissionTest {
   @Test
   void aShareOfSamplesMustBeAccurateFromItsWindowsFirstEpoch() {
     network.carry(device -> network.stats(device, 1_000_000, 0, 1_024));
-    String fields = "'key':['dst_ip/24'],'measure':'packets','epsilon':0.3,'window_seconds':300,'threshold':";
+    String fields =
+        "'key':['dst_ip/24'],'measure':'packets','epsilon':0.3,'window_seconds':300,'threshold':";
 
-    assertThat(((Verdict.Refused) network.assess(query(fields + "{'share':0.02}"))).budget()).isEqualTo(Budget.ACCURACY);
-    assertThat(network.assess(query(fields + "{'share':0.6}"))).isInstanceOf(Verdict.Admitted.class);
+    assertThat(((Verdict.Refused) network.assess(query(fields + "{'share':0.02}"))).budget())
+        .isEqualTo(Budget.ACCURACY);
+    assertThat(network.assess(query(fields + "{'share':0.6}")))
+        .isInstanceOf(Verdict.Admitted.class);
   }
 
   @Test

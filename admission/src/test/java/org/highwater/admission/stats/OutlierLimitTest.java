@@ -9,7 +9,6 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OutlierLimitTest {
   private static final DeviceSet FLEET = DeviceSet.parse("0-9");
@@ -21,7 +20,8 @@ class OutlierLimitTest {
         List.of(stats(0, FULL_LINK), stats(1, 100), stats(0, FULL_LINK + 1), stats(2, 1_000));
     OutlierLimit limit = new OutlierLimit(recentStats, FLEET, DeviceSet.EMPTY);
 
-    assertThat(limit.winsorised()).extracting(TrafficStats::records)
+    assertThat(limit.winsorised())
+        .extracting(TrafficStats::records)
         .containsExactly(4_000L, 100L, 4_000L, 1_000L);
     assertThat(limit.implausible()).containsOnlyKeys(0);
   }
@@ -44,7 +44,8 @@ class OutlierLimitTest {
 
   @Test
   void butNotForMoreThanAnySwitchCouldHave() {
-    OutlierLimit limit = new OutlierLimit(List.of(stats(0, 1L << 40), stats(1, 1_000)), FLEET, DeviceSet.EMPTY);
+    OutlierLimit limit =
+        new OutlierLimit(List.of(stats(0, 1L << 40), stats(1, 1_000)), FLEET, DeviceSet.EMPTY);
 
     assertThat(limit.believed().getFirst().records()).isEqualTo(4_000);
   }

@@ -14,7 +14,6 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatsCoverageTest implements Fleet {
   private static final int SWITCHES = 20;

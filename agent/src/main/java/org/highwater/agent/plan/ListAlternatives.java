@@ -3,6 +3,7 @@ package org.highwater.agent.plan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
@@ -21,6 +23,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Reservation;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 
@@ -83,7 +86,10 @@ final class ListAlternatives {
     if (sealedIds.size() < ListLimits.MAX_LISTS + ListLimits.MAX_ALTERNATIVES
         && measurementsWith(seconds).size() <= Budgets.MEASUREMENTS
         && lookUpsWith(seconds).size() <= 2 * ListLimits.MAX_LISTS) {
-      take(seconds);
+      take(
+          reservationsFitWith(seconds)
+              ? seconds
+              : seconds.stream().map(ListAlternatives::unreserved).toList());
       sealedIds.add(ListReading.idOfAlternative(names.stream().map(versions::get).toList()));
     }
   }
@@ -107,26 +113,37 @@ final class ListAlternatives {
     return all;
   }
 
-  /**
-   * Nothing was reserved for it, so any traffic is beyond its envelope, and a switch that runs
-   * short degrades it first.
-   */
+  private boolean reservationsFitWith(List<PlannedQuery> more) {
+    Collection<Reservation> all =
+        Stream.concat(queries.stream(), more.stream())
+            .collect(
+                Collectors.toMap(
+                    each -> each.measurement().id(),
+                    each -> each.envelope().reserved(),
+                    Reservation::max))
+            .values();
+    return all.stream().mapToLong(Reservation::counters).sum() <= Budgets.COUNTERS
+        && all.stream().mapToLong(Reservation::uplinkBytes).sum() <= Budgets.REPORT_BYTES_PER_EPOCH;
+  }
+
+  /** Any traffic is beyond its envelope, so a switch that runs short degrades it first. */
+  private static PlannedQuery unreserved(PlannedQuery second) {
+    Envelope envelope = second.envelope();
+    return second.withEnvelope(
+        envelope.loweredTo(envelope.total(), 1).withReservation(0, 0, 0), second.changedVersion());
+  }
+
   private PlannedQuery second(PlannedQuery first, Map<String, ListVersion> versions) {
     UnaryOperator<String> names = name -> nameOf(requireNonNull(versions.get(name)));
     UnaryOperator<List<KeyPart>> renamed =
         parts -> parts.stream().map(part -> part.withListRenamed(names)).toList();
     Measurement of = first.measurement();
-    Envelope envelope = first.envelope();
+
     Plan begun =
         Plan.NONE.withLists(versions.values().stream().map(list -> list.startingWith(0)).toList());
     return first
         .withQuery(begun.atLeastThreshold(first.query(), 0).withEarly(false))
-        .withEnvelope(
-            envelope
-                .loweredTo(envelope.total(), 1)
-                .withReservation(0, 0, 0)
-                .withEarlyForAlerts(false),
-            first.changedVersion())
+        .withEnvelope(first.envelope().withEarlyForAlerts(false), first.changedVersion())
         .withMeasurement(
             new Measurement(
                 ListReading.idInAlternative(of, sealedIds.size()),

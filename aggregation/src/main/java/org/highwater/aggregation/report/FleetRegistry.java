@@ -1,6 +1,5 @@
 package org.highwater.aggregation.report;
 
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.ingest.PlanDelivery;
 import org.highwater.aggregation.tune.Tuner;
@@ -56,8 +56,10 @@ final class FleetRegistry implements Fleet {
   private final Deque<Named> named = new ArrayDeque<>();
   private final Map<String, Homes> homes = new ConcurrentHashMap<>();
   private final TrafficStatsHistory recentStats = new TrafficStatsHistory();
-  
-  /** What an earlier process had heard. It stands in for switches of which this one knows nothing. */
+
+  /**
+   * What an earlier process had heard. It stands in for switches of which this one knows nothing.
+   */
   private final TrafficStatsHistory restored = new TrafficStatsHistory();
 
   private List<StatsMessage> toRestore = List.of();
@@ -111,7 +113,9 @@ final class FleetRegistry implements Fleet {
   /** Empty until what was saved before has been taken in. */
   List<StatsMessage> statsToSave() {
     long epoch = Epochs.at(clusterTimeMs());
-    return Stream.concat(recentStats.newestIn(epoch), restored.newestIn(epoch).filter(stats -> isUnheard(stats.getDevice())))
+    return Stream.concat(
+            recentStats.newestIn(epoch),
+            restored.newestIn(epoch).filter(stats -> isUnheard(stats.getDevice())))
         .filter(_ -> toRestore.isEmpty())
         .toList();
   }

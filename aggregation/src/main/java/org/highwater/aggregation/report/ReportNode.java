@@ -1,6 +1,5 @@
 package org.highwater.aggregation.report;
 
-import org.jspecify.annotations.Nullable;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
@@ -43,6 +42,7 @@ import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.highwater.wire.message.Software;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The report path of one coordinator: ingest, replicate, merge and publish, and tuning on the way
@@ -93,7 +93,7 @@ public final class ReportNode {
   private final ClusterTime time;
   private final TimeMemory timeMemory;
   private final FleetRegistry fleet;
-private @Nullable StatsFile statsFile;
+  private @Nullable StatsFile statsFile;
   private final EpochWatermark watermark;
   private final UnfinishedEpochs unfinished;
   private final CutOffSwitches cutOff = new CutOffSwitches();
@@ -422,9 +422,9 @@ private @Nullable StatsFile statsFile;
     if (due && heartbeats % FINALIZE_EVERY == 0) {
       followLog();
       saved.follow();
-if (statsFile != null && log.caughtUp() && isDiskFree()) {
-statsFile.saveIfDue(fleet::statsToSave, clock.monotonicMs());
-}
+      if (statsFile != null && log.caughtUp() && isDiskFree()) {
+        statsFile.saveIfDue(fleet::statsToSave, clock.monotonicMs());
+      }
     }
   }
 

@@ -101,7 +101,7 @@ public final class ReportPath implements AutoCloseable {
             settings.budget());
     node = new ReportNode(settings.name(), log, environment, metrics);
     node.describeAs(Build.software());
-node.keepStatsIn(new StatsFile(settings.folder(), writer));
+    node.keepStatsIn(new StatsFile(settings.folder(), writer));
     switchPort =
         new TlsPort(
             TlsPort.Limits.SWITCHES,

@@ -1,25 +1,26 @@
 package org.highwater.aggregation.report;
 
-import java.io.IOException;
-import org.highwater.core.time.Epochs;
-import java.nio.file.Files;
-import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import java.io.OutputStream;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.concurrent.Executor;
-import java.io.ByteArrayInputStream;
-import java.util.function.Supplier;
-import java.nio.file.NoSuchFileException;
-import org.highwater.wire.disk.DurableFiles;
-import org.highwater.wire.message.StatsMessage;
-import java.util.List;
 import static java.util.Objects.requireNonNull;
+
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
-import org.slf4j.Logger;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.disk.DurableFiles;
+import org.highwater.wire.message.StatsMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps each switch's last statistics message beyond the life of the process, so that admission
@@ -30,7 +31,9 @@ final class StatsFile {
 
   private static final Logger LOG = LoggerFactory.getLogger(StatsFile.class);
 
-  /** It is written once an epoch, or less often if it would then take more of the disk than this. */
+  /**
+   * It is written once an epoch, or less often if it would then take more of the disk than this.
+   */
   private static final int BYTES_PER_MS = 100;
 
   private final Path file;
@@ -64,10 +67,11 @@ final class StatsFile {
     }
     List<StatsMessage> all = latest.get();
     dueMs = Long.MAX_VALUE;
-    writer.execute(() -> {
-      long bytes = all.isEmpty() ? 0 : write(all);
-      dueMs = monotonicMs + Math.max(Epochs.LENGTH_MS, bytes / BYTES_PER_MS);
-    });
+    writer.execute(
+        () -> {
+          long bytes = all.isEmpty() ? 0 : write(all);
+          dueMs = monotonicMs + Math.max(Epochs.LENGTH_MS, bytes / BYTES_PER_MS);
+        });
   }
 
   /** Returns the size of the file. */

@@ -1,23 +1,25 @@
 package org.highwater.aggregation.report;
 
-import java.nio.file.Path;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.highwater.core.catalog.Catalog;
-import org.highwater.wire.codec.Messages;
+
 import java.io.IOException;
-import org.junit.jupiter.api.BeforeEach;
-import org.highwater.core.answer.DeviceSet;
-import org.highwater.wire.message.StatsMessage;
-import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.time.Epochs;
 import java.math.BigInteger;
-import org.highwater.core.catalog.Fleet;
 import java.nio.file.Files;
-import org.junit.jupiter.api.io.TempDir;
-import org.highwater.wire.message.Upstream;
-import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.Messages;
+import org.highwater.wire.message.StatsMessage;
+import org.highwater.wire.message.Upstream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Switch 1 sends its statistics, and is then away while all coordinators restart. */
 class StatsFileTest {
 
@@ -41,11 +43,14 @@ class StatsFileTest {
       restartAll();
 
       long epoch = Epochs.at(fleet().clusterTimeMs());
-      assertThat(fleet().recentStats()).singleElement().satisfies(stats -> {
-        assertThat(stats.records()).isEqualTo(RECORDS);
-        assertThat(stats.isRecentIn(epoch)).isTrue();
-        assertThat(stats.isFreshIn(epoch)).isFalse();
-      });
+      assertThat(fleet().recentStats())
+          .singleElement()
+          .satisfies(
+              stats -> {
+                assertThat(stats.records()).isEqualTo(RECORDS);
+                assertThat(stats.isRecentIn(epoch)).isTrue();
+                assertThat(stats.isFreshIn(epoch)).isFalse();
+              });
     }
   }
 
@@ -78,7 +83,11 @@ class StatsFileTest {
   }
 
   private void sendStats(ReportNodeFixture.Link from, long records) {
-    StatsMessage.Builder stats = StatsMessage.newBuilder().setEpoch(Epochs.at(fleet().clusterTimeMs())).setSamplingRate(1).setRecords(records);
+    StatsMessage.Builder stats =
+        StatsMessage.newBuilder()
+            .setEpoch(Epochs.at(fleet().clusterTimeMs()))
+            .setSamplingRate(1)
+            .setRecords(records);
     from.receive(Messages.control(Upstream.newBuilder().setStats(stats).build()));
   }
 

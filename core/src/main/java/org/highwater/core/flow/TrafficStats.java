@@ -88,8 +88,9 @@ public record TrafficStats(
   /** Statistics this old are still used, so a few may be lost or late. Chosen by judgement. */
   private static final int FRESH_EPOCHS = 4;
 
-/** The same with the longest wait for exports. */
-public static final int MAX_FRESH_EPOCHS = FRESH_EPOCHS + Epochs.LATE_EXPORT_MS / Epochs.LENGTH_MS;
+  /** The same with the longest wait for exports. */
+  public static final int MAX_FRESH_EPOCHS =
+      FRESH_EPOCHS + Epochs.LATE_EXPORT_MS / Epochs.LENGTH_MS;
 
   /** Five minutes, which is long enough for a switch to be restarted. */
   public static final int SILENT_EPOCHS = 60;

@@ -222,19 +222,28 @@ class OutdatedReportsTest {
     assertThat(answers).extracting(Answer::reason).containsOnlyNulls();
   }
 
-  /** The first load fits an uplink twice, and the second only once. */
+  /** With the larger reservations, an uplink has room for only two measurements. */
   @ParameterizedTest
-  @CsvSource({"20000, true", "45000, false"})
-  void aSecondMeasurementGetsOnlyTheRoomThatIsSpare(int pairs, boolean fitsTwice) {
+  @CsvSource({"300000, true", "450000, false"})
+  void aSecondMeasurementGivesWayOnlyIfTheReservationsLeaveNoRoom(
+      int reservedBytes, boolean fitsTwice) {
+    int pairs = 30_000;
     scan(0, 1, pairs);
     List<Query> queries =
         Stream.of("src_ip@names", "src_ip")
-            .map(key -> QueryText.parse("SELECT " + key + " HAVING COUNT(DISTINCT dst_ip) > 20 WITHIN 10%"))
+            .map(
+                key ->
+                    QueryText.parse(
+                        "SELECT " + key + " HAVING COUNT(DISTINCT dst_ip) > 20 WITHIN 10%"))
             .toList();
     ListVersion next = version(2, EPOCH + ListVersion.PENDING, randomEntries());
     Plan pending =
         withLists(
-            Pipeline.planOf(queries, _ -> new Envelope(2 * pairs, 2 * pairs), SWITCHES, 1),
+            Pipeline.planOf(
+                queries,
+                _ -> new Envelope(2 * pairs, 2 * pairs).withReservation(1_000, reservedBytes, 0),
+                SWITCHES,
+                1),
             version(1, 0, randomEntries()).endingWith(next.firstEpoch() - 1),
             next);
 

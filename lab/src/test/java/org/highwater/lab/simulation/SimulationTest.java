@@ -44,7 +44,8 @@ class SimulationTest {
   @Test
   @Tag("slow")
   void editsListsAndRevocationsLoseNoReportThroughSeededFaults() {
-    assertThat(Sweep.run(1, 60, Scenario.CHANGES, KINDS, THREADS, failure -> {}).failures()).isEmpty();
+    assertThat(Sweep.run(1, 60, Scenario.CHANGES, KINDS, THREADS, failure -> {}).failures())
+        .isEmpty();
   }
 
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */

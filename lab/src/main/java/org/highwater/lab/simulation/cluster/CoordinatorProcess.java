@@ -170,11 +170,14 @@ public final class CoordinatorProcess {
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),
           r -> {});
-      // The state machine takes this only when a new secret is due. 
+      // The state machine takes this only when a new secret is due.
       append(
           Command.newBuilder()
               .setRotateSecret(
-                  RotateSecret.newBuilder().setExposures(requireNonNull(replica).state.queries().rotation.exposures()).setKeepsSecretOfWindows(true).setSecret(host.unixMs())),
+                  RotateSecret.newBuilder()
+                      .setExposures(requireNonNull(replica).state.queries().rotation.exposures())
+                      .setKeepsSecretOfWindows(true)
+                      .setSecret(host.unixMs())),
           r -> {});
     }
     host.after(MAINTENANCE_MS, this::maintain);

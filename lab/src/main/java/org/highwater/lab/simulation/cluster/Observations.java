@@ -1,9 +1,5 @@
 package org.highwater.lab.simulation.cluster;
 
-import java.util.Set;
-import java.util.NavigableMap;
-import org.highwater.core.plan.ListVersion;
-import java.util.stream.Collectors;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -14,12 +10,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.oracle.CountedReports;
@@ -102,14 +102,22 @@ public final class Observations {
   public Asked in(long epoch, Asked asked) {
     return edits.values().stream()
         .filter(edit -> edit.number() == asked.planned().number() && edit.isActiveIn(epoch))
-        .map(edit -> new Asked(asked.question(), asked.planned().withQuery(edit.query()), asked.acknowledgedMs()))
+        .map(
+            edit ->
+                new Asked(
+                    asked.question(),
+                    asked.planned().withQuery(edit.query()),
+                    asked.acknowledgedMs()))
         .findAny()
         .orElse(asked);
   }
 
   /** The epochs with which the query's edits begin. */
   public Set<Long> editEpochs(long query) {
-    return edits.values().stream().filter(edit -> edit.number() == query && !edit.isPendingEdit()).map(PlannedQuery::firstEpoch).collect(Collectors.toSet());
+    return edits.values().stream()
+        .filter(edit -> edit.number() == query && !edit.isPendingEdit())
+        .map(PlannedQuery::firstEpoch)
+        .collect(Collectors.toSet());
   }
 
   /** By source, its label in this epoch. */
@@ -153,7 +161,9 @@ public final class Observations {
   byte[] commit(long index, byte[] command) {
     byte[] reply = ConsensusModel.apply(committed, index, command);
     plan().lists().forEach(list -> lists.put(list.id(), list));
-    plan().queries().stream().filter(entry -> entry.queryVersion() > 1).forEach(entry -> edits.put(entry.entryId(), entry));
+    plan().queries().stream()
+        .filter(entry -> entry.queryVersion() > 1)
+        .forEach(entry -> edits.put(entry.entryId(), entry));
     position = NoTables.readOn(committed, position, this::published);
     return reply;
   }

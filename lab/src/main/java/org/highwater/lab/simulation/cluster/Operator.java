@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.core.list.PrefixList;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.highwater.core.json.QueryJson;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
@@ -19,7 +19,6 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
-import org.highwater.state.message.SavedList;
 import org.highwater.state.message.Submit;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
@@ -109,8 +108,10 @@ public final class Operator {
   private void change() {
     if (cluster.scenario == Scenario.CHANGES) {
       // The log refuses a query that was assessed before its list changed.
-      if (cluster.seen.queries.values().stream().anyMatch(each -> each.question() == Question.LABELS)) {
-        new PlanChanges(cluster, random, command -> signed(command, "request-" + requests++)).makeOne();
+      if (cluster.seen.queries.values().stream()
+          .anyMatch(each -> each.question() == Question.LABELS)) {
+        new PlanChanges(cluster, random, command -> signed(command, "request-" + requests++))
+            .makeOne();
       }
     } else if (cancellable.size() > random.nextInt(3)) {
       long number = cancellable.remove(random.nextInt(cancellable.size()));
@@ -133,7 +134,7 @@ public final class Operator {
 
   private void submit(Question question, boolean temporary) {
     boolean hasList = cluster.scenario == Scenario.WINDOWS || cluster.scenario == Scenario.CHANGES;
-if (hasList && !answered.contains(Question.LIST)) {
+    if (hasList && !answered.contains(Question.LIST)) {
       // The log refuses a query that was assessed before a list changed.
       cluster.timeline.after(RETRY_MS / 10, () -> submit(question, temporary));
       return;
@@ -162,8 +163,8 @@ if (hasList && !answered.contains(Question.LIST)) {
       return;
     }
     boolean changes = cluster.scenario == Scenario.CHANGES;
-PrefixList list = changes ? PlanChanges.randomList(new SplittableRandom(1)) : Question.list();
-cluster
+    PrefixList list = changes ? PlanChanges.randomList(new SplittableRandom(1)) : Question.list();
+    cluster
         .coordinators
         .get(random.nextInt(cluster.coordinators.size()))
         .append(

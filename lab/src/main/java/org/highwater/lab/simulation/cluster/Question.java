@@ -48,7 +48,7 @@ public enum Question {
   SOURCES_BY_LABEL(
       "'key':['src_ip'],'measure':'bytes','epsilon':0.2,"
           + "'threshold':{'absolute':30000,'by_label':'src_ip@sources.limit'}"),
-LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'epsilon':0.1");
+  LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'epsilon':0.1");
 
   static final String LIST = "sources";
   private static final int LISTED_SOURCES = 8;
@@ -82,13 +82,13 @@ LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'ep
   }
 
   public Truth count(List<Traffic.Flow> flows) {
-return count(flows, Map.of());
-}
+    return count(flows, Map.of());
+  }
 
-/**
- * @param labels by source, its label in the epoch's version of the list
- */
-public Truth count(List<Traffic.Flow> flows, Map<Long, String> labels) {
+  /**
+   * @param labels by source, its label in the epoch's version of the list
+   */
+  public Truth count(List<Traffic.Flow> flows, Map<Long, String> labels) {
     Long2LongOpenHashMap values = new Long2LongOpenHashMap();
     long total = 0;
     if (this == PAIRS || this == VICTIMS || this == PAIRS_OVER_A_WINDOW) {

@@ -22,8 +22,8 @@ public enum Scenario {
 
   /** The standard load, with windows, a limit and thresholds by label among the queries. */
   WINDOWS(1),
-/** The standard load, with {@link PlanChanges} in place of new and cancelled queries. */
-CHANGES(1),
+  /** The standard load, with {@link PlanChanges} in place of new and cancelled queries. */
+  CHANGES(1),
 
   /** Light traffic at 24 switches, with {@link Floods} and a query that gives early notices. */
   FLOODS(1),

@@ -1,7 +1,6 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
-import java.util.Set;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.lab.oracle.WindowRules;
 
@@ -34,7 +33,11 @@ final class CountedOnce implements Invariant {
             .map(revision -> new WindowRules.Published(revision.answer(), revision.committedMs()))
             .toList();
     List<String> faults =
-        WindowRules.faults(planned.query(), planned.firstEpoch(), run.seen.editEpochs(planned.number()), revisions);
+        WindowRules.faults(
+            planned.query(),
+            planned.firstEpoch(),
+            run.seen.editEpochs(planned.number()),
+            revisions);
     findings.require(faults.isEmpty(), () -> faults.get(0));
   }
 }

@@ -1,7 +1,7 @@
 package org.highwater.lab.simulation.invariant;
 
-import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.core.answer.Answer;
+import org.highwater.lab.simulation.cluster.Scenario;
 
 /** While the traffic is inside the envelope, no fault may widen a bound beyond what was asked. */
 final class OkInsideEnvelope implements Invariant {
@@ -11,12 +11,15 @@ final class OkInsideEnvelope implements Invariant {
         (expected, answer) ->
             findings.require(
                 answer.status() != Answer.Status.DEGRADED
-                    || isWidenedByAnOutdatedReport(run, answer) || run.cluster.traffic.isBeyondEnvelope(expected.epoch()),
+                    || isWidenedByAnOutdatedReport(run, answer)
+                    || run.cluster.traffic.isBeyondEnvelope(expected.epoch()),
                 () -> expected + " is degraded: " + answer.reason()));
   }
 
   /** An open bug: see journal/bugs/PF-18-cut-off-switch-loses-the-secret.md. */
   private static boolean isWidenedByAnOutdatedReport(Evidence run, Answer answer) {
-    return run.cluster.scenario == Scenario.CHANGES && answer.revision() > 0 && String.valueOf(answer.reason()).contains("had not heard of");
+    return run.cluster.scenario == Scenario.CHANGES
+        && answer.revision() > 0
+        && String.valueOf(answer.reason()).contains("had not heard of");
   }
 }

@@ -612,9 +612,10 @@ class OutagesTest {
   }
 
   /** In the longer cut, the version that the switch measures by leaves the plan. */
-@ParameterizedTest
-@ValueSource(ints = {6, 40})
-void alsoIfTheListWasReplacedMeanwhile(int epochs) { assertThat(missingAfterASwitchIsCutOff(epochs, () -> putList("acme"))).isEmpty();
+  @ParameterizedTest
+  @ValueSource(ints = {6, 40})
+  void alsoIfTheListWasReplacedMeanwhile(int epochs) {
+    assertThat(missingAfterASwitchIsCutOff(epochs, () -> putList("acme"))).isEmpty();
   }
 
   @Test
@@ -667,7 +668,7 @@ void alsoIfTheListWasReplacedMeanwhile(int epochs) { assertThat(missingAfterASwi
   }
 
   /** The change comes just after the cut has begun. */
-private List<String> missingAfterASwitchIsCutOff(int epochs, Runnable change) {
+  private List<String> missingAfterASwitchIsCutOff(int epochs, Runnable change) {
     start(Scenario.STANDARD);
     putList("zenith");
     submit("src_ip@customers");
@@ -676,7 +677,8 @@ private List<String> missingAfterASwitchIsCutOff(int epochs, Runnable change) {
     cut(away, cluster.coordinatorHosts(), 1);
     cut(cluster.coordinatorHosts(), away, 1);
     timeline.runUntil(timeline.nowMs() + 500);
-    change.run(); timeline.runUntil(Epochs.startMs(EPOCH + epochs) + 1_000);
+    change.run();
+    timeline.runUntil(Epochs.startMs(EPOCH + epochs) + 1_000);
     cut(away, cluster.coordinatorHosts(), -1);
     cut(cluster.coordinatorHosts(), away, -1);
     timeline.runUntil(timeline.nowMs() + 40_000);
