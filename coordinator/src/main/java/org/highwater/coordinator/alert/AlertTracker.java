@@ -128,7 +128,7 @@ final class AlertTracker {
         continue;
       }
       boolean isOfKeys = track.getFiring() && track.getKind() != Kind.DEGRADED;
-      DeviceSet away = track.getUnknownEpochs() == 0 ? justGone : stillAway;
+      DeviceSet away = track.getUnknownEpochs() == 0 ? justGone : stillAway.plus(lost);
       if (isOfKeys && mayEnterAt(away, track)) {
         suspects = suspects.plus(away);
         // The backlog of an outage comes all at once, and gives a switch no time to return.

@@ -116,7 +116,17 @@ final class WholeNetworkShare {
       // Their first reports may still be on their way.
       return UNKNOWN;
     }
-    return noted.intersect(strangers).isEmpty() ? 0 : absent.getTrafficPerEpoch();
+    // One that was left out for want of samples has next to none of a filter's traffic.
+    DeviceSet unseen = own.sumsAllTraffic() ? strangers : strangers.minus(answer.leftOut());
+    double stated =
+        unseen.stream()
+            .mapToObj(history::statsOf)
+            .filter(
+                stats ->
+                    stats != null && stats.epoch() > answer.epoch() - TrafficStats.SILENT_EPOCHS)
+            .mapToDouble(this::trafficIn)
+            .sum();
+    return Math.max(stated, noted.intersect(strangers).isEmpty() ? 0 : absent.getTrafficPerEpoch());
   }
 
   private double statedTrafficOf(DeviceSet switches) {
@@ -131,6 +141,10 @@ final class WholeNetworkShare {
             .noneMatch(one -> one.epoch() == stats.epoch() && one.ofLastEpoch().contains(device))) {
       return UNKNOWN;
     }
+    return trafficIn(stats);
+  }
+
+  private double trafficIn(TrafficStats stats) {
     return own.query().measure().kind() == Measure.Kind.BYTES ? stats.bytes() : stats.packets();
   }
 

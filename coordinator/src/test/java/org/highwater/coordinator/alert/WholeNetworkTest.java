@@ -113,6 +113,30 @@ class WholeNetworkTest {
     assertThat(network.news()).containsExactly("15 53 firing");
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, false", "200, true"})
+  void aSwitchThatIsMissingOnlyFromThisQueryStillCarriesWhatItStates(long bytes, boolean fires) {
+    ModelNetwork network = network("30%", epoch -> bytes);
+    for (long epoch = 0; epoch < 100; epoch++) {
+      network.noteStats(1, epoch, 400);
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+    }
+    assertThat(network.news()).hasSize(fires ? 1 : 0);
+  }
+
+  @Test
+  void aFloodIsNotResolvedWhenOneOfItsSwitchesReturnsAndAnotherHasGone() {
+    ModelNetwork network =
+        new ModelNetwork("100", (device, epoch) -> Map.of(53, device < 2 ? 70L : 0));
+    network.report(0, 9, "0-3");
+    network.report(10, 11, "1-3");
+    network.report(12, 13, "2-3");
+    network.report(14, 69, WITHOUT_BUSIEST);
+    assertThat(network.news()).containsExactly("0 53 firing");
+    network.report(70, 99, WITHOUT_BUSIEST);
+    assertThat(network.news()).hasSize(2);
+  }
+
   @Test
   void aLongOutageDoesNotPutASwitchOutOfService() {
     ModelNetwork network = network("30%", epoch -> 20);
