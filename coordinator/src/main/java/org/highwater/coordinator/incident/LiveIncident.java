@@ -3,9 +3,11 @@ package org.highwater.coordinator.incident;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Amount;
 import org.highwater.state.message.Incident;
@@ -24,9 +26,6 @@ final class LiveIncident {
 
   /** Three states for each route that {@code mitigate} announces by default. */
   private static final int MAX_ROUTES = 60;
-
-  /** The target is that of the last epoch with this part of the peak, and not that of a tail. */
-  private static final double NEAR_PEAK = 2 / 3.0;
 
   final Incident.Builder record;
   private Target target;
@@ -62,35 +61,24 @@ final class LiveIncident {
 
   void add(Attack attack, long epoch, KnownAlerts known) {
     Collection<Sighting> totals = attack.totals();
-    // A new incident is first measured in what most exceeds its threshold.
-    for (Sighting total :
-        totals.stream()
-            .sorted(Comparator.comparingDouble(one -> one.threshold() / one.estimate()))
-            .toList()) {
-      Measure.Kind kind = total.query().measure().kind();
-      // The highest estimate would be that of the least accurate query.
-      addAmount(
-          kind.name(),
-          totals.stream()
-              .filter(one -> one.query().measure().kind() == kind)
-              .map(
-                  one ->
-                      one.amountIn(epoch).toBuilder()
-                          .setPartial(!attack.isMeasuredWholeBy(one.queryNumber()))
-                          .build())
-              .max(Comparator.comparingDouble(Amount::getLower))
-              .orElseThrow());
+    Map<String, Amount> amounts = amountsOf(attack, epoch);
+    if (epoch >= record.getLastEpoch() && record.getSeriesCount() > 0) {
+      followTarget(attack.target(), amounts);
+    }
+    boolean isPart = !attack.target().equals(target);
+    amounts.forEach(
+        (measure, amount) ->
+            addAmount(measure, isPart ? amount.toBuilder().setPartial(true).build() : amount));
+    for (Sighting total : totals) {
       record.setExcess((float) Math.max(record.getExcess(), total.estimate() / total.threshold()));
     }
-    if (epoch >= record.getLastEpoch()) {
-      IncidentSeries lead = record.getSeries(0);
+    if (epoch >= record.getLastEpoch() && !isPart) {
       totals.stream()
-          .filter(total -> total.query().measure().kind().name().equals(lead.getMeasure()))
           .filter(
               total ->
-                  total.amountIn(epoch).getEstimate() >= NEAR_PEAK * lead.getPeak().getEstimate())
+                  total.query().measure().kind().name().equals(record.getSeries(0).getMeasure()))
           .min(Comparator.comparing(total -> total.queryNumber() != record.getLeadQuery()))
-          .ifPresent(total -> aimAt(attack.target(), total.queryNumber()));
+          .ifPresent(total -> record.setLeadQuery(total.queryNumber()));
     }
     record.setFirstEpoch(Math.min(record.getFirstEpoch(), epoch));
     record.setLastEpoch(Math.max(record.getLastEpoch(), epoch));
@@ -98,10 +86,46 @@ final class LiveIncident {
     attack.alerts().forEach(alert -> addAlert(alert, known.rule(alert.getRule()), isNewest, known));
   }
 
-  private void aimAt(Target other, long query) {
+  /** By measure, beginning with what most exceeds its threshold. */
+  private static Map<String, Amount> amountsOf(Attack attack, long epoch) {
+    return attack.totals().stream()
+        .sorted(Comparator.comparingDouble(one -> one.threshold() / one.estimate()))
+        .collect(
+            Collectors.toMap(
+                one -> one.query().measure().kind().name(),
+                one ->
+                    one.amountIn(epoch).toBuilder()
+                        .setPartial(!attack.isMeasuredWholeBy(one.queryNumber()))
+                        .build(),
+                // The highest estimate would be that of the least accurate query.
+                BinaryOperator.maxBy(Comparator.comparingDouble(Amount::getLower)),
+                LinkedHashMap::new));
+  }
+
+  /**
+   * The target widens with the attack. Otherwise it moves only to what may account for the whole
+   * peak, and the peaks are then measured anew, since they were not the new target's.
+   */
+  private void followTarget(Target other, Map<String, Amount> amounts) {
+    IncidentSeries lead = record.getSeries(0);
+    Amount now = amounts.get(lead.getMeasure());
+    if (other.covers(target)) {
+      aimAt(other);
+    } else if (!other.equals(target)
+        && now != null
+        && now.getUpper() >= lead.getPeak().getLower()) {
+      aimAt(other);
+      List<IncidentSeries> before = List.copyOf(record.getSeriesList());
+      record.clearSeries();
+      before.stream()
+          .filter(series -> amounts.containsKey(series.getMeasure()))
+          .forEach(series -> record.addSeries(series.toBuilder().clearPeak()));
+    }
+  }
+
+  private void aimAt(Target other) {
     target = other;
     record
-        .setLeadQuery(query)
         .clearTargetFields()
         .clearTargetValues()
         .addAllTargetFields(other.fields())

@@ -124,6 +124,22 @@ class IncidentTrackerTest {
   }
 
   @Test
+  void anAttackThatNarrowsKeepsTheTargetThatHadItsPeak() {
+    keys = List.of("dst_ip/30");
+    run(2, new Flood("198.18.16.0/27", 4_000));
+    run(2, new Flood("198.18.16.0/28", 3_000));
+    assertThat(targets()).containsExactly("198.18.16.0/27");
+  }
+
+  @Test
+  void oneThatSpreadsWidensItsTargetAtAnyRate() {
+    keys = List.of("dst_ip/30");
+    run(2, new Flood("198.18.16.0/28", 8_000));
+    run(2, new Flood("198.18.16.0/27", 3_200));
+    assertThat(targets()).containsExactly("198.18.16.0/27");
+  }
+
+  @Test
   void anEditOfTheFilterStartsAnotherRound() {
     run(2, new Flood(HOST, 2_000));
     FollowUpSchedule.noteFilter(
