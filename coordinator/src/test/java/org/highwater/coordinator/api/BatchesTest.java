@@ -119,6 +119,22 @@ class BatchesTest extends TwoNodes {
   }
 
   @Test
+  void aBatchThatRunsOutOfKeysStillSaysWhatItSaved() {
+    String ana =
+        a.issue("\"owner\": \"ana\", \"role\": \"operator\", \"max_queries\": 1").text("token");
+    String batch =
+        "{\"queries\": [" + String.join(",", Collections.nCopies(2_000, Node.QUERY)) + "]}";
+    for (int key = 0; key < 5; key++) {
+      a.send(ana, "POST", PATH, batch, "Idempotency-Key", "key-" + key);
+    }
+    a.send(ana, "DELETE", "/v1/queries/q-1", null);
+
+    JsonNode reply = a.send(ana, "POST", PATH, batch, "Idempotency-Key", "last").json();
+
+    assertThat(statuses(reply.path("results"))).hasSize(2_000).startsWith(201).endsWith(429);
+  }
+
+  @Test
   void aBodyThatIsNoListOfQueriesIsRefusedWhole() {
     for (String body :
         List.of("{}", "{\"queries\": {}}", "{\"queries\": [" + "1,".repeat(2_000) + "1]}")) {

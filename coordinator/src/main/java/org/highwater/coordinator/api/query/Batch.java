@@ -166,14 +166,22 @@ public final class Batch {
     return switch (outcome.getCode()) {
       // The first submission met a change that the next draft will know of.
       case CAPACITY_CHANGED, OVER_QUOTA, REFUSED, CONFLICT -> outcome;
+      case TOO_MANY_KEYS -> outcome;
       default -> Problem.unlessDone(outcome);
     };
   }
 
   private void keep(List<Drafted> drafted, Outcome outcome) {
     long number = outcome.getBatchSavedAfter();
+    int submissions = 0;
     for (Drafted each : drafted) {
-      if (each.submissions <= outcome.getBatchDecided()) {
+      if (outcome.getCode() == Outcome.Code.TOO_MANY_KEYS) {
+        results.add(
+            each.submissions == submissions
+                ? each.result
+                : Refused.of(new Problem(Problem.Kind.RATE_LIMITED, outcome.getDetail())));
+        submissions = each.submissions;
+      } else if (each.submissions <= outcome.getBatchDecided()) {
         boolean isNew = each.result.equals(new Saved(0));
         results.add(isNew ? new Saved(++number) : each.result);
       }
