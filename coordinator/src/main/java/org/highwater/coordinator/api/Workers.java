@@ -35,6 +35,12 @@ final class Workers implements AutoCloseable {
   }
 
   private final Map<String, Caller> callers = new HashMap<>();
+
+  /**
+   * Each task that has had its caller's turn and waits for a thread, with its entry in that queue.
+   */
+  private final Map<Runnable, Runnable> queued = new HashMap<>();
+
   private final ThreadPoolExecutor threads;
   private final Runnable inBacklog;
   private final int perToken;
@@ -70,6 +76,8 @@ final class Workers implements AutoCloseable {
       case PLANNING -> new Workers("api-planner", 8, 2, 6, inBacklog);
       // Two drafts at once would spoil each other.
       case DRAFTING -> new Workers("api-drafter", 1, 1, 1, inBacklog);
+      // The largest list takes some 100 MB while it is read.
+      case PARSING -> new Workers("api-parser", 1, 1, 1, () -> {});
       // These bound the memory of replies that are being built: 16 MB of text for a list and 24 MB
       // for a scrape, each in a few copies.
       case LISTING -> new Workers("api-lister", 1, 1, 1, () -> {});
@@ -91,26 +99,36 @@ final class Workers implements AutoCloseable {
     } else {
       caller.waiting.add(task);
     }
-    return () -> withdraw(caller, task);
+    return () -> withdraw(id, caller, task);
   }
 
-  private synchronized boolean withdraw(Caller caller, Runnable task) {
+  private synchronized boolean withdraw(String id, Caller caller, Runnable task) {
+    Runnable entry = queued.remove(task);
+    if (entry != null && threads.remove(entry)) {
+      startNext(id);
+      return true;
+    }
     return caller.waiting.remove(task);
   }
 
   private void start(String id, Runnable task) {
-    threads.execute(
-        () -> {
-          try {
-            if (!threads.getQueue().isEmpty()
-                && threads.getActiveCount() == threads.getCorePoolSize()) {
-              inBacklog.run();
-            }
-            task.run();
-          } finally {
-            startNext(id);
-          }
-        });
+    Runnable entry = () -> run(id, task);
+    queued.put(task, entry);
+    threads.execute(entry);
+  }
+
+  private void run(String id, Runnable task) {
+    synchronized (this) {
+      queued.remove(task);
+    }
+    try {
+      if (!threads.getQueue().isEmpty() && threads.getActiveCount() == threads.getCorePoolSize()) {
+        inBacklog.run();
+      }
+      task.run();
+    } finally {
+      startNext(id);
+    }
   }
 
   private synchronized void startNext(String id) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.highwater.coordinator.api.Node.Response;
@@ -159,6 +160,33 @@ class LargestRepliesTest {
         reader.close();
       }
     }
+  }
+
+  @Test
+  void soDoItsWriters() throws Exception {
+    ObjectNode list = largeList();
+    AtomicBoolean read = new AtomicBoolean();
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      // A sampler that gets no processor time sees none.
+      for (int attempt = 0; attempt < 20 && !read.get(); attempt++) {
+        var writer = clients.submit(() -> put("a", list));
+        while (!writer.isDone()) {
+          Thread.getAllStackTraces()
+              .forEach(
+                  (thread, stack) -> {
+                    if (Arrays.stream(stack)
+                        .anyMatch(frame -> frame.getClassName().endsWith("ListBody"))) {
+                      assertThat(thread.getName())
+                          .as("not a shared worker")
+                          .startsWith("api-parser");
+                      read.set(true);
+                    }
+                  });
+          Thread.sleep(10);
+        }
+      }
+    }
+    assertThat(read).isTrue();
   }
 
   @Test

@@ -13,6 +13,9 @@ public enum Work {
   /** Assessing and saving a part of a batch. */
   DRAFTING,
 
+  /** Reading the entries of a prefix list from a request. */
+  PARSING,
+
   /** Writing out the entries of a prefix list. */
   LISTING,
 

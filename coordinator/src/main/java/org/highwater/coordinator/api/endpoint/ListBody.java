@@ -35,8 +35,7 @@ record ListBody(PrefixList content, List<String> unknownLabels) {
   /** In all columns together. It bounds the memory of reading a request to some 50 MB more. */
   private static final int MAX_VALUES = 4 * PrefixList.MAX_PREFIXES;
 
-  /** One at a time, since the largest takes some 100 MB while it is read. */
-  static synchronized ListBody parse(Call call) {
+  static ListBody parse(Call call) {
     List<Map<Prefix, String>> read = new ArrayList<>();
     Map<String, Map<String, ColumnValue>> columns = new TreeMap<>();
     LargeBody.read(

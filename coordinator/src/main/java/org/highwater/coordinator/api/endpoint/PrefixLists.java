@@ -88,9 +88,17 @@ public final class PrefixLists {
 
   Reply put(Call call) {
     String name = name(call);
-    ListBody body = ListBody.parse(call);
+    return new Continued(
+        Work.PARSING,
+        () -> {
+          ListBody body = ListBody.parse(call);
+          ByteString encoded = ByteString.copyFrom(body.content().encoded());
+          return new Continued(Work.GENERAL, () -> put(call, name, body, encoded));
+        });
+  }
+
+  private Reply put(Call call, String name, ListBody body, ByteString encoded) {
     PrefixList content = body.content();
-    ByteString encoded = ByteString.copyFrom(content.encoded());
     if (encoded.size() > ListLimits.MAX_BYTES) {
       throw new Problem(
           Problem.Kind.DOES_NOT_FIT,
