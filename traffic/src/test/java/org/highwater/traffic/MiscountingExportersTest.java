@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
@@ -201,9 +202,6 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-109: with no stated timeout, flows are placed late until a prompt one has come",
-      withExceptions = AssertionError.class)
   void idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs() {
     byArrival = true;
     delayMs = 17_000;
@@ -289,12 +287,12 @@ class MiscountingExportersTest extends ScriptedRouter {
     }
   }
 
-  /** Even the flows that the active timeout cuts wait 900 ms for the next scan. */
+  /** Even the flows that the active timeout cuts come 900 ms late, and nothing shows it. */
   @Test
   @ExpectedToFail(
-      value = "I-109: by arrival, flows are placed as late as the promptest one came",
+      value = "I-109: by arrival, flows that are all delayed alike are placed that much late",
       withExceptions = AssertionError.class)
-  void soAreFlowsThatAllWaitForAScan() {
+  void soAreFlowsThatAreAllDelayedAlike() {
     byArrival = true;
     activeTimeoutMs = 15_000;
     delayMs = 17_000;
@@ -307,6 +305,44 @@ class MiscountingExportersTest extends ScriptedRouter {
         });
 
     assertPackets(450);
+  }
+
+  /**
+   * The cache is scanned every second. Each scan cuts a flow that has waited 900 ms for it, until
+   * at 40 s one may come that has not. The times are uptimes, or on a clock that is 1 h ahead.
+   */
+  @ParameterizedTest
+  @CsvSource({"22, 21, false", "22, 21, true", "152, 153, false", "152, 153, true"})
+  void flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem(
+      int start, int end, boolean hasPromptFlow) {
+    byArrival = true;
+    activeTimeoutMs = 15_000;
+    delayMs = 17_000;
+    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
+    bufferBytes = 8 << 20;
+    run(
+        120,
+        ms -> {
+          if (ms % 1_000 == 50) {
+            long stampMs = 3_600_900 + ms - 900;
+            long cutMs = stampMs + (hasPromptFlow && ms == 40_050 ? 880 : 0);
+            byte[] datagram =
+                datagram(
+                    1,
+                    FLOWS,
+                    packets(OTHER, 2).with(start, cutMs - 14_990).with(end, cutMs),
+                    packets(VICTIM, Epochs.at(ms - 900) == EPOCH ? 9 : 1)
+                        .with(start, stampMs - 7)
+                        .with(end, stampMs));
+            send(ms, ByteBuffer.wrap(datagram).putInt(4, (int) ((3_600_900 + ms) / 1_000)).array());
+          }
+        });
+
+    if (hasPromptFlow) {
+      assertThat(counted(EPOCH, VICTIM)).isEqualTo(45);
+    } else {
+      assertMissing(EPOCH, "exporter_uptime_unplaced");
+    }
   }
 
   @Test

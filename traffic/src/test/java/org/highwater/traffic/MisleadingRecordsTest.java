@@ -91,6 +91,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   @Test
   void aLostDatagramDoesNotMoveFlowsThatAreStampedByArrival() {
     byArrival = true;
+    activeTimeoutMs = 15_000;
     delayMs = 17_000;
     run(
         70,

@@ -45,6 +45,7 @@ class RecordsOwnTimesTest extends ScriptedRouter {
   @CsvSource({"22, 21, 86400000", "22, 21, 4294940000", "152, 153, 3600000"})
   void anIdleFlowKeepsItsEpochThoughItIsStampedByArrival(int start, int end, long aheadMs) {
     byArrival = true;
+    activeTimeoutMs = 11_000;
     delayMs = 17_000;
     run(
         60,

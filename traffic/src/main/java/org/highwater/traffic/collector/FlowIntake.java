@@ -21,6 +21,7 @@ import org.highwater.traffic.ipfix.ScaledCountDetector;
 import org.highwater.traffic.live.FlowBytes;
 import org.highwater.traffic.live.FlowSpread;
 import org.highwater.traffic.live.UnknownFieldTracker;
+import org.highwater.traffic.live.WaitingRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +67,12 @@ final class FlowIntake extends StreamIntake {
   private final RecordAges byTime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
   private final RecordAges byUptime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
 
+  private record Unplaced(
+      ExportedFlow flow, Place place, Arrival arrival, RecordAges clock, long endStamp) {}
+
+  /** Flows wait here until the clock that stamped them is set against this host's. */
+  private final WaitingRecords<Unplaced> unplaced = new WaitingRecords<>();
+
   /** The templates that have had flows from the edge. */
   private final BitSet edgeTemplates = new BitSet();
 
@@ -82,6 +89,7 @@ final class FlowIntake extends StreamIntake {
   private long oldestStartMs;
 
   private boolean stampedAhead;
+  private boolean outOfSequence;
 
   private long parts;
 
@@ -100,6 +108,7 @@ final class FlowIntake extends StreamIntake {
     stalls.heard(next.earliestMs(), next.latestMs());
     oldestStartMs = next.latestMs();
     stampedAhead = false;
+    outOfSequence = false;
   }
 
   @Override
@@ -113,6 +122,10 @@ final class FlowIntake extends StreamIntake {
         mistimed(Counter.EXPORTER_STALLS);
       } else if (stalls.endsInterruption()) {
         spoil(Counter.EXPORTER_STALLS);
+      }
+      if (outOfSequence || arrival.latestMs() < stalls.settledMs()) {
+        byTime.distrustBurst();
+        byUptime.distrustBurst();
       }
       passedMs = arrival.earliestMs();
     } else {
@@ -129,6 +142,7 @@ final class FlowIntake extends StreamIntake {
 
   private void mistimed(Counter why) {
     spoil(why);
+    unplaced.clear();
     stalls.mistimed(arrival.latestMs());
   }
 
@@ -168,12 +182,12 @@ final class FlowIntake extends StreamIntake {
     if (stream.cannotShowIpv6() && !settings.ipv4Only()) {
       return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
     }
+    if (!unplaced.isEmpty() || clockIsUnplaced()) {
+      return new Doubt(Counter.EXPORTER_UPTIME_UNPLACED, id, router.delay.idlePatienceMs());
+    }
     Doubt held = timeouts.holdsTooLong(drainedMs);
     if (held != null) {
       return held;
-    }
-    if (byUptime.mayBeTooLow() && timeouts.activeMs() > 0) {
-      return new Doubt(Counter.EXPORTER_UPTIME_UNPLACED, id, router.delay.idlePatienceMs());
     }
     long epoch = epochs.first();
     long closeMs = Epochs.closeMs(epoch);
@@ -227,8 +241,27 @@ final class FlowIntake extends StreamIntake {
       // A firewall exports both directions of a connection that nobody answered.
       return;
     }
+    if (!settings.stampByArrival()) {
+      flow(one, flow, place, 0);
+    } else if (one.timeMs[0] > 0 && RecordAges.fits(one.timeMs[0], exportMs)) {
+      byTime.takeTime(one.timeMs[0], exportMs, arrival.latestMs());
+      placeOrHold(one, new Unplaced(flow, place, arrival, byTime, one.timeMs[0]));
+    } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
+      if (byUptime.takeUptime(flow.endStamp(), arrival.latestMs()) && !unplaced.isEmpty()) {
+        mistimed(Counter.EXPORTER_UPTIME_UNPLACED);
+      }
+      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.endStamp()));
+    } else {
+      flow(one, flow, place, 0);
+    }
+  }
+
+  /**
+   * @param idleMs how long before its arrival it ended, if flows are stamped by arrival
+   */
+  private void flow(RecordBatch one, ExportedFlow flow, Place place, long idleMs) {
     if (place == Place.TRANSIT || place == Place.LEAVING) {
-      leaveOut(one, flow, place);
+      leaveOut(one, flow, place, idleMs);
       return;
     }
     if (flow.durationMs() == NO_TIME && isAggregate(one, flow)) {
@@ -239,7 +272,7 @@ final class FlowIntake extends StreamIntake {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
       return;
     }
-    long endMs = settings.stampByArrival() ? stampMs() - idleMs(one, flow) : one.timeMs[0];
+    long endMs = settings.stampByArrival() ? stampMs() - idleMs : one.timeMs[0];
     long spanMs = endMs < 0 ? 0 : spanMs(one, flow, endMs);
     if (spanMs == RepeatedStarts.UNKNOWN) {
       spoil(Counter.RECORDS_WITHOUT_START);
@@ -255,28 +288,43 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
-  /** How long before its arrival a flow ended, as far as the stream's own times show that. */
-  private long idleMs(RecordBatch one, ExportedFlow flow) {
-    long idleMs = 0;
-    if (one.timeMs[0] > 0) {
-      idleMs = byTime.ofTime(one.timeMs[0], exportMs, arrival.latestMs());
-    } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
-      byUptime.forgetIfRestarted(flow.endStamp(), arrival.latestMs());
-      idleMs = byUptime.ofUptime(flow.endStamp(), arrival.latestMs());
-      timeouts.limit(byUptime, idleMs, flow.durationMs());
+  private boolean clockIsUnplaced() {
+    return byTime.mayBeTooLow() || byUptime.mayBeTooLow();
+  }
+
+  private void placeOrHold(RecordBatch one, Unplaced latest) {
+    timeouts.limit(latest.clock(), latest.endStamp(), latest.flow(), arrival.latestMs());
+    if (router.delay.isFixed()) {
+      latest.clock().limitAge(latest.endStamp(), arrival.latestMs(), settings.delayMs());
     }
-    return flow.inWholeSeconds() && idleMs <= HEADER_ERROR_MS ? 0 : withinOpenEpochs(idleMs);
+    if (!clockIsUnplaced()) {
+      unplaced.drain(this::place);
+      place(one, latest);
+      return;
+    }
+    Unplaced displaced = unplaced.add(one, latest);
+    if (displaced != null) {
+      router.lose(Counter.EXPORTER_UPTIME_UNPLACED, id, displaced.arrival().latestMs());
+    }
+  }
+
+  /** Takes a flow as of its own arrival, so the present datagram's must come last. */
+  private void place(RecordBatch one, Unplaced held) {
+    arrival = held.arrival();
+    long idleMs = held.clock().ageMs(held.endStamp(), arrival.latestMs());
+    boolean prompt = held.flow().inWholeSeconds() && idleMs <= HEADER_ERROR_MS;
+    flow(one, held.flow(), held.place(), prompt ? 0 : withinOpenEpochs(idleMs));
   }
 
   /**
    * A flow that is not counted can still show the stream's timeout, or a port without a monitor.
    */
-  private void leaveOut(RecordBatch one, ExportedFlow flow, Place place) {
+  private void leaveOut(RecordBatch one, ExportedFlow flow, Place place, long idleMs) {
     router.counters.add(Counter.RECORDS_NOT_EDGE);
     super.skipped(flow.samplingRate());
     boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
-    endMs -= settings.stampByArrival() ? idleMs(one, flow) : 0;
+    endMs -= idleMs;
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
     sawPorts(one, place, startMs, endMs);
     if (edgeTemplates.get(flow.template())
@@ -539,6 +587,7 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void lose(Counter why) {
+    outOfSequence |= why == Counter.SEQUENCE_GAPS;
     spoil(why);
   }
 

@@ -6,6 +6,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.traffic.live.RecentMaximum;
@@ -23,6 +24,9 @@ final class FlowTimeouts {
    * routers have as their longest default timeout.
    */
   static final int LONGEST_ABSENCE_MS = 3_600_000;
+
+  /** A flowEndReason. Such a flow may have been held beyond the active timeout. */
+  private static final int IDLE_TIMEOUT = 1;
 
   private final Router router;
   private final CollectorSettings settings;
@@ -146,13 +150,14 @@ final class FlowTimeouts {
     return queuedMs.get() == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs.get();
   }
 
-  /** Tells what a flow's span, and the time that it seems to have been idle, show of those ages. */
-  void limit(RecordAges ages, long idleMs, long spanMs) {
-    if (activeMs() > 0) {
-      ages.limit(idleMs + spanMs, activeMs());
+  /** Tells what the timeouts show of the clock that stamped a flow which has just arrived. */
+  void limit(RecordAges ages, long endStamp, ExportedFlow flow, long arrivalMs) {
+    long leftMs = statedIdleMs > 0 ? statedIdleMs : Long.MAX_VALUE;
+    if (activeMs() > 0 && flow.endReason() != IDLE_TIMEOUT) {
+      leftMs = Math.min(leftMs, activeMs() - Math.clamp(flow.durationMs(), 0, activeMs()));
     }
-    if (statedIdleMs > 0) {
-      ages.limit(idleMs, statedIdleMs);
+    if (leftMs != Long.MAX_VALUE) {
+      ages.expired(endStamp + leftMs, arrivalMs);
     }
   }
 

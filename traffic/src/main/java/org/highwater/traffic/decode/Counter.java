@@ -138,7 +138,7 @@ public enum Counter {
   EXPORTER_TIMEOUTS_ADD_UP,
   /** An epoch in which more streams carried traffic than the setting streams says. */
   EXPORTER_STREAMS_EXCEEDED,
-  /** An epoch of flows with only uptimes, before any had shown how those relate to the clock. */
+  /** Stamping by arrival, an epoch before any flow had set the exporter's clock against ours. */
   EXPORTER_UPTIME_UNPLACED,
   /** Traffic entered by an unlisted interface, which may be a listed one by another number. */
   EDGE_INTERFACES_UNMATCHED,

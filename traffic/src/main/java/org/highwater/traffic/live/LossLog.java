@@ -145,7 +145,7 @@ public final class LossLog {
           "the exporter may hold a flow for both timeouts in turn, which is too long to wait. Set its inactive timeout to 15 s, or if its active one exports idle flows too, "
               + add(StatedFact.CUTS_IDLE_FLOWS);
       case EXPORTER_UPTIME_UNPLACED ->
-          "its flows have only uptimes, and none has yet lasted for the active timeout, which would set them against the clock. Export its time of boot or NetFlow v9, or give its exact active timeout as active_timeout_ms";
+          "no flow has yet come promptly at a stated timeout, which would set its times against this host's clock. Give its exact active timeout as active_timeout_ms, or export true times and remove stamp_by_arrival";
       case EXPORTER_STREAMS_EXCEEDED ->
           "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
       case EDGE_INTERFACES_UNMATCHED ->
