@@ -24,7 +24,7 @@ final class RowWriter {
   /** A thread does not keep buffers that have grown beyond this in all, which is 16 MB. */
   private static final int MAX_KEPT_WORDS = 1 << 21;
 
-  private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
+  static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::new);
 
   /** Some frames of one contribution, and what was made of them. */
   static final class Input {
@@ -84,7 +84,7 @@ final class RowWriter {
   }
 
   /** What each thread keeps from one task to the next: up to 4 MB, and the buffers. */
-  private static final class Scratch {
+  static final class Scratch {
     final FrameBatch batch = new FrameBatch();
     final RowBuffers ofBlocks = new RowBuffers();
     final SumColumns v4Reports = new SumColumns(batch, ofBlocks);
@@ -144,6 +144,7 @@ final class RowWriter {
     for (DistinctCount count : counts) {
       hadRoom &= count == null || count.buffers().close();
     }
+    scratch.ofPairs.keySet().removeIf((long id) -> schema.indexOf(id) < 0);
     if (scratch.ofPairs.values().stream().mapToLong(RowBuffers::capacityWords).sum()
             + scratch.batch.capacityWords()
         <= MAX_KEPT_WORDS) {
