@@ -33,7 +33,7 @@ If the others went on sampling by the old secret too, that node could hide from 
 
 So an answer can have that switch, or be within epsilon, and not always both. A single epoch gets one revision of each kind. A window's later first answers can only be one of the two, and stay `ok`.
 
-A switch also stays missing if its version of a list is older than the 60, or the 6 MB, that are kept.
+A switch also stays missing if its version of a list is older than the 16, or the 6 MB in all, that are kept.
 
 ## Test
 

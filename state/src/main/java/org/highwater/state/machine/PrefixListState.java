@@ -39,8 +39,8 @@ public final class PrefixListState {
   /** More than an hour of them, if every list changed in every epoch and always began late. */
   private static final int MAX_LATE_STARTS = 20_000;
 
-  /** Five minutes of them, if a list changes in every epoch. */
-  private static final int MAX_SUPERSEDED = 60;
+  /** Of each list, so that one which changes in every epoch displaces no other. */
+  private static final int MAX_SUPERSEDED = 16;
 
   /**
    * When a change is made, and to how large a cluster.
@@ -367,7 +367,9 @@ public final class PrefixListState {
     long room = ListLimits.MAX_BYTES_IN_ALL;
     for (StoredList list : superseded.reversed()) {
       ListVersion version = list.version();
-      if (kept.size() < MAX_SUPERSEDED && version.bytes() <= room && isUsed.test(version.name())) {
+      long newer =
+          kept.stream().filter(other -> other.version().name().equals(version.name())).count();
+      if (newer < MAX_SUPERSEDED && version.bytes() <= room && isUsed.test(version.name())) {
         kept.addFirst(list);
         room -= version.bytes();
       }
