@@ -340,6 +340,20 @@ class OutagesTest {
     assertThat(missingAfterABusySwitchIsCutOffFor(25_000)).isEmpty();
   }
 
+  /** The busy switches must discard the frames that these coordinators acknowledge meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {9_700, 13_000, 16_500})
+  void norIsOneLostWhileRestartedCoordinatorsCatchUp(int rejoinMs) {
+    start(Scenario.FULL_UPLINKS);
+    new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
+    timeline.runUntil(Epochs.closeMs(EPOCH) + 2_900);
+    cluster.coordinators.forEach(each -> each.rejoinMs = rejoinMs);
+    restartAll(3_000);
+    timeline.runUntil(timeline.nowMs() + 45_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 6)).isEmpty();
+  }
+
   private List<String> missingAfterABusySwitchIsCutOffFor(int cutMs) {
     start(Scenario.FULL_UPLINKS);
     new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
