@@ -196,7 +196,8 @@ final class Incarnations {
 
   /** Whether another incarnation of the switch is a rival, and is not yet taken for dead. */
   boolean hasRival(int device, long incarnation) {
-    for (Run run : byDevice.getOrDefault(device, List.of())) {
+    List<Run> runs = byDevice.getOrDefault(device, List.of());
+    for (Run run : runs) {
       long untilMs =
           run.incarnation == incarnation
               ? run.rumouredUntilMs
@@ -205,6 +206,8 @@ final class Incarnations {
         return true;
       }
     }
+    // It has outlived its rivals, so its own successor need not wait for it.
+    runs.forEach(run -> run.isRival &= run.incarnation != incarnation);
     return false;
   }
 

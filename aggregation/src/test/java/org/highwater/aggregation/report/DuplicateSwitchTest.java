@@ -1,5 +1,7 @@
 package org.highwater.aggregation.report;
 
+import org.highwater.wire.frame.FrameHead;
+import org.highwater.wire.frame.FrameBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -138,6 +140,22 @@ class DuplicateSwitchTest {
     cluster.run(30_000);
 
     assertThat(cluster.answers.getLast().contributors().contains(1)).isTrue();
+  }
+
+  @Test
+  void oneThatHasOutlivedItsRivalRestartsAsAnyOther() {
+    connect(2, status -> status.setHasRival(true));
+    cluster.run(35_000);
+    connect(2, 0);
+    cluster.run(10_000);
+    Link successor = connect(3, 0);
+    long epoch = FuzzTargets.EPOCH + 9;
+    FrameBuilder frames = new FrameBuilder((_, frame, _) -> successor.receive(frame));
+    frames.open(epoch);
+    frames.seal(FrameHead.read(FuzzTargets.HONEST_FRAME).seal());
+    cluster.run(100);
+
+    assertThat(cluster.pools.get("b").usedBytes()).as("its seal is stored at once").isPositive();
   }
 
   private Link connect(long incarnation, int datedAgoMs) {

@@ -58,8 +58,11 @@ final class LateNotLost implements Invariant {
   static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
     List<Fault> stopping =
         faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
-    long drained =
-        2 * faults.stream().filter(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS).count();
+    // A drain cannot end before the log has a leader again.
+    long firstMs = stopping.stream().mapToLong(Fault::startMs).min().orElse(run.endMs);
+    long lastMs = stopping.stream().mapToLong(Fault::endMs).max().orElse(run.endMs);
+    int drained =
+        run.faults.during(firstMs, lastMs).stream().anyMatch(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS) ? 2 : 0;
     boolean allStopped = Faults.failures(stopping) + drained >= run.cluster.coordinators.size();
     return stopping.stream()
             .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
