@@ -8,15 +8,16 @@ Found by a model that read what the journal admitted, in seed 104 of [a campaign
 
 ## Cause
 
-Not traced.
+Not traced. The guess was that a busy switch had discarded frames which a coordinator acknowledged before catching up, and then lost. The simulation does not bear that out.
+It did show two other ways to such a loss, in which the switch counts no dropped epoch either: another contributor's report was gone ([K-11](K-11-late-reports-miss-their-revision.md)), or the switch had been cut off during the outage ([R-501](R-501-cut-during-an-outage.md)).
 
 ## Fix
 
-None was aimed at it. Reports are now given up [only on evidence](../finished-epochs.md), but that seed was not run again.
+Neither of those loses a switch any more. It is not known whether one of them was the cause.
 
 ## Test
 
-No test shows it. `NoReportGivenUpTest` looks for such losses in the simulation, and has found none.
+No test shows it. `OutagesTest.norIsOneLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
 
 ## Cost
 

@@ -113,7 +113,6 @@ public final class ReportNode {
   private long clocksMs;
   private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
-  private long steadyEpoch;
   private long claimedEpoch = Long.MAX_VALUE;
 
   public ReportNode(String name, AnswerLog log, Environment on, MeterRegistry metrics) {
@@ -503,10 +502,10 @@ public final class ReportNode {
     long start = watermark.windowStart();
     long known =
         Math.min(ingest.oldestUndeliveredEpoch(start), scheduler.firstOwedRevision(catalog));
-    boolean reachesAll = catalog.aggregators().stream().map(Member::name).allMatch(mesh::reaches);
-    // A node that has just woken reads old messages, which do not show who is connected now.
-    steadyEpoch = mesh.steadyForMs() > Epochs.REVISION_MS ? currentEpoch() : steadyEpoch;
-    long likely = cutOff.firstEpoch(fleet.connected(), reachesAll, start, steadyEpoch);
+    // One that was drained while it was cut off does not know that, and still takes reports.
+    boolean reachesAll = catalog.members().stream().map(Member::name).allMatch(mesh::reaches);
+    cutOff.observe(fleet.connected(), currentEpoch(), mesh.steadyForMs() > Epochs.REVISION_MS);
+    long likely = cutOff.firstEpoch(reachesAll, start);
     // What may not exist must not take the room that an outage would need.
     return store.roomFor(2 * Math.max(1, mesh.holders())) > 0 ? Math.min(known, likely) : known;
   }

@@ -11,26 +11,33 @@ class CutOffSwitchesTest {
 
   @Test
   void aSwitchThatLeftWhileThisNodeStoodStillIsAwaitedFromWhenItWasLastSeen() {
-    cutOff.firstEpoch(ids("0-2"), true, 92, 100);
+    cutOff.observe(ids("0-2"), 100, true);
+    cutOff.observe(ids("0-2"), 110, false);
 
-    assertThat(cutOff.firstEpoch(ids("0-1"), false, 92, 110)).isEqualTo(98);
+    cutOff.observe(ids("0-1"), 110, true);
+    assertThat(cutOff.firstEpoch(false, 92)).isEqualTo(98);
   }
 
   @Test
   void oneThatLeftBeforeThisNodeStartedIsAwaitedInEveryUnfinishedEpoch() {
     cutOff.presumeConnected(ids("0-2"));
 
-    assertThat(cutOff.firstEpoch(ids("0-1"), false, 92, 110)).isEqualTo(92);
+    cutOff.observe(ids("0-1"), 110, true);
+    assertThat(cutOff.firstEpoch(false, 92)).isEqualTo(92);
+    assertThat(cutOff.firstEpoch(false, 93)).isEqualTo(93);
+    assertThat(cutOff.firstEpoch(false, 111)).isEqualTo(Long.MAX_VALUE);
   }
 
   @Test
   void oneThatWasGoneWhileAllAggregatorsWereInReachIsNotAwaited() {
     cutOff.presumeConnected(ids("0-2"));
     for (long epoch = 100; epoch < 104; epoch++) {
-      cutOff.firstEpoch(ids("0-1"), true, 92, epoch);
+      cutOff.observe(ids("0-1"), epoch, true);
+      assertThat(cutOff.firstEpoch(true, 92)).isEqualTo(Long.MAX_VALUE);
     }
 
-    assertThat(cutOff.firstEpoch(ids("0-1"), false, 92, 104)).isEqualTo(Long.MAX_VALUE);
+    cutOff.observe(ids("0-1"), 104, true);
+    assertThat(cutOff.firstEpoch(false, 92)).isEqualTo(Long.MAX_VALUE);
   }
 
   private static BitSet ids(String text) {

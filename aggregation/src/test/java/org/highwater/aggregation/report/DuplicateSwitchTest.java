@@ -1,7 +1,5 @@
 package org.highwater.aggregation.report;
 
-import org.highwater.wire.frame.FrameHead;
-import org.highwater.wire.frame.FrameBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -11,6 +9,8 @@ import java.util.function.UnaryOperator;
 import org.highwater.aggregation.report.ReportNodeFixture.Link;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.wire.codec.Messages;
+import org.highwater.wire.frame.FrameBuilder;
+import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;

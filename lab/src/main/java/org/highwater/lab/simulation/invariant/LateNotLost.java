@@ -62,7 +62,10 @@ final class LateNotLost implements Invariant {
     long firstMs = stopping.stream().mapToLong(Fault::startMs).min().orElse(run.endMs);
     long lastMs = stopping.stream().mapToLong(Fault::endMs).max().orElse(run.endMs);
     int drained =
-        run.faults.during(firstMs, lastMs).stream().anyMatch(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS) ? 2 : 0;
+        run.faults.during(firstMs, lastMs).stream()
+                .anyMatch(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS)
+            ? 2
+            : 0;
     boolean allStopped = Faults.failures(stopping) + drained >= run.cluster.coordinators.size();
     return stopping.stream()
             .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
