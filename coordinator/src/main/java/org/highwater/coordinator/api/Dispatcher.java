@@ -202,7 +202,7 @@ final class Dispatcher {
       return;
     }
     // Without a majority each would hold its thread until it is refused.
-    Work work = endpoint.plans() && backend.isReady() ? Work.PLANNING : Work.GENERAL;
+    Work work = backend.isReady() ? endpoint.work() : Work.GENERAL;
     enqueue(exchange, endpoint, call.token(), new Continued(work, first), sample);
   }
 

@@ -74,6 +74,7 @@ final class Workers implements AutoCloseable {
       // These commands share the log with answers, so a rush of them waits here and not there.
       // Eight at once were measured to delay no answer: see journal/isolation-between-users.md.
       case PLANNING -> new Workers("api-planner", 8, 2, 6, inBacklog);
+      case CANCELLING -> new Workers("api-canceller", 6, 2, 4, inBacklog);
       // Two drafts at once would spoil each other.
       case DRAFTING -> new Workers("api-drafter", 1, 1, 1, inBacklog);
       // The largest list takes some 100 MB while it is read.

@@ -204,6 +204,37 @@ class BatchesTest extends TwoNodes {
     }
   }
 
+  @Test
+  void norDoSubmissionsThatWaitDelayACancel() throws Exception {
+    a.submit();
+    List<String> owners =
+        IntStream.range(0, 12)
+            .mapToObj(
+                i -> a.issue("\"owner\": \"o" + i + "\", \"role\": \"operator\"").text("token"))
+            .toList();
+    CountDownLatch stalled = new CountDownLatch(1);
+    CountDownLatch released = new CountDownLatch(1);
+    a.log().beforeAppend =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("api-planner")) {
+            stalled.countDown();
+            released.await();
+          }
+          return null;
+        };
+    try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      owners.forEach(
+          token -> clients.execute(() -> a.send(token, "POST", "/v1/queries", Node.QUERY)));
+      try {
+        stalled.await();
+        var cancel = clients.submit(() -> a.send(ADMIN, "DELETE", "/v1/queries/q-1", null));
+        assertThat(cancel.get(20, TimeUnit.SECONDS).status()).isEqualTo(200);
+      } finally {
+        released.countDown();
+      }
+    }
+  }
+
   private static Response send(Node node, String token, List<String> queries, String... headers) {
     return node.send(token, "POST", PATH, "{\"queries\": " + queries + "}", headers);
   }

@@ -10,6 +10,9 @@ public enum Work {
   /** Pricing or changing one query. */
   PLANNING,
 
+  /** Cancelling a query, which needs no pricing. */
+  CANCELLING,
+
   /** Assessing and saving a part of a batch. */
   DRAFTING,
 

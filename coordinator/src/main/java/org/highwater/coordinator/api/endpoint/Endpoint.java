@@ -4,6 +4,7 @@ import io.vertx.core.http.HttpMethod;
 import java.util.function.Function;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.state.message.Role;
 import org.jspecify.annotations.Nullable;
 
@@ -16,10 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
-  /** Whether it prices or changes one query. */
-  public boolean plans() {
-    return path.startsWith("/v1/queries")
-        && !method.equals(HttpMethod.GET)
-        && !path.equals(Endpoints.BATCH);
+  /** The queue in which its requests begin. */
+  public Work work() {
+    if (!path.startsWith("/v1/queries")
+        || method.equals(HttpMethod.GET)
+        || path.equals(Endpoints.BATCH)) {
+      return Work.GENERAL;
+    }
+    return method.equals(HttpMethod.DELETE) ? Work.CANCELLING : Work.PLANNING;
   }
 }
