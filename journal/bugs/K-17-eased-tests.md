@@ -1,6 +1,6 @@
 # K-17. Tests and checkers had been eased
 
-**Open.** The simulation's sweep still excuses a late report when two coordinators have died before it or a contributor's was on a disk, and that switch has died too or is busy. On full links the tests let a revision be late. So a passing sweep does not show that the rest of K-11 is absent.
+**Open.** On full links the simulation's tests still let a revision be late, so a passing sweep does not show that revisions there come within 10 s.
 
 ## How it showed
 
@@ -23,13 +23,15 @@ Tests were changed where the system should have been.
 - `LateNotLost` no longer excuses busy or padding switches in any fault, nor any two deaths. `LateReportsRevised` no longer excuses two failures.
 - `lab check` no longer excuses the late reports of an epoch that lacked a majority.
 
-One excuse remains, because a sweep without it would fail until [K-11](K-11-late-reports-miss-their-revision.md) is fixed: `Evidence.mayHaveLostEveryCopy`. `Invariant.ofLateReportsWithoutExcuses` lacks it.
-It used to cover a death at any time, and now covers only one before the report can have been written. Without it, seeds 1 to 300 of `STANDARD` pass, and 3 of seeds 101 to 200 of `FULL_LINKS` fail, each with all coordinators killed before an epoch's first answer.
+The excuse for the loss of every copy is gone, since late switches now [extend an answer](K-11-late-reports-miss-their-revision.md#extensions).
+`NoReportGivenUpTest` also has edits and seals now, beside drains and short disks. Of its first 1,000 seeds, four showed [R-501](R-501-cut-during-an-outage.md).
+A fifth was the checker's fault: it did not count drained coordinators among those that a busy switch cannot reach. All 1,000 now pass.
 
 These conditions are the contract's own:
 
 - Nothing is published without a majority, so a revision's time begins again when that is back.
 - A busy switch that reaches no coordinator for longer than its 2.5 MB last cannot report. After no coordinator has answered at all for over 10 s, `lab check` excuses a switch that says by the revision's time that it has dropped an epoch, and no other. At first it skipped the whole epoch, which hid some of K-11.
+- The same limit excuses a busy switch's report whose holders were killed within an epoch of its arrival, and then stayed away for longer than its send buffer lasts.
 - `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
 ## Test
