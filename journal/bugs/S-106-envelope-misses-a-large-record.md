@@ -1,6 +1,6 @@
 # S-106. An envelope misses a large flow record, and does not grow
 
-**Open.** A filter's envelope can miss one very large flow record, and then stays below the steady traffic.
+**Fixed.**
 
 ## How it showed
 
@@ -12,8 +12,13 @@ Found by a model that tested the switch and had not written it. Each of 20 custo
 
 ## Fix
 
-None has been tried. A second sample, in proportion to bytes, would also end [W-208](W-208-window-memory-underpriced.md).
+Each switch also sends a priority sample, by bytes, of up to 32 records of 64 kB or more (`LargeRecordSample`). An envelope is at least the headroom times the matching ones.
+A record is certain to be in it only above the sample's threshold, which is at most about a 32nd of those records' bytes. In a fleet of 4,000, a light switch sends two.
 
 ## Test
 
-`InsideEnvelopeTest.aCustomersEnvelopeCoversItsTunnel` is marked as expected to fail.
+`InsideEnvelopeTest.aCustomersEnvelopeCoversItsTunnel`. On real processes, none of the 20 envelopes was too low.
+
+## Cost
+
+Up to 99 counters and 3.4 kB of statistics an epoch, and a pass over each record's bytes, except on fast links. `lab study capacity --workload wide,seed=1` admitted 496 queries before and after.

@@ -1,6 +1,6 @@
 # W-208. Many small flows to one server hide a window's memory
 
-**Open.** Where large flows are so rare that a switch's sample has none, windows can be admitted past their memory, and then be `degraded`.
+**Fixed.**
 
 ## How it showed
 
@@ -12,8 +12,8 @@ Found by a model that tested windows and had not written them. With 600 large de
 
 ## Fix
 
-`FilteredTraffic.keysWith` also counts keys among the records above the mean size, which covers the case that was found. What remains has the cause of [S-106](S-106-envelope-misses-a-large-record.md).
+`FilteredTraffic.keysWith` also counts keys among the records above the mean size, which covers the case that was found. Where the uniform sample has no large record at all, they are counted in the second sample of [S-106](S-106-envelope-misses-a-large-record.md).
 
 ## Test
 
-`InsideEnvelopeTest.smallFlowsToOneServerDoNotLowerThePriceOfAWindow` passes. `norDoSoManyThatTheyFillTheSample` is marked as expected to fail.
+`InsideEnvelopeTest.smallFlowsToOneServerDoNotLowerThePriceOfAWindow` covers the first, and `norDoSoManyThatTheyFillTheSample` the second.

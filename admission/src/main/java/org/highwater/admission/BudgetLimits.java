@@ -42,6 +42,8 @@ public record BudgetLimits(
    */
   private static final double COUNTERS_A_ROW = 2.5;
 
+  private static final int COUNTERS_A_LARGE_ROW = 3;
+
   private static final int SKETCH_COUNTERS = 370;
 
   /** Every listed key goes through the log, to every disk and to every stream. */
@@ -102,7 +104,11 @@ public record BudgetLimits(
    * A switch's counters less those of its statistics message, and of pairs that wait to be packed.
    */
   private long counters() {
-    double stats = SKETCH_COUNTERS + COUNTERS_A_ROW * Budgets.sampleSize(Long.MAX_VALUE, switches);
+    int rows = Budgets.sampleSize(Long.MAX_VALUE, switches);
+    double stats =
+        SKETCH_COUNTERS
+            + COUNTERS_A_ROW * rows
+            + COUNTERS_A_LARGE_ROW * (Budgets.largeSampleSize(rows) + 1);
     return Budgets.COUNTERS - PairPacker.CAPACITY - (long) stats;
   }
 

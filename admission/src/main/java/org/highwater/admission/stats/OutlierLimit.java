@@ -164,7 +164,10 @@ public final class OutlierLimit {
         stats.throttled(),
         stats.input(),
         stats.helpers(),
-        stats.forecast());
+        stats.forecast(),
+        new TrafficStats.LargeRecords(
+            within(first(Budgets.largeSampleSize(rows), stats.large().sample()), packets, bytes),
+            Math.min(bytes, stats.large().thresholdBytes())));
   }
 
   private long capped(Figure figure, TrafficStats stats) {

@@ -1,6 +1,7 @@
 package org.highwater.admission.traffic;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
@@ -140,13 +141,18 @@ public final class FilteredTraffic {
   /** How many times more flows its records have than as many of all records would; at least 1. */
   private final double shortFlowFactor;
 
-  /** The records above the mean size: their keys, and how many the network has at most. */
+  /** Some of the heavier records: their keys, and how many the network has at most. */
   private record HeavyRecords(DistinctKeyCurve keys, double records) {}
 
   /** Only windows need them. */
-  private final Supplier<HeavyRecords> findHeavyRecords;
+  private final Supplier<List<HeavyRecords>> findHeavyRecords;
 
-  private volatile @Nullable HeavyRecords heavyRecords;
+  private volatile @Nullable List<HeavyRecords> heavyRecords;
+
+  /** What the large records that were sampled add up to, in the network and at one switch. */
+  private final double largeTotal;
+
+  private final double largeBusiest;
 
   FilteredTraffic(
       TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
@@ -186,7 +192,14 @@ public final class FilteredTraffic {
             : keys;
     double[] sizes =
         measurement.measure().kind() == Measure.Kind.BYTES ? sample.bytes : sample.packets;
-    findHeavyRecords = () -> aboveMean(sizes, key);
+    Supplier<MatchingLargeRecords> findLarge =
+        () ->
+            new MatchingLargeRecords(
+                snapshot, filter, lists, measurement.measure().kind() == Measure.Kind.BYTES);
+    MatchingLargeRecords large = distinct || unfiltered ? null : findLarge.get();
+    largeTotal = large == null ? 0 : large.total;
+    largeBusiest = large == null ? 0 : large.busiest;
+    findHeavyRecords = () -> List.of(aboveMean(sizes, key), asHeavy(findLarge.get(), key));
     keyBytes = key.bytes(v6Share);
     keyDomain = key.domainWithin(filter);
     networkKeyDomain =
@@ -260,14 +273,21 @@ public final class FilteredTraffic {
    */
   public double keysWith(double least, double growth) {
     double most = total * growth / least;
-    double ofAll = networkKeys.keysIn(Math.min(flows * growth, most));
-    HeavyRecords heavy = heavyRecords;
+    double found = networkKeys.keysIn(Math.min(flows * growth, most));
+    List<HeavyRecords> heavy = heavyRecords;
     if (heavy == null) {
       heavy = findHeavyRecords.get();
       heavyRecords = heavy;
     }
-    return Math.max(
-        ofAll, heavy.keys.keysIn(Math.min(Math.min(flows, heavy.records) * growth, most)));
+    for (HeavyRecords each : heavy) {
+      found =
+          Math.max(found, each.keys.keysIn(Math.min(Math.min(flows, each.records) * growth, most)));
+    }
+    return found;
+  }
+
+  private HeavyRecords asHeavy(MatchingLargeRecords large, KeyFields key) {
+    return new HeavyRecords(large.keys(key, v6Share), large.records());
   }
 
   private HeavyRecords aboveMean(double[] sizes, KeyFields key) {
@@ -308,6 +328,9 @@ public final class FilteredTraffic {
       double missed = missedOfSum(threshold);
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
+      // Large records that have been seen are no estimate.
+      most = Math.max(most, growth * largeTotal);
+      mostAtOne = Math.max(mostAtOne, growth * largeBusiest);
     }
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
         .withSpread(busiest > 0 ? total / busiest : 1);

@@ -19,6 +19,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.TransferRates;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.flow.TrafficStats.LargeRecords;
 import org.highwater.core.query.Filter;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,11 @@ public final class TrafficSnapshot {
   private final List<SwitchPeaks> peaks;
 
   final TrafficSample recordSample;
+
+  /** Of one epoch at each switch, and by switch the bytes that a smaller row stands for. */
+  final TrafficSample largeSample;
+
+  final double[] largeThresholdBytes;
 
   final TrafficSample flowSample;
   final PooledSample recordSamples;
@@ -155,6 +161,9 @@ public final class TrafficSnapshot {
     pairSamples = pool(bySwitch, longer, TrafficStats::pairSample, false);
     recordSample = recordSamples.recent().sample;
     flowSample = flowSamples.recent().sample;
+    List<LargeRecords> large = bySwitch.stream().map(TrafficSnapshot::newestLarge).toList();
+    largeSample = new TrafficSample(large.stream().map(LargeRecords::sample).toList());
+    largeThresholdBytes = large.stream().mapToDouble(LargeRecords::thresholdBytes).toArray();
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
@@ -162,6 +171,14 @@ public final class TrafficSnapshot {
         Arrays.stream(switchBytes.highest)
             .map(bytes -> Math.min(settings.headroom(), LINK_BYTES / Math.max(1, bytes)))
             .toArray();
+  }
+
+  private static LargeRecords newestLarge(List<TrafficStats> own) {
+    return own.stream()
+        .map(TrafficStats::large)
+        .filter(each -> !each.sample().isEmpty())
+        .findFirst()
+        .orElse(LargeRecords.NONE);
   }
 
   private static List<TrafficStats> followedBy(List<TrafficStats> own, List<TrafficStats> earlier) {
@@ -264,6 +281,11 @@ public final class TrafficSnapshot {
   /** Whether the filter includes any switch of a place. */
   public boolean includes(Filter filter, int place) {
     return filter.device().isEmpty() || membersOf(place).anyMatch(each -> includes(filter, each));
+  }
+
+  /** Whether the filter includes the switch with this index in the samples. */
+  boolean includesSwitch(Filter filter, int index) {
+    return includes(filter, peaks.get(index));
   }
 
   /** Traffic that is only expected could be at any switch. */

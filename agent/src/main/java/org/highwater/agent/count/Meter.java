@@ -143,7 +143,7 @@ public final class Meter {
    * measure with is not run, and its epoch is sealed as partial.
    */
   public void open(long newEpoch, Plan newPlan, CompiledPlan wanted) {
-    sample.open(totals.records, newPlan.switches());
+    sample.open(totals.records, totals.packets, newPlan.switches());
     long addressPairs = flows.pairs();
     flows.open(newPlan.switches());
     planTooLarge = !budget.canHold(wanted, sampleCounters(wanted));

@@ -2,17 +2,23 @@ package org.highwater.agent.stats;
 
 import java.util.SplittableRandom;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Budgets;
-import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
+import org.jspecify.annotations.Nullable;
 
-/** A uniform sample of an epoch's records (Li's reservoir algorithm L), for admission. */
+/**
+ * A uniform sample of an epoch's records (Li's reservoir algorithm L), for admission, with a {@link
+ * LargeRecordSample} beside it.
+ */
 public final class RecordSample {
-  private static final int WORDS = TrafficStatsCodec.RECORD_WORDS;
-
   private final SplittableRandom random;
-  private long[] words = {};
-  private SampledColumns columns = new SampledColumns(0);
+
+  /** Its own, so that the sizes of records do not change what else a seeded switch draws. */
+  private final SplittableRandom priorities = new SplittableRandom(0);
+
+  private SampledRows rows = new SampledRows(0);
+  private @Nullable LargeRecordSample large;
   private int capacity;
   private long seen;
   private long next;
@@ -22,10 +28,14 @@ public final class RecordSample {
     this.random = random;
   }
 
-  public void open(long recordsLastEpoch, int switches) {
+  public void open(long recordsLastEpoch, long packetsLastEpoch, int switches) {
     capacity = Budgets.sampleSize(recordsLastEpoch, switches);
-    words = new long[capacity * WORDS];
-    columns = new SampledColumns(capacity);
+    rows = new SampledRows(capacity);
+    boolean isFastLink =
+        recordsLastEpoch >= TrafficStats.HELPED_RECORDS
+            && TrafficStats.areSinglePackets((double) recordsLastEpoch, (double) packetsLastEpoch);
+    large =
+        isFastLink ? null : new LargeRecordSample(Budgets.largeSampleSize(capacity), priorities);
     seen = 0;
     next = 0;
     weight = 1;
@@ -37,23 +47,18 @@ public final class RecordSample {
 
   /** A record is a flow key with two values. */
   public int counters() {
-    return 2 * capacity;
+    return 2 * capacity + (large == null ? 0 : large.counters());
   }
 
   public void offer(RecordBatch batch, int from, int to) {
+    if (large != null) {
+      large.offer(batch, from, to);
+    }
     long first = seen;
     seen += to - from;
     while (next < seen) {
       int row = from + (int) (next - first);
-      int at = WORDS * (next < capacity ? (int) next : random.nextInt(capacity));
-      words[at] = batch.srcHigh[row];
-      words[at + 1] = batch.srcLow[row];
-      words[at + 2] = batch.dstHigh[row];
-      words[at + 3] = batch.dstLow[row];
-      words[at + 4] = batch.header[row];
-      words[at + 5] = batch.packets[row];
-      words[at + 6] = batch.bytes[row];
-      columns.put(at / WORDS, batch, row);
+      rows.put(next < capacity ? (int) next : random.nextInt(capacity), batch, row);
       if (++next >= capacity) {
         weight *= Math.exp(Math.log(1 - random.nextDouble()) / capacity);
         next += (long) Math.min(0x1p60, Math.log(1 - random.nextDouble()) / Math.log1p(-weight));
@@ -62,11 +67,11 @@ public final class RecordSample {
   }
 
   public void addTo(StatsMessage.Builder stats) {
-    for (int at = 0; at < WORDS * Math.min(seen, capacity); at++) {
-      stats.addSample(words[at]);
-    }
     for (int place = 0; place < Math.min(seen, capacity); place++) {
-      columns.write(place, stats::addSampleColumns);
+      rows.write(place, stats::addSample, stats::addSampleColumns);
+    }
+    if (large != null) {
+      large.addTo(stats);
     }
   }
 }

@@ -38,7 +38,7 @@ public final class StartupSample {
     totals = StatsMessage.newBuilder().setEpoch(Epochs.at(sinceMs));
     sample = new RecordSample(random);
     flows = new FlowSample(random);
-    sample.open(0, switches);
+    sample.open(0, 0, switches);
     flows.open(switches);
   }
 

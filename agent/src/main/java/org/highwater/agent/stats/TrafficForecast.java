@@ -135,6 +135,9 @@ public final class TrafficForecast {
         .setAddressPairs(Math.round(Math.pow(times, pairExponent) * seen.getAddressPairs()))
         .addAllSample(seen.getSampleList())
         .addAllSampleColumns(seen.getSampleColumnsList())
+        .addAllLargeSample(seen.getLargeSampleList())
+        .addAllLargeSampleColumns(seen.getLargeSampleColumnsList())
+        .setLargeThresholdBytes(seen.getLargeThresholdBytes())
         .addAllPairSample(seen.getPairSampleList())
         .addAllFlowSample(seen.getFlowSampleList())
         .addAllFlowSampleColumns(seen.getFlowSampleColumnsList());

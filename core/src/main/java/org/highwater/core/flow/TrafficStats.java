@@ -41,7 +41,61 @@ public record TrafficStats(
     int throttled,
     Input input,
     int helpers,
-    boolean forecast) {
+    boolean forecast,
+    LargeRecords large) {
+  /**
+   * A sample of the records that are larger than any packet, drawn in proportion to their bytes.
+   *
+   * @param thresholdBytes a smaller record in it stands for so many bytes
+   */
+  public record LargeRecords(List<SampledRecord> sample, long thresholdBytes) {
+    public static final LargeRecords NONE = new LargeRecords(List.of(), 0);
+  }
+
+  /** With no large records. */
+  public TrafficStats(
+      int device,
+      long epoch,
+      long planVersion,
+      long records,
+      long packets,
+      long bytes,
+      List<SampledRecord> sample,
+      List<SampledRecord> flowSample,
+      List<SampledRecord> pairSample,
+      long flows,
+      long addressPairs,
+      int countersPeak,
+      int countersNeeded,
+      int reportBytes,
+      int sampledPairs,
+      int throttled,
+      Input input,
+      int helpers,
+      boolean forecast) {
+    this(
+        device,
+        epoch,
+        planVersion,
+        records,
+        packets,
+        bytes,
+        sample,
+        flowSample,
+        pairSample,
+        flows,
+        addressPairs,
+        countersPeak,
+        countersNeeded,
+        reportBytes,
+        sampledPairs,
+        throttled,
+        input,
+        helpers,
+        forecast,
+        LargeRecords.NONE);
+  }
+
   /**
    * How the switch's traffic reaches it.
    *

@@ -119,6 +119,11 @@ public final class Budgets {
     return (int) Math.max(4, Math.max(ofBusy, ofFleet));
   }
 
+  /** Returns how many large records a switch samples beside a uniform sample of this size. */
+  public static int largeSampleSize(int sampleSize) {
+    return Math.clamp(sampleSize / 4, 1, 32);
+  }
+
   /** Returns how many address pairs a switch samples for admission, after an epoch with so many. */
   public static int pairSampleSize(long addressPairs, int switches) {
     return addressPairs >= MANY_ADDRESS_PAIRS && switches <= MAX_FLEET_SAMPLING_PAIRS ? 1_024 : 0;

@@ -130,7 +130,7 @@ public final class CoverageStudy {
     }
 
     TrafficStats run(Workload traffic, long epoch) {
-      sample.open(records, traffic.switches());
+      sample.open(records, packets, traffic.switches());
       flows.open(traffic.switches());
       forecast.open(epoch, epoch > 0);
       records = packets = bytes = 0;

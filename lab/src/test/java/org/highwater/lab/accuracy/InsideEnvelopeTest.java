@@ -372,9 +372,6 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-106: the sample of records is uniform, and so misses a large one",
-      withExceptions = AssertionError.class)
   void aCustomersEnvelopeCoversItsTunnel() {
     long tunnelBytes = 625_000_000;
     List<Row> traffic = new ArrayList<>(rows(100_000, () -> Row.v4(anyAddress(), 7, 14_000)));
@@ -399,9 +396,6 @@ class InsideEnvelopeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "W-208: the sample has none of the large records",
-      withExceptions = AssertionError.class)
   void norDoSoManyThatTheyFillTheSample() {
     assertWindowCostsAsMuchBeside(2_000_000);
   }

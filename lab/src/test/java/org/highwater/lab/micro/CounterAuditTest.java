@@ -40,7 +40,7 @@ class CounterAuditTest {
 
   /** Samples, whose rows have keys too: the bytes of a row, over the counters that it takes. */
   private static final Map<String, Integer> BYTES_PER_COUNTER =
-      Map.of("RecordSample.words", 7 * Long.BYTES / 2, "FlowSample.words", 5 * Long.BYTES);
+      Map.of("SampledRows.words", 7 * Long.BYTES / 2, "FlowSample.words", 5 * Long.BYTES);
 
   /** Parts of the plan, padding, encoded reports, and lists that are empty between batches. */
   private static final Pattern NOT_COUNTERS =

@@ -2,6 +2,7 @@ package org.highwater.wire.codec;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
@@ -37,6 +38,10 @@ public final class TrafficStatsCodec {
     for (int at = 0; at + RECORD_WORDS <= stats.getSampleCount(); at += RECORD_WORDS) {
       signs |= stats.getSample(at + 5) | stats.getSample(at + 6);
     }
+    signs |= stats.getLargeThresholdBytes();
+    for (int at = 0; at + RECORD_WORDS <= stats.getLargeSampleCount(); at += RECORD_WORDS) {
+      signs |= stats.getLargeSample(at + 5) | stats.getLargeSample(at + 6);
+    }
     if (signs < 0) {
       throw new BadFrameException("statistics with a negative figure");
     }
@@ -44,7 +49,7 @@ public final class TrafficStatsCodec {
 
   /**
    * The same with one in so many of its samples. Any fixed places of a uniform sample are a uniform
-   * sample too, and the totals stay exact.
+   * sample too, and the totals stay exact. The large records are left out.
    */
   public static StatsMessage thin(StatsMessage stats, int divisor) {
     if (divisor < 2) {
@@ -57,6 +62,8 @@ public final class TrafficStatsCodec {
         .addAllSample(spread(stats.getSampleList(), RECORD_WORDS, records))
         .clearSampleColumns()
         .addAllSampleColumns(spread(stats.getSampleColumnsList(), COLUMNS, records))
+        .clearLargeSample()
+        .clearLargeSampleColumns()
         .clearPairSample()
         .addAllPairSample(
             spread(stats.getPairSampleList(), 1, keptOf(stats.getPairSampleCount(), divisor)))
@@ -90,20 +97,25 @@ public final class TrafficStatsCodec {
         .setLostPackets(sampling.lostPackets());
   }
 
-  public static TrafficStats decode(StatsMessage stats) {
+  private static List<SampledRecord> records(
+      int words, IntToLongFunction word, List<Integer> columns) {
     List<SampledRecord> sample = new ArrayList<>();
-    for (int at = 0; at + RECORD_WORDS <= stats.getSampleCount(); at += RECORD_WORDS) {
+    for (int at = 0; at + RECORD_WORDS <= words; at += RECORD_WORDS) {
       sample.add(
           new SampledRecord(
-              stats.getSample(at),
-              stats.getSample(at + 1),
-              stats.getSample(at + 2),
-              stats.getSample(at + 3),
-              stats.getSample(at + 4),
-              stats.getSample(at + 5),
-              stats.getSample(at + 6),
-              columnsOf(stats.getSampleColumnsList(), at / RECORD_WORDS)));
+              word.applyAsLong(at),
+              word.applyAsLong(at + 1),
+              word.applyAsLong(at + 2),
+              word.applyAsLong(at + 3),
+              word.applyAsLong(at + 4),
+              word.applyAsLong(at + 5),
+              word.applyAsLong(at + 6),
+              columnsOf(columns, at / RECORD_WORDS)));
     }
+    return sample;
+  }
+
+  public static TrafficStats decode(StatsMessage stats) {
     return new TrafficStats(
         stats.getDevice(),
         stats.getEpoch(),
@@ -111,7 +123,7 @@ public final class TrafficStatsCodec {
         stats.getRecords(),
         stats.getPackets(),
         stats.getBytes(),
-        sample,
+        records(stats.getSampleCount(), stats::getSample, stats.getSampleColumnsList()),
         flowSample(stats),
         stats.getPairSampleList().stream().map(TrafficStatsCodec::ofPairRow).toList(),
         stats.getFlows(),
@@ -133,7 +145,13 @@ public final class TrafficStatsCodec {
             stats.getEpochUnknownFields() & (UnknownFields.ALL | UnknownFields.ROUTING),
             stats.getLackingFields() & (UnknownFields.ALL | UnknownFields.ROUTING)),
         stats.getHelpers(),
-        stats.getForecast());
+        stats.getForecast(),
+        new TrafficStats.LargeRecords(
+            records(
+                stats.getLargeSampleCount(),
+                stats::getLargeSample,
+                stats.getLargeSampleColumnsList()),
+            stats.getLargeThresholdBytes()));
   }
 
   /** A row of the sample of address pairs. */
