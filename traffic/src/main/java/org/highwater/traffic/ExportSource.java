@@ -1,5 +1,7 @@
 package org.highwater.traffic;
 
+import java.net.InetSocketAddress;
+import org.highwater.traffic.capture.MiscountedFrames;
 import java.util.Map;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputSampling;
@@ -53,6 +55,11 @@ final class ExportSource implements RecordSource {
           @Override
           public void lost(Counter why) {
             caughtUp().lostBeforeExport(why, clock.unixMs());
+          }
+
+          @Override
+          public void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames) {
+            started.miscounted(sender, frames, clock.unixMs());
           }
         };
     started.onNewSender(from -> probes.watch(from, observer));

@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import org.highwater.traffic.decode.StatedFact;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.Ipfix.message;
 import static org.highwater.traffic.Ipfix.optionsTemplate;
@@ -194,7 +195,7 @@ class ExportedCountsTest extends DrivenCollector {
     for (int second = 1; second <= 30; second++) {
       long ms = second * 1_000L;
       Octets datagram = big().ints(2, 5, 1).ints(4, ms, second, 0, second, 0);
-      datagram.ints(4, 1, 2, 0).ints(2, interfaceAt.applyAsInt(second), 0).ints(4, 1, 100, ms, ms);
+      datagram.ints(4, 1, 2, 3).ints(2, interfaceAt.applyAsInt(second), 0).ints(4, 1, 100, ms, ms);
       send(ms, datagram.ints(2, 1, 53).ints(1, 0, 0, 17, 0).ints(4, 0, 0).bytes());
     }
   }
@@ -247,6 +248,7 @@ class ExportedCountsTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({"10.0.0.1, 9216, 9216", "127.0.0.1, 29012, 0"})
   void statedJumboFramesAndLoopbacksPacketsAreWhole(String source, int bytes, int stated) {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     maxPacketBytes = stated;
     exportTcp(SOFTFLOWD, source, bytes);
     assertCounted(5);

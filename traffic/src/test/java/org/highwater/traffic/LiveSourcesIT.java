@@ -1,5 +1,7 @@
 package org.highwater.traffic;
 
+import org.highwater.traffic.decode.StatedFact;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.highwater.traffic.Frames.TCP;
@@ -262,7 +264,7 @@ class LiveSourcesIT {
             List.of(),
             20_000,
             512,
-            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true));
+            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true, Set.of(StatedFact.FRAMES_ARE_PLAIN)));
     nowMs = 0;
     AtomicInteger clockReads = new AtomicInteger();
     // Version 9 is placed by its arrival, so any wait of the listener for a core would make its

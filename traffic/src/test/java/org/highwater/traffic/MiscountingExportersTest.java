@@ -44,32 +44,28 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   /** Of two packets it skips the one with two VLAN tags. */
   @Test
-  @ExpectedToFail(
-      value = "I-18: frames that softflowd skips are in no bound",
-      withExceptions = AssertionError.class)
   void framesThatAProbeSkipsAreNotLeftOutUnseen() {
-    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100)));
+    run(40, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100)));
     assertPackets(100);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-36: packets that were merged to 1,500 bytes or less count as one",
-      withExceptions = AssertionError.class)
   void twoSmallMergedPacketsAreNotCountedAsOne() {
-    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 576 - 28)));
+    run(40, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 576 - 28)));
 
     assertPackets(100);
   }
 
   @Test
   void twoMergedPacketsAreNotCountedAsOne() {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 1_488 - 28)));
     assertPackets(100);
   }
 
   @Test
   void softflowdsBytesAreThoseOfTheIpPackets() {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 46).with(7, 53).with(11, 53)));
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
@@ -80,6 +76,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"47, 0", "1500, 0", "9000, 9000"})
   void aProbesPacketThatIsNeitherPaddedNorMergedIsExact(int bytes, int stated) {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     maxPacketBytes = stated;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, bytes)));
 
@@ -89,18 +86,15 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-35: softflowd's MPLS labels are counted as exact bytes",
-      withExceptions = AssertionError.class)
   void aLabelIsNotAmongAPacketsBytes() {
-    run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 104)));
+    run(40, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 104)));
 
     assertMissingOrInBound(50 * 100, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
   }
 
   @Test
   @ExpectedToFail(
-      value = "I-27: the port 0 of an exporter that gave up is believed",
+      value = "I-27: the port 0 of an unknown exporter that gave up is believed",
       withExceptions = AssertionError.class)
   void udpThatTheExporterGaveUpOnHasUnknownPorts() {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(7, 0).with(11, 0)));
@@ -110,7 +104,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   /** The second of the two packets is a later fragment, which has no ports. */
   @Test
   @ExpectedToFail(
-      value = "I-27: ports that an exporter gives to later fragments are believed",
+      value = "I-27: ports that an unknown exporter gives to later fragments are believed",
       withExceptions = AssertionError.class)
   void laterFragmentsAreNotCountedUnderTheirFirstOnesPorts() {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 2).with(7, 53).with(11, 53)));

@@ -47,6 +47,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void softflowdCountsBothSidesOfAConversation(boolean overNetflow) {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     netflow = overNetflow;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100), asSoftflowd(1, 100)));
     assertThat(counted(4, VICTIM)).isEqualTo(100);
@@ -171,7 +172,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
                   .ints(4, uptimeMs, ms / 1_000, 0, ms / 100, 0)
                   .address(OTHER)
                   .address(VICTIM)
-                  .ints(4, 0, 0, packets, 100L * packets, endMs, endMs, 0)
+                  .address("192.0.2.9").ints(4, 0, packets, 100L * packets, endMs, endMs, 0)
                   .ints(1, 0, 0, 17, 0)
                   .ints(4, 0, 0)
                   .bytes());

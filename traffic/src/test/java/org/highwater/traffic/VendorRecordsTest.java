@@ -414,7 +414,7 @@ class VendorRecordsTest extends ScriptedRouter {
               Octets.big()
                   .address(OTHER)
                   .address(VICTIM)
-                  .ints(4, 0, 0, 1, 100, ms, ms, 0, 17 << 8, 0, 0);
+                  .address("192.0.2.9").ints(4, 0, 1, 100, ms, ms, 0, 17 << 8, 0, 0);
           send(ms, header.add(flow.bytes()).bytes());
         });
 

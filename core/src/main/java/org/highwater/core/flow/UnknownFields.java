@@ -25,6 +25,9 @@ public final class UnknownFields {
   /** The {@link Field#ROUTING} fields, whose bits follow those of the headers. */
   public static final int ROUTING = ((1 << Field.ROUTING.size()) - 1) * (ALL + 1);
 
+  /** Beside unread fields, it says that the meter has made up their values, and not left them 0. */
+  public static final int GUESSED = (ALL | ROUTING) + 1;
+
   /** In the order of the bits. */
   private static final List<String> NAMES =
       Stream.concat(

@@ -171,6 +171,18 @@ class CountedLossTest {
   }
 
   @Test
+  void portsThatWereMadeUpMayOverstateAnyKey() throws UnknownHostException {
+    Link link = new Link().reads(flood(1, 1_000));
+    link.read.addAll(flood(1, 900));
+    link.flowed.addAll(new Link().readsWithout(UnknownFields.PORTS, flood(1, 900)).read);
+    link.loss = InputLoss.partlyRead(UnknownFields.PORTS | UnknownFields.GUESSED, 900, 90_000);
+
+    Answer byPort = checkedAnswer("'key': ['dst_port'], 'measure': 'packets', 'threshold': {'absolute': 500}", link);
+
+    assertThat(byPort.keys().get(0).lower()).isLessThanOrEqualTo(1_000);
+  }
+
+  @Test
   void unknownPortsTouchOnlyQueriesOnPortsAndHideNoFloodElsewhere() throws UnknownHostException {
     Link[] links = {
       new Link().reads(flood(1, 1_000)),

@@ -68,7 +68,7 @@ class LiveTrafficIT {
             - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, active_timeout_ms: 10000}
             - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1, families: [ipv4], active_timeout_ms: 10000}
             - {%s, from: 'sflow://127.0.0.1:%d'}
-            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000}
+            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000, frames_are_plain: true}
           """
               .formatted(
                   credentials(0),

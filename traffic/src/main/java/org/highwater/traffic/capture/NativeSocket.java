@@ -90,7 +90,11 @@ final class NativeSocket implements AutoCloseable {
   private boolean closed;
 
   NativeSocket(int family) throws IOException {
-    descriptor = (int) call(SOCKET, family, SOCK_RAW | SOCK_CLOEXEC, 0);
+    this(family, SOCK_RAW);
+  }
+
+  NativeSocket(int family, int type) throws IOException {
+    descriptor = (int) call(SOCKET, family, type | SOCK_CLOEXEC, 0);
   }
 
   static int pageBytes() {

@@ -28,12 +28,10 @@ final class PacketRing implements AutoCloseable {
 
   static final int AF_PACKET = 17;
   private static final short ETH_P_ALL = 3;
-  private static final int SOL_SOCKET = 1;
-  private static final int SO_ATTACH_FILTER = 26;
-  private static final int SOL_PACKET = 263;
+  static final int SOL_PACKET = 263;
   private static final int PACKET_ADD_MEMBERSHIP = 1;
   private static final int PACKET_RX_RING = 5;
-  private static final int PACKET_STATISTICS = 6;
+  static final int PACKET_STATISTICS = 6;
   private static final int PACKET_VERSION = 10;
   private static final int PACKET_VNET_HDR = 15;
   private static final int PACKET_FANOUT = 18;
@@ -44,14 +42,6 @@ final class PacketRing implements AutoCloseable {
   private static final int FANOUT_NEW_GROUP = 0x2000;
   private static final int ARPHRD_ETHER = 1;
   private static final int ARPHRD_LOOPBACK = 772;
-
-  // Classic BPF.
-  private static final int LOAD = 0x20;
-  private static final int LOAD_LENGTH = 0x80;
-  private static final int IF_EQUAL = 0x15;
-  private static final int IF_GREATER = 0x25;
-  private static final int RETURN = 0x06;
-  private static final int PACKET_TYPE = -0x1000 + 4;
 
   // struct tpacket_block_desc
   private static final int BLOCK_STATUS = 8;
@@ -101,7 +91,7 @@ final class PacketRing implements AutoCloseable {
     try (Arena arena = Arena.ofConfined()) {
       socket.setOption(SOL_PACKET, PACKET_VERSION, TPACKET_V3);
       socket.setOption(SOL_PACKET, PACKET_VNET_HDR, 1);
-      socket.setOption(SOL_SOCKET, SO_ATTACH_FILTER, filter(arena, overBytes, mostBytes));
+      filter(overBytes, mostBytes).attachTo(socket);
       int blocks = ringBytes / BLOCK_BYTES;
       socket.setOption(
           SOL_PACKET,
@@ -119,10 +109,7 @@ final class PacketRing implements AutoCloseable {
       membership.set(JAVA_SHORT, 4, PACKET_MR_PROMISC);
       socket.setOption(SOL_PACKET, PACKET_ADD_MEMBERSHIP, membership);
 
-      MemorySegment address = arena.allocateFrom(JAVA_INT, 0, ifIndex, 0, 0, 0);
-      address.set(JAVA_SHORT, 0, (short) AF_PACKET);
-      address.set(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2, ETH_P_ALL);
-      socket.bind(address);
+      bind(socket, ifIndex);
     } catch (IOException e) {
       socket.close();
       throw e;
@@ -130,26 +117,28 @@ final class PacketRing implements AutoCloseable {
   }
 
   /** It runs before the ring, so frames that leave take no room and are no drops. */
-  private static MemorySegment filter(Arena arena, int overBytes, int mostBytes) {
-    // An operation, how many to skip if it holds and if not, and its operand.
-    int[][] program = {
-      {LOAD, 0, 0, PACKET_TYPE},
-      {IF_EQUAL, 4, 0, PACKET_OUTGOING},
-      {LOAD_LENGTH, 0, 0, 0},
-      {IF_GREATER, 0, 2, overBytes},
-      {IF_GREATER, 1, 0, mostBytes},
-      {RETURN, 0, 0, Frame.SNAPSHOT_BYTES},
-      {RETURN, 0, 0, 0}
-    };
-    MemorySegment code = arena.allocate(8L * program.length, 8);
-    ByteBuffer out = code.asByteBuffer().order(ByteOrder.nativeOrder());
-    for (int[] step : program) {
-      out.putShort((short) step[0]).put((byte) step[1]).put((byte) step[2]).putInt(step[3]);
+  private static SocketFilter filter(int overBytes, int mostBytes) {
+    SocketFilter filter = new SocketFilter();
+    filter.add(SocketFilter.LOAD, SocketFilter.PACKET_TYPE);
+    filter.jump("skip", SocketFilter.IF_EQUAL, PACKET_OUTGOING);
+    filter.add(SocketFilter.LOAD_LENGTH, 0);
+    filter.jump("skip", SocketFilter.IF_GREATER, mostBytes);
+    filter.jump("take", SocketFilter.IF_GREATER, overBytes);
+    filter.label("skip");
+    filter.add(SocketFilter.RETURN, 0);
+    filter.label("take");
+    filter.add(SocketFilter.RETURN, Frame.SNAPSHOT_BYTES);
+    return filter;
+  }
+
+  /** Has a packet socket take the frames of every protocol from this card. */
+  static void bind(NativeSocket socket, int ifIndex) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment address = arena.allocateFrom(JAVA_INT, 0, ifIndex, 0, 0, 0);
+      address.set(JAVA_SHORT, 0, (short) AF_PACKET);
+      address.set(JAVA_SHORT.withOrder(ByteOrder.BIG_ENDIAN), 2, ETH_P_ALL);
+      socket.bind(address);
     }
-    MemorySegment header = arena.allocate(ADDRESS, 2);
-    header.set(JAVA_SHORT, 0, (short) program.length);
-    header.setAtIndex(ADDRESS, 1, code);
-    return header;
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.highwater.traffic.collector;
 
+import java.util.Map;
+import org.highwater.traffic.capture.MiscountedFrames;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -185,6 +187,17 @@ public final class Collector {
     epochs.markIncompleteUntil(nowMs + router.delay.ms(), why);
   }
 
+  /** Takes the frames that have passed a local probe's cards since the last call for it. */
+  public synchronized void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames, long nowMs) {
+    router.watchedProbes.take(sender, frames, nowMs);
+    if (frames.containsKey(MiscountedFrames.Kind.MUCH_LONGER)) {
+      epochs.markIncompleteUntil(nowMs + router.delay.ms(), Counter.FRAMES_MISCOUNTED);
+    }
+    if (frames.keySet().stream().anyMatch(kind -> kind != MiscountedFrames.Kind.ANY)) {
+      router.note(Counter.FRAMES_MISCOUNTED, sender, nowMs);
+    }
+  }
+
   /** Says that every datagram that arrived before this time has been accepted. */
   public synchronized void drained(long untilMs) {
     checkOwnClock(untilMs);
@@ -222,7 +235,20 @@ public final class Collector {
       router.note(gap, doubt.about(), drainedMs);
     }
     epochs.losses().markIncomplete(epoch, epoch, gap);
+    if (isOverdueAtWatchedProbes(epoch) && router.watchedProbes.boundIfQuiet(epoch)) {
+      epochs.losses().boundOtherwise(epoch);
+    }
     return true;
+  }
+
+  /** softflowd is handed its frames in whole blocks, which take minutes to fill on a quiet link. */
+  private boolean isOverdueAtWatchedProbes(long epoch) {
+    return !settings.stampByArrival()
+        && !sampling(epoch).isSampled()
+        && epochs.losses().isOnlyOverdue(epoch)
+        && (known.areKept() || settings.streams() > 0)
+        && exporters.awaited().count() == Math.max(1, settings.streams())
+        && exporters.awaited().allMatch(each -> router.isWatched(each.id, epoch));
   }
 
   /** The evidence that the first open epoch still lacks; null if it has all. */

@@ -1,5 +1,6 @@
 package org.highwater.traffic.collector;
 
+import java.net.InetSocketAddress;
 import java.util.BitSet;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputLoss;
@@ -193,6 +194,11 @@ final class FlowIntake extends StreamIntake {
     long closeMs = Epochs.closeMs(epoch);
     if (passedMs < closeMs + timeouts.queuedUntilMs() && !hasOnlySamples()) {
       return new Doubt(Counter.EXPORTER_STALLS, id, router.delay.idlePatienceMs());
+    }
+    if ((router.isProbe || stream.comesFromProbe())
+        && !settings.states(StatedFact.FRAMES_ARE_PLAIN)
+        && !router.isWatched(id, epoch)) {
+      return new Doubt(Counter.FRAMES_UNWATCHED, id, router.delay.patienceMs());
     }
     long endMs = Math.max(closeMs, losses.latestEndMs(epoch));
     if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), endMs, settings.samplingRate())) {
@@ -453,8 +459,9 @@ final class FlowIntake extends StreamIntake {
     router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
     int longestBytes =
         router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
+    boolean countsPadding = router.countsPadding || (!router.isProbe && stream.mayComeFromSoftflowd());
     FlowBytes shown =
-        FlowBytes.of(one, longestBytes, flow.hasShortByteCount(), router.countsPadding);
+        FlowBytes.of(one, longestBytes, flow.hasShortByteCount(), countsPadding, router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
     if (Epochs.at(startMs) == Epochs.at(endMs)) {

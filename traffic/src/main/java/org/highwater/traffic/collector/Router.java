@@ -1,5 +1,9 @@
 package org.highwater.traffic.collector;
 
+import org.highwater.traffic.export.StreamId;
+import java.net.InetSocketAddress;
+import org.highwater.traffic.export.Protocol;
+import org.highwater.traffic.live.WatchedProbes;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,6 +26,7 @@ final class Router {
   final ExportDelay delay;
   final OpenEpochs epochs;
   final EdgePorts edgePorts;
+  final WatchedProbes watchedProbes;
   final DeclaredLosses declaredLosses;
 
   /** Null unless the router is stated or proven to repeat its flows' starts. */
@@ -55,6 +60,7 @@ final class Router {
     edgePorts = new EdgePorts(settings.edges());
     epochs =
         new OpenEpochs(Epochs.at(startMs - delay.ms()), Epochs.at(startMs), settings.bufferBytes());
+    watchedProbes = new WatchedProbes(epochs, settings.largestPacketBytes(), settings.protocol() == Protocol.FLOWS);
     repeatedStarts =
         settings.longestRecordMs() > 0
             ? new RepeatedStarts(settings.longestRecordMs(), startMs)
@@ -64,6 +70,11 @@ final class Router {
   void recognizeProbe(boolean isSoftflowd) {
     isProbe = true;
     countsPadding |= isSoftflowd;
+  }
+
+  /** Whether the stream is of a local probe whose cards were watched all through the epoch. */
+  boolean isWatched(StreamId id, long epoch) {
+    return watchedProbes.covers(new InetSocketAddress(id.sender(), id.port()), epoch);
   }
 
   /** When all records of the first open epoch should have come. */

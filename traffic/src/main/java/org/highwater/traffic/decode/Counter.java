@@ -16,6 +16,10 @@ public enum Counter {
   FRAMES_UNKNOWN_LINK,
   /** Simple packet blocks, or flows without a usable end time. */
   FRAMES_WITHOUT_TIME,
+  /** A look at a local probe's card found tags, labels, trailers or fragments that it miscounts. */
+  FRAMES_MISCOUNTED,
+  /** An epoch of a softflowd or pmacct whose card the switch could not watch for such frames. */
+  FRAMES_UNWATCHED,
   /** The most packets that a capture had no room for. */
   CAPTURE_DROPS,
   /** The most packets that a capture's card or its driver dropped. */

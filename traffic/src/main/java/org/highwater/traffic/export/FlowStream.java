@@ -58,6 +58,7 @@ final class FlowStream implements ExportStream {
   private long runMs;
 
   private boolean isSoftflowd;
+  private boolean comesFromProbe;
 
   // Of the datagram being read.
   private int flows;
@@ -152,6 +153,11 @@ final class FlowStream implements ExportStream {
   @Override
   public boolean hasUnconfirmedRate(long fromMs, long untilMs, int promisedRate) {
     return rates.anyUnconfirmed(fromMs, untilMs, promisedRate);
+  }
+
+  @Override
+  public boolean comesFromProbe() {
+    return comesFromProbe;
   }
 
   @Override
@@ -284,7 +290,9 @@ final class FlowStream implements ExportStream {
     }
     if (isSoftflowd || template.isSoftflowds()) {
       sink.fromSoftflowd();
+      comesFromProbe = true;
     }
+    comesFromProbe |= template.isPmaccts();
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
     long input = template.input(bytes, at);
@@ -430,8 +438,8 @@ final class FlowStream implements ExportStream {
             sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
-    // softflowd gives IPv6's later fragments the protocol 0.
-    boolean hadPorts = (isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]);
+    // softflowd gives IPv6's later fragments the protocol 0, and pmacct the first one's ports.
+    boolean hadPorts = template.isPmaccts() || ((isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]));
     return new ExportedFlow(
         id,
         durationMs,

@@ -30,6 +30,9 @@ final class NetflowV5Stream implements ExportStream {
   /** It places the headers of an exporter that leaves their nanoseconds at 0. */
   private final FlowClock clock = new FlowClock();
 
+  /** Whether a record has had a next hop, two interfaces, an AS or a prefix, as no probe's has. */
+  private boolean routes;
+
   private boolean statesNanos;
   private int lastRate = ExportSink.UNUSABLE_RATE;
   private RouterFacts facts = new RouterFacts();
@@ -51,6 +54,16 @@ final class NetflowV5Stream implements ExportStream {
   @Override
   public void joinSender(ExportStream sibling) {
     facts = FlowStream.factsOf(sibling);
+  }
+
+  @Override
+  public boolean comesFromProbe() {
+    return !routes;
+  }
+
+  @Override
+  public boolean mayComeFromSoftflowd() {
+    return !routes;
   }
 
   @Override
@@ -87,6 +100,9 @@ final class NetflowV5Stream implements ExportStream {
     if (rate != lastRate) {
       sink.rateChanged(lastRate, rate);
       lastRate = rate;
+    }
+    for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES && !routes; at += RECORD_BYTES) {
+      routes = (i32(datagram, at + 8) | i32(datagram, at + 40) | u16(datagram, at + 44)) != 0 || u16(datagram, at + 12) != u16(datagram, at + 14);
     }
     for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES; at += RECORD_BYTES) {
       int input = u16(datagram, at + 12);
@@ -133,7 +149,8 @@ final class NetflowV5Stream implements ExportStream {
               first,
               /* endReason= */ 0,
               UnknownFields.NONE,
-              /* mayBeFragment= */ true,
+              // softflowd then captures too little for TCP behind IP options.
+              /* mayBeFragment= */ routes || proto != Header.TCP,
               resolution.isWholeSeconds(),
               /* hasShortByteCount= */ true),
           place);

@@ -145,6 +145,15 @@ public final class Template {
         && word(Element.EGRESS_INTERFACE) == word(Element.END_REASON) - 2;
   }
 
+  /** Whether it has the number of one of pmacct 1.7's templates, and the fields that follow their times. */
+  public boolean isPmaccts() {
+    return (id & ~1) == (hasV6() ? 2048 : 1024)
+        && has(Element.IP_VERSION)
+        && word(Element.IP_VERSION) == word(Element.PACKETS) + 1
+        && word(Element.DIRECTION) == word(Element.EGRESS_INTERFACE) + 1
+        && word(Element.DIRECTION) == word(Element.IP_VERSION) + 9;
+  }
+
   /** Whether its options are about the whole exporting device, and not one domain of it. */
   public boolean isAboutDevice() {
     return has(Element.EXPORTER);

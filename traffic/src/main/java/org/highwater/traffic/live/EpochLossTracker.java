@@ -1,5 +1,6 @@
 package org.highwater.traffic.live;
 
+import java.util.Set;
 import java.util.Arrays;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
@@ -11,9 +12,14 @@ public final class EpochLossTracker {
   /** Ten minutes: far longer than a switch may trail and still be of use. */
   private static final int REMEMBERED_EPOCHS = 120;
 
+  /** These show only that records of flows have not come in time. Those that have come are right. */
+  private static final Set<Counter> OVERDUE = Set.of(Counter.EXPORTER_SILENCES, Counter.EXPORTER_STALLS, Counter.RECORDS_LATE, Counter.EXPORTER_TIMEOUTS_ADD_UP);
+
   private static final class Entry {
     final long epoch;
     @Nullable Counter gap;
+    boolean mayOverstate;
+    boolean boundedOtherwise;
     int rate;
     long jumboBytes;
     long samples;
@@ -33,6 +39,7 @@ public final class EpochLossTracker {
 
   private final Entry[] ring = new Entry[2 * REMEMBERED_EPOCHS];
   private long incompleteThrough;
+  private long mayOverstateThrough;
   private Counter lastingGap;
   private int lastRate = 1;
 
@@ -42,6 +49,7 @@ public final class EpochLossTracker {
   public EpochLossTracker(long startEpoch) {
     Arrays.fill(ring, new Entry(Long.MIN_VALUE));
     incompleteThrough = startEpoch;
+    mayOverstateThrough = startEpoch;
     lastingGap = Counter.EXPORTER_ARRIVALS;
   }
 
@@ -53,10 +61,12 @@ public final class EpochLossTracker {
     for (long epoch = first; epoch <= last; epoch++) {
       Entry entry = entry(epoch);
       entry.gap = entry.gap == null ? why : entry.gap;
+      entry.mayOverstate |= !OVERDUE.contains(why);
     }
   }
 
   public void markIncompleteThrough(long last, Counter why) {
+    mayOverstateThrough = OVERDUE.contains(why) ? mayOverstateThrough : Math.max(last, mayOverstateThrough);
     if (last > incompleteThrough) {
       incompleteThrough = last;
       lastingGap = why;
@@ -128,6 +138,16 @@ public final class EpochLossTracker {
     return find(epoch).lostSamples;
   }
 
+  /** Whether nothing is wrong with an epoch of flows but that some may not have come. */
+  public boolean isOnlyOverdue(long epoch) {
+    return !find(epoch).mayOverstate && epoch > mayOverstateThrough;
+  }
+
+  /** Says that the epoch's bound has all that may be overdue. */
+  public void boundOtherwise(long epoch) {
+    entry(epoch).boundedOtherwise = true;
+  }
+
   /** Why the switch cannot contribute to the epoch; null if it can. */
   public @Nullable Counter gap(long epoch) {
     Entry entry = find(epoch);
@@ -143,7 +163,8 @@ public final class EpochLossTracker {
 
   /** Whether more is wrong with the epoch than that it has lost many samples. */
   public boolean isMarkedIncomplete(long epoch) {
-    return find(epoch).gap != null || epoch <= incompleteThrough;
+    Entry entry = find(epoch);
+    return (entry.gap != null || epoch <= incompleteThrough) && !(entry.boundedOtherwise && isOnlyOverdue(epoch));
   }
 
   public InputSampling sampling(long epoch, int largestPacketBytes) {

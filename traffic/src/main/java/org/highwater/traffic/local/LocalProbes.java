@@ -1,5 +1,7 @@
 package org.highwater.traffic.local;
 
+import java.util.ArrayList;
+import org.highwater.traffic.capture.MiscountedFrames;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -35,6 +37,9 @@ public final class LocalProbes {
     void found(boolean isSoftflowd);
 
     void lost(Counter why);
+
+    /** These frames have passed its cards since the last call. It comes only while they are watched. */
+    void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames);
   }
 
   private final ScheduledThreadPoolExecutor thread =
@@ -74,16 +79,20 @@ public final class LocalProbes {
       if (!sendsFrom(process, sender)) {
         return;
       }
-      observer.found(process.read("comm").startsWith("softflowd"));
+      boolean isSoftflowd = process.read("comm").startsWith("softflowd");
+ observer.found(isSoftflowd);
       AtomicReference<Observer> latest =
           watched.computeIfAbsent(sender, unused -> new AtomicReference<>());
       if (latest.getAndSet(observer) == null) {
         Consumer<Counter> onLoss = why -> requireNonNull(latest.get()).lost(why);
-        look(new Probe(process, CardTotals::of), sender, onLoss);
+        List<Probe> parts = new ArrayList<>(List.of(new Probe(process, CardTotals::of)));
         // pmacct exports from a child of the process that captures, and either may be held up.
         if (process.parent().read("comm").startsWith("pmacctd")) {
-          look(new Probe(process.parent(), CardTotals::of), sender, onLoss);
+          parts.add(new Probe(process.parent(), CardTotals::of));
         }
+        parts.forEach(part -> look(part, sender, onLoss));
+        Probe capturing = parts.getLast();
+        count(new MiscountedFrames(capturing.cardIndexes(), isSoftflowd), capturing, frames -> requireNonNull(latest.get()).miscounted(sender, frames));
       }
     } catch (IOException e) {
       LOG.warn("cannot watch the probe that sends from {}: {}", sender, e.toString());
@@ -119,6 +128,19 @@ public final class LocalProbes {
       onLoss.accept(Counter.CARD_DOWN);
     }
     soon(() -> look(probe, sender, onLoss));
+  }
+
+  private void count(MiscountedFrames frames, Probe probe, Consumer<Map<MiscountedFrames.Kind, Long>> onCount) {
+    try {
+      if (probe.isCapturing()) {
+        onCount.accept(frames.take());
+        soon(() -> count(frames, probe, onCount));
+        return;
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot watch a probe's card any longer: {}", e.toString());
+    }
+    frames.close();
   }
 
   private void soon(Runnable task) {

@@ -64,6 +64,11 @@ final class Probe {
     return Long.parseUnsignedLong(ring.group(2), 16) - Long.parseUnsignedLong(ring.group(1), 16);
   }
 
+  /** Those of the cards that it captures from. */
+  List<Integer> cardIndexes() {
+    return cardIndexes;
+  }
+
   /** False if it has ended, or reads a file. */
   boolean isCapturing() {
     return ringBytes > 0 && !process.read("cmdline").isEmpty();

@@ -41,6 +41,9 @@ public final class SourceAdvice {
       lines.add("  export_delay_ms: 0");
     }
     List<Counter> problems = new ArrayList<>(router.problems());
+    if (ofFlows.stream().anyMatch(each -> each.decoder.comesFromProbe())) {
+      describeAssumption(StatedFact.FRAMES_ARE_PLAIN);
+    }
     if (router.countsReplies) {
       changes.add(
           "elements 23 and 24 count replies, which widens every bound; export each direction in its own record");
@@ -112,6 +115,7 @@ public final class SourceAdvice {
                   "elements 23 and 24 count what it forwarded, and not replies.";
               case LOSES_NOTHING ->
                   "it has room for any flood. If not, have it state its losses every 10 s.";
+              case FRAMES_ARE_PLAIN -> "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments. A switch on its host needs no such line.";
               case CUTS_IDLE_FLOWS ->
                   "that timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });

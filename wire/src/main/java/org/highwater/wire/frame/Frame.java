@@ -136,7 +136,7 @@ public final class Frame {
   private static InputLoss readLoss(ByteSource source) {
     return new InputLoss(
         new InputLoss.Amount(source.varint(), source.varint()),
-        source.varintUpTo(UnknownFields.ALL),
+        source.varintUpTo(UnknownFields.ALL | UnknownFields.GUESSED) & ~UnknownFields.ROUTING,
         new InputLoss.Amount(source.varint(), source.varint()));
   }
 
