@@ -1,6 +1,6 @@
 # I-17. softflowd keeps its switch `missing` on a quiet link
 
-**Open.** On a link with under about 20 packets a second, softflowd often leaves its switch `missing`.
+**Open.** On a link with under about 20 packets a second, softflowd leaves its switch `missing` until its first export, and often afterwards if it is on another host.
 
 ## How it showed
 
@@ -39,3 +39,12 @@ The guide now sends Linux hosts to [the switch's own capture](../own-capture.md)
 [Revisions now wait 90 s](../late-exports.md). That alone did not help: each export ended a long silence and was overdue, so it passed for a stall and never raised the delay. A long silence that follows on another is now a habit.
 A probe that exports every 30 s and is otherwise silent, which by the measurement above is about 20 packets a second, is in every epoch. So is one that exports once a minute and repeats its templates between. Both were run in virtual time only.
 One that sends nothing between its delay and 89 s after a close stays `missing` from that epoch, since a lost datagram looks the same (`FlowExportLimitsTest.aLastDatagramThatWasLostLooksLikeAQuietProbe`).
+
+## A local probe's card is counted
+
+The switch counts all frames at a local probe's card ([I-18](I-18-losses-inside-an-exporter.md)). If an epoch had at most 250, and nothing is wrong but that records are overdue, those frames go into its bound and the switch contributes.
+`ProbeExportsTest.theFewFramesOfAQuietLinkAreInTheBoundHoweverLateItsProbeIs` shows it. A real softflowd at two packets a second was then right in all six epochs. Its first export is what tells the switch which process to watch.
+
+## Why no more is possible
+
+A remote probe that is silent for 89 s after a close sends what one does whose datagram with a flood was lost. The first must be empty, and the second must not.

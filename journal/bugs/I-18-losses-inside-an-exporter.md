@@ -1,6 +1,6 @@
 # I-18. An exporter can lose packets before it counts them
 
-**Open.** Frames that softflowd or pmacct skips, such as those with two VLAN tags, are absent from `ok` answers.
+**Fixed.**
 
 ## How it showed
 
@@ -66,6 +66,13 @@ With that inspection gone, a local softflowd that was paused for 2.5 s gave `ok`
 
 `ss -0 -m` was tried for the kernel's own count, and showed no drops for that socket. A probe that is starved for under 500 ms, or is on another host and misses no scan, stays within the limit.
 
-## Why it is open again
+## Skipped frames are counted
 
-That a count cannot be known does not make it exact. Skipped frames have no bound, so the only fix is to keep every softflowd and pmacct `missing` until the operator promises that there are none. That would take out all healthy probes, and was not built. The test in `MiscountingExportersTest` is marked.
+The kernel can tell what the card's totals cannot. For a local probe, `MiscountedFrames` opens packet sockets that are never read, whose filters pick the frames that it miscounts. `WatchedProbes` puts their number in the epoch's bound.
+The kinds come from 23 kinds of frame that were sent to softflowd 1.1.0 and pmacct 1.7. Beyond the table above, both skip a lone 0x88a8 or 0x9100 tag, softflowd multicast MPLS, and pmacct two labels.
+
+A probe that cannot be watched is `missing` until its source has `frames_are_plain: true`, which the switch and `source check` print. It is known by its templates, by its samples, or over NetFlow v5 by records without any sign of routing.
+
+`ProbeExportsTest`, `MiscountedFramesIT` and `MiscountingExportersTest.framesThatAProbeSkipsAreNotLeftOutUnseen` show it. With a real softflowd and two tags, all six answers were degraded and right, and without the tags `ok`.
+
+A remote probe, one that reads a file, and one whose switch lacks `CAP_NET_RAW` now need that line. Frames outside a probe's own filter widen the bound too.

@@ -1,6 +1,6 @@
 # I-27. A frame that was cut before its ports was counted with ports of 0
 
-**Open.** Ports that a flow exporter gives to later fragments, or leaves at 0, are believed.
+**Open.** Ports that an exporter other than softflowd or pmacct gives to later fragments, or leaves at 0, are believed.
 
 ## How it showed
 
@@ -55,3 +55,13 @@ Putting every record without ports into the bound was considered again. A flood 
 ## Why it is open again
 
 That a count cannot be known does not make it exact. Ports that a known exporter did not reach are now in the bound ([K-40](K-40-one-odd-flow.md)). Doing so for every record with port 0 would let a flood of fragments degrade all queries on ports at sound routers, and would not help where fragments carry their first one's ports. Two tests in `MiscountingExportersTest` are marked.
+
+## pmacct
+
+It is now known by its templates, so its ports of 0 are in the bound. So are those of TCP from a probe over NetFlow v5, where a real softflowd gave up behind a tag and IPv4 options.
+The switch counts the later fragments at a local pmacct's card ([I-18](I-18-losses-inside-an-exporter.md)). They are in the bound as packets that may be absent, or under any port (`UnknownFields.GUESSED`). A remote pmacct needs `frames_are_plain: true`.
+`ProbeExportsTest` and `CountedLossTest.portsThatWereMadeUpMayOverstateAnyKey` show it. With a real pmacct and a flood of fragments, all six answers by port were degraded and right.
+
+## Why no more is possible
+
+No other exporter is known to do either, and nothing in a record shows it. The two pairs in `FlowExportLimitsTest` send equal bytes with different truths. Any record of two packets may hold a later fragment, so the only sound bound is all of every healthy router's traffic.

@@ -1,6 +1,6 @@
 # I-35. softflowd's bytes include padding and MPLS labels
 
-**Open.** softflowd's bytes include MPLS labels, and over NetFlow v5 from another host also padding, and are stated as exact.
+**Fixed.**
 
 ## How it showed
 
@@ -40,4 +40,9 @@ None.
 For a softflowd that its templates, its options or its process show, `FlowBytes` counts the fewest bytes that a record's packets can have had, and puts the rest in the bound. `MiscountingExportersTest.softflowdsBytesAreThoseOfTheIpPackets` shows it.
 That is up to 6 bytes for each small packet of TCP and 18 of UDP, so a flood of them can degrade sums of bytes.
 
-Labels have no limit, and nothing shows them. `aLabelIsNotAmongAPacketsBytes` is marked.
+## So are labels and trailers
+
+softflowd also counts a trailer, such as a tap adds. The switch now watches a local one's card for frames that are longer than their packets ([I-18](I-18-losses-inside-an-exporter.md)). While there are any, 16 bytes of every packet move into the bound. A frame with more costs its epochs.
+A remote one needs `frames_are_plain: true`. Over NetFlow v5, an exporter whose records show no routing has its padding bounded too.
+
+`ProbeExportsTest` and `MiscountingExportersTest.aLabelIsNotAmongAPacketsBytes` show it. With a real softflowd and three labels, all six sums of bytes were right.

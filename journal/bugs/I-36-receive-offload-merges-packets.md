@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Packets that a card merged to 1,500 bytes or less count as one behind a remote softflowd or pmacct, and some do behind a remote tcpdump.
+**Open.** Some packets that a card merged to 1,500 bytes or less count as one behind a remote tcpdump.
 
 ## How it showed
 
@@ -51,4 +51,6 @@ Three more signs are now used:
 - In a pipe, merged TCP over IPv4 has a partial checksum, and the next such packet skips IP ids. `SmallMerges` puts the hidden segments in the bound (`PipeLimitsTest.segmentsThatWereMergedIntoASmallPacketAreInTheBound`).
   The checksum alone would also doubt every packet of a sound virtual card.
 
-That leaves IPv6, a merged packet that no other follows, and remote probes, on a link where no merge passes 1,500 bytes. Their records are those of longer packets. `twoSmallMergedPacketsAreNotCountedAsOne` is marked.
+A remote probe is `missing` until `frames_are_plain: true` states that its card merges nothing (`twoSmallMergedPacketsAreNotCountedAsOne`).
+
+That leaves, in a pipe, IPv6 and a merged packet that no other follows, on a link where no merge passes 1,500 bytes. Their records are those of longer packets.

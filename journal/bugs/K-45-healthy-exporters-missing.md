@@ -1,6 +1,6 @@
 # K-45. Some healthy exporters are always missing
 
-**Open.** An exporter that gives times in whole seconds, or samples whole flows, stays `missing`, and one with a timeout of 60 s and options once a minute needs `sampling_rate`.
+**Open.** An exporter that samples whole flows, or needs `stamp_by_arrival` and has times in whole seconds, stays `missing`, and one with a timeout of 60 s and options once a minute needs the `sampling_rate` that `source check` prints.
 
 ## How it showed
 
@@ -14,12 +14,20 @@ Each looks like a fault.
 
 Records of ARP are skipped. `FlowSequence` knows exporters that count their templates, and tells probes with one source id apart once any recent number has come twice.
 
-Whole seconds leave up to a fifth of an epoch's traffic in doubt at each close. A report has one margin for all keys, so bounding that would degrade every answer, and it was not built. Sampled flows have no bound.
+With times in whole seconds, each epoch counts the least that it can have of a flow, and bounds the rest (`CoarseSpread`). 200 random routers with such times were played in virtual time. The unsampled ones contributed to no epoch before, and now to 1,109, none of them wrong.
+The bound was 18% of their traffic, so 1,098 of those were degraded at a threshold of two fifths of one flood. By arrival the seconds cannot even be placed, and that was not attempted.
+
+The test found a wrong answer too: a sparse stream whose seconds begin off the true ones was never found to be coarse. Five lengths of flow in whole seconds now show it.
+
+## Why no more is possible for the other two
+
+- A flood of one flow is left out whole, 99 times in 100, by a sampler of 1 flow in 100. It can have any size, so no bound holds.
+- With options once a minute, the rate at the end of a flow of 60 s can be stated 120 s after its first close. Until then the exports are those of the faulty router of K-24.
 
 ## Test
 
-`VendorRecordsTest.anExporterMayCountItsTemplatesInItsSequence` and `probesWithOneSourceIdAndNeighbouringNumbersAreToldApart`. The cases of those two and of ARP pass on real processes. `aRouterWithWholeSecondsContributes` and `LongTimeoutsTest.withOptionsOnceAMinuteARouterIsInEveryEpoch` are marked. The last sends what the faulty router of K-24 does.
+`VendorRecordsTest.anExporterMayCountItsTemplatesInItsSequence`, `probesWithOneSourceIdAndNeighbouringNumbersAreToldApart` and `theTrafficOfARouterWithWholeSecondsIsWithinTheBound`. The cases of those and of ARP pass on real processes. `LongTimeoutsTest.withOptionsOnceAMinuteARouterIsInEveryEpoch` is marked.
 
 ## Cost
 
-None.
+A router with whole seconds widens the bound of every answer that includes it, where it was only `missing`. A `device` filter leaves it out.

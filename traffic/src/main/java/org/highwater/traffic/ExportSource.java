@@ -1,13 +1,13 @@
 package org.highwater.traffic;
 
 import java.net.InetSocketAddress;
-import org.highwater.traffic.capture.MiscountedFrames;
 import java.util.Map;
 import org.highwater.core.flow.HeldTraffic;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.capture.MiscountedFrames;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
@@ -58,7 +58,8 @@ final class ExportSource implements RecordSource {
           }
 
           @Override
-          public void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames) {
+          public void miscounted(
+              InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames) {
             started.miscounted(sender, frames, clock.unixMs());
           }
         };

@@ -1,5 +1,7 @@
 package org.highwater.traffic;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +13,7 @@ import java.util.stream.IntStream;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
@@ -112,6 +115,19 @@ abstract class DrivenCollector {
     runUntil(arrivalMs);
     collector.accept(router, datagram, datagram.length, arrivalMs);
     runUntil(arrivalMs);
+  }
+
+  /** The epoch is complete, and its count of packets and its bound leave room for each truth. */
+  void assertBoundHolds(long epoch, long... truths) {
+    assertThat(collector.isComplete(epoch)).as(collector.problem(epoch)).isTrue();
+    long sum =
+        given.stream()
+            .filter(row -> Epochs.at(row.timeMs()) == epoch)
+            .mapToLong(Row::packets)
+            .sum();
+    for (long truth : truths) {
+      assertThat(truth).isBetween(sum, sum + collector.countedLoss(epoch).dropped().packets());
+    }
   }
 
   static List<String> routingOf(RecordBatch batch) {

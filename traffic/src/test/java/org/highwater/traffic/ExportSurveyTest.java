@@ -160,7 +160,9 @@ class ExportSurveyTest extends ScriptedRouter {
   @Test
   void aProbesLongPacketsAreNamed() {
     run(10, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 1_500)));
-    assertThat(advice().yaml()).doesNotContain("max_packet_bytes");
+    assertThat(advice().yaml())
+        .contains("\n  frames_are_plain: true")
+        .doesNotContain("max_packet_bytes");
 
     export(1, SOFTFLOWDS, asSoftflowd(0, 2_948));
     assertThat(advice().yaml()).contains("TO FIX: records_oversized", "max_packet_bytes: 9216");

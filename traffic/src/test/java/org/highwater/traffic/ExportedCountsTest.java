@@ -1,6 +1,5 @@
 package org.highwater.traffic;
 
-import org.highwater.traffic.decode.StatedFact;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.traffic.Ipfix.message;
 import static org.highwater.traffic.Ipfix.optionsTemplate;
@@ -17,6 +16,7 @@ import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -170,8 +170,8 @@ class ExportedCountsTest extends DrivenCollector {
   void aFlowInWholeSecondsCannotBeSplitAtAClose(
       int startElement, long start, int endElement, long end) {
     exportFlow(startElement, start, endElement, end);
-    assertMissing(2, "records_coarse_time");
-    assertMissing(3, "records_coarse_time");
+    assertBoundHolds(2, 5 + 500);
+    assertBoundHolds(3, 5 + 900);
     assertThat(LongStream.of(1, 4)).allMatch(collector::isComplete);
   }
 

@@ -286,7 +286,7 @@ class FlowExportLimitsTest extends ScriptedRouter {
           }
         });
 
-    assertMissing(EPOCH, "records_coarse_time");
+    assertBoundHolds(EPOCH, 48, 50, 52);
   }
 
   /** The second of two line cards exports what it has while it works. */

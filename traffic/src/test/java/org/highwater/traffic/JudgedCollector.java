@@ -24,6 +24,9 @@ abstract class JudgedCollector extends DrivenCollector {
   /** By epoch, the bytes of counted packets that are only in the bound. */
   private final Map<Long, Long> mayBePadding = new HashMap<>();
 
+  /** By epoch, the bytes that are only in the bound because their times are in whole seconds. */
+  private final Map<Long, Long> unplaced = new HashMap<>();
+
   private int rowsAdded;
 
   @Override
@@ -52,6 +55,9 @@ abstract class JudgedCollector extends DrivenCollector {
           // A frame pads a bare IP header of 20 bytes to 46.
           assertThat(paddingBytes).isLessThanOrEqualTo(26 * packets);
           mayBePadding.put(unjudged, paddingBytes);
+          if (counters.snapshot().containsKey("records_coarse_time")) {
+            unplaced.put(unjudged, doubtful.bytes() - paddingBytes);
+          }
           complete.put(
               unjudged,
               given.stream()
@@ -87,7 +93,9 @@ abstract class JudgedCollector extends DrivenCollector {
     complete.forEach(
         (epoch, bytes) -> {
           long truth = flowed.getOrDefault(epoch, 0L);
-          if (Math.abs(bytes + mayBePadding.getOrDefault(epoch, 0L) - truth) > truth / 100) {
+          long least = bytes + mayBePadding.getOrDefault(epoch, 0L);
+          long nearest = Math.clamp(truth, least, least + unplaced.getOrDefault(epoch, 0L));
+          if (Math.abs(nearest - truth) > truth / 100) {
             wrong.put(epoch, bytes + " of " + truth);
           }
         });

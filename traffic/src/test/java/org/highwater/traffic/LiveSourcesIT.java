@@ -1,7 +1,5 @@
 package org.highwater.traffic;
 
-import org.highwater.traffic.decode.StatedFact;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.highwater.traffic.Frames.TCP;
@@ -20,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -28,6 +27,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.SourceOptions.Exports;
+import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -264,7 +264,18 @@ class LiveSourcesIT {
             List.of(),
             20_000,
             512,
-            new Exports(List.of(), false, true, 1, 0, false, 1_500, 1, 0, true, Set.of(StatedFact.FRAMES_ARE_PLAIN)));
+            new Exports(
+                List.of(),
+                false,
+                true,
+                1,
+                0,
+                false,
+                1_500,
+                1,
+                0,
+                true,
+                Set.of(StatedFact.FRAMES_ARE_PLAIN)));
     nowMs = 0;
     AtomicInteger clockReads = new AtomicInteger();
     // Version 9 is placed by its arrival, so any wait of the listener for a core would make its

@@ -172,7 +172,8 @@ class MisleadingRecordsTest extends ScriptedRouter {
                   .ints(4, uptimeMs, ms / 1_000, 0, ms / 100, 0)
                   .address(OTHER)
                   .address(VICTIM)
-                  .address("192.0.2.9").ints(4, 0, packets, 100L * packets, endMs, endMs, 0)
+                  .address("192.0.2.9")
+                  .ints(4, 0, packets, 100L * packets, endMs, endMs, 0)
                   .ints(1, 0, 0, 17, 0)
                   .ints(4, 0, 0)
                   .bytes());

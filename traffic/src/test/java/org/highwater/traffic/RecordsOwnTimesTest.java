@@ -104,7 +104,7 @@ class RecordsOwnTimesTest extends ScriptedRouter {
           }
         });
 
-    assertMissing(7, "records_coarse_time");
-    assertMissing(8, "records_coarse_time");
+    assertBoundHolds(7, 500, 503);
+    assertBoundHolds(8, 500, 497);
   }
 }

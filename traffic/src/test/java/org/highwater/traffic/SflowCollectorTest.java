@@ -353,6 +353,7 @@ class SflowCollectorTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({"0x3fffffff, 0, false", "0x3fffffff, 9000, true", "7, 0, true"})
   void aProbesLongPacketMayBeMergedOnesUnlessJumbosAreStated(int port, int stated, boolean counts) {
+    facts.add(StatedFact.FRAMES_ARE_PLAIN);
     maxPacketBytes = stated;
     startSflow();
     byte[] packet = Sflow.tagged(3, big().ints(4, 2_948, 6, 1, 2, 8, 443, 0, 0));

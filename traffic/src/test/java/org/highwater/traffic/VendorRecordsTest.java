@@ -11,12 +11,12 @@ import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Records as real routers and the specifications lay them out. */
 class VendorRecordsTest extends ScriptedRouter {
@@ -78,8 +78,8 @@ class VendorRecordsTest extends ScriptedRouter {
   void millisecondsThatAdvanceInWholeSecondsAreNotSplitAtAClose(int start, int end, int phaseMs) {
     netflow = true;
     exportBurst(start, end, 1_000, phaseMs);
-    assertMissing(2, "records_coarse_time");
-    assertMissing(3, "records_coarse_time");
+    assertBoundHolds(2, 50 + 100);
+    assertBoundHolds(3, 50 + 900);
   }
 
   @Test
@@ -91,7 +91,7 @@ class VendorRecordsTest extends ScriptedRouter {
   @Test
   void aSecondThatSpansACloseCannotPlaceEvenOnePacket() {
     exportBurst(152, 153, 1_000, 437);
-    assertMissing(5, "records_coarse_time");
+    assertBoundHolds(5, 50, 45, 55);
   }
 
   @ParameterizedTest
@@ -113,7 +113,7 @@ class VendorRecordsTest extends ScriptedRouter {
             export(1, FLOWS, packets(VICTIM, 1_000).from(ms - 3_050, ms - 2_050));
           }
         });
-    assertMissing(2, "records_coarse_time");
+    assertBoundHolds(2, 10, 990);
   }
 
   @Test
@@ -414,7 +414,8 @@ class VendorRecordsTest extends ScriptedRouter {
               Octets.big()
                   .address(OTHER)
                   .address(VICTIM)
-                  .address("192.0.2.9").ints(4, 0, 1, 100, ms, ms, 0, 17 << 8, 0, 0);
+                  .address("192.0.2.9")
+                  .ints(4, 0, 1, 100, ms, ms, 0, 17 << 8, 0, 0);
           send(ms, header.add(flow.bytes()).bytes());
         });
 
@@ -540,9 +541,6 @@ class VendorRecordsTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-45: a healthy router whose times are in whole seconds is missing",
-      withExceptions = AssertionError.class)
   void aRouterWithWholeSecondsContributes() {
     delayMs = 17_000;
     run(
@@ -555,5 +553,37 @@ class VendorRecordsTest extends ScriptedRouter {
                     .with(150, Math.max(1, ms / 1_000 - 3))
                     .with(151, Math.max(1, ms / 1_000))));
     assertThat(counted(4, VICTIM)).isPositive();
+  }
+
+  /** Flows of up to 15 s, sampled or not, whose seconds begin at any point of the true ones. */
+  @ParameterizedTest
+  @CsvSource({"0, 1", "437, 1", "999, 1", "437, 100"})
+  void theTrafficOfARouterWithWholeSecondsIsWithinTheBound(int phaseMs, int rate) {
+    delayMs = 18_000;
+    samplingRate = rate;
+    SplittableRandom random = new SplittableRandom(phaseMs);
+    LongUnaryOperator stamp = ms -> ms - Math.floorMod(ms - phaseMs, 1_000);
+    long[] truth = new long[30];
+    run(
+        120,
+        ms -> {
+          export(1, OPTIONS, about(149, 1).with(41, 0));
+          if (ms > 18_000 && ms % 3_000 == 50) {
+            long endMs = ms - 1_000 - random.nextInt(1_000);
+            long startMs = endMs - random.nextInt(1, 14_000);
+            LongStream.range(startMs, endMs).forEach(each -> truth[(int) Epochs.at(each)] += rate);
+            export(
+                1,
+                FLOWS,
+                packets(VICTIM, endMs - startMs)
+                    .with(7, ms / 100)
+                    .from(stamp.applyAsLong(startMs), stamp.applyAsLong(endMs)));
+          }
+        });
+
+    for (int epoch = 10; epoch < 20; epoch++) {
+      assertBoundHolds(epoch, truth[epoch]);
+      assertThat(counted(epoch, VICTIM)).isGreaterThan(truth[epoch] / 2);
+    }
   }
 }

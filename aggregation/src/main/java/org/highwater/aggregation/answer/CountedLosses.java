@@ -53,7 +53,11 @@ final class CountedLosses {
     int fields = loss.unreadFields() & UnknownFields.readBy(query, device);
     InputLoss matching = query.filter().includesDevice(device) ? dropped : InputLoss.NONE;
     if (fields != UnknownFields.NONE) {
-      matching = new InputLoss(loss.dropped(), fields | (loss.unreadFields() & UnknownFields.GUESSED), loss.partlyRead());
+      matching =
+          new InputLoss(
+              loss.dropped(),
+              fields | (loss.unreadFields() & UnknownFields.GUESSED),
+              loss.partlyRead());
     }
     InputLoss inTotal =
         switch (query.threshold().basis()) {
@@ -125,7 +129,8 @@ final class CountedLosses {
   /** Whether a record can pass the filter and have this key, with a stand-in for some field. */
   private boolean mayHoldPartlyRead(List<Object> key) {
     Filter filter = query.filter();
-    return isUnread(UnknownFields.GUESSED) || (isUnread(UnknownFields.TCP_FLAGS) && filter.flagValue() == 0)
+    return isUnread(UnknownFields.GUESSED)
+        || (isUnread(UnknownFields.TCP_FLAGS) && filter.flagValue() == 0)
         || (isUnread(UnknownFields.SRC_PORT) && fits(Field.SRC_PORT, filter.srcPort(), key).test(0))
         || (isUnread(UnknownFields.DST_PORT) && fits(Field.DST_PORT, filter.dstPort(), key).test(0))
         || (isUnread(UnknownFields.PROTO)

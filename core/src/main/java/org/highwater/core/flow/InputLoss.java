@@ -8,7 +8,8 @@ package org.highwater.core.flow;
  * @param dropped packets that are in no record, and may have had any header
  * @param unreadFields the {@link UnknownFields} of the partly read packets
  * @param partlyRead packets that are in the records, with 0 for the ports or flags that are
- *     unknown. An unknown protocol is recorded as one that has no ports. With {@link UnknownFields#GUESSED} they have any value
+ *     unknown. An unknown protocol is recorded as one that has no ports. With {@link
+ *     UnknownFields#GUESSED} they have any value
  */
 public record InputLoss(Amount dropped, int unreadFields, Amount partlyRead) {
   /** At most so many packets, with at most so many bytes in all. */

@@ -177,7 +177,9 @@ class CountedLossTest {
     link.flowed.addAll(new Link().readsWithout(UnknownFields.PORTS, flood(1, 900)).read);
     link.loss = InputLoss.partlyRead(UnknownFields.PORTS | UnknownFields.GUESSED, 900, 90_000);
 
-    Answer byPort = checkedAnswer("'key': ['dst_port'], 'measure': 'packets', 'threshold': {'absolute': 500}", link);
+    Answer byPort =
+        checkedAnswer(
+            "'key': ['dst_port'], 'measure': 'packets', 'threshold': {'absolute': 500}", link);
 
     assertThat(byPort.keys().get(0).lower()).isLessThanOrEqualTo(1_000);
   }

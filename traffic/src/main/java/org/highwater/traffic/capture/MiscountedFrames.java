@@ -68,7 +68,10 @@ public final class MiscountedFrames implements AutoCloseable {
    * @param isSoftflowd if not, the probe is pmacct
    */
   public MiscountedFrames(List<Integer> cards, boolean isSoftflowd) throws IOException {
-    List<Kind> kinds = isSoftflowd ? List.of(Kind.ANY, Kind.SKIPPED, Kind.LONGER, Kind.MUCH_LONGER) : List.of(Kind.ANY, Kind.SKIPPED, Kind.FRAGMENT);
+    List<Kind> kinds =
+        isSoftflowd
+            ? List.of(Kind.ANY, Kind.SKIPPED, Kind.LONGER, Kind.MUCH_LONGER)
+            : List.of(Kind.ANY, Kind.SKIPPED, Kind.FRAGMENT);
     try {
       for (int card : cards) {
         for (Kind kind : kinds) {

@@ -78,8 +78,12 @@ final class SocketFilter {
       ByteBuffer out = code.asByteBuffer().order(ByteOrder.nativeOrder());
       for (int at = 0; at < steps.size(); at++) {
         Step step = steps.get(at);
-        int skipped = step.target() == null ? 0 : requireNonNull(labels.get(step.target())) - at - 1;
-        out.putShort((short) step.operation()).put((byte) skipped).put((byte) 0).putInt(step.operand());
+        int skipped =
+            step.target() == null ? 0 : requireNonNull(labels.get(step.target())) - at - 1;
+        out.putShort((short) step.operation())
+            .put((byte) skipped)
+            .put((byte) 0)
+            .putInt(step.operand());
       }
       MemorySegment header = arena.allocate(ADDRESS, 2);
       header.set(JAVA_SHORT, 0, (short) steps.size());

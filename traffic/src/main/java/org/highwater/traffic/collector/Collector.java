@@ -1,13 +1,12 @@
 package org.highwater.traffic.collector;
 
-import java.util.Map;
-import org.highwater.traffic.capture.MiscountedFrames;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -17,10 +16,12 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.capture.MiscountedFrames;
 import org.highwater.traffic.collector.Exporters.Exporter;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 import org.jspecify.annotations.Nullable;
@@ -134,6 +135,9 @@ public final class Collector {
     Arrival arrival = new Arrival(Math.min(drainedMs, nowMs), nowMs, exporter.heardMs());
     exporter.intake.begin(arrival);
     lastHeardMs = nowMs;
+    // An sFlow agent is the same stream after a restart, but another process on another port.
+    boolean moved = router.isProbe && !from.equals(exporter.sentFrom);
+    exporter.sentFrom = from;
     boolean changed = exporter.superseded || exporter.remembered;
     if (exporter.superseded) {
       exporters.revive(exporter);
@@ -152,7 +156,7 @@ public final class Collector {
       router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
       changed = true;
     }
-    if (changed) {
+    if (changed || moved) {
       onNewSender.accept(from);
     }
     if (changed || !Arrays.equals(preamble, exporter.stream.preamble())) {
@@ -188,7 +192,8 @@ public final class Collector {
   }
 
   /** Takes the frames that have passed a local probe's cards since the last call for it. */
-  public synchronized void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames, long nowMs) {
+  public synchronized void miscounted(
+      InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames, long nowMs) {
     router.watchedProbes.take(sender, frames, nowMs);
     if (frames.containsKey(MiscountedFrames.Kind.MUCH_LONGER)) {
       epochs.markIncompleteUntil(nowMs + router.delay.ms(), Counter.FRAMES_MISCOUNTED);
@@ -248,7 +253,7 @@ public final class Collector {
         && epochs.losses().isOnlyOverdue(epoch)
         && (known.areKept() || settings.streams() > 0)
         && exporters.awaited().count() == Math.max(1, settings.streams())
-        && exporters.awaited().allMatch(each -> router.isWatched(each.id, epoch));
+        && exporters.awaited().allMatch(this::isWatched);
   }
 
   /** The evidence that the first open epoch still lacks; null if it has all. */
@@ -277,7 +282,27 @@ public final class Collector {
       return new Doubt(Counter.EDGE_INTERFACES_UNMATCHED, unmatched, patienceMs);
     }
     Doubt losing = router.declaredLosses.doubt(drainedMs);
-    return losing != null ? losing : firstDoubt(intake -> intake.doubt(drainedMs));
+    Doubt ofExports = losing != null ? losing : firstDoubt(intake -> intake.doubt(drainedMs));
+    return ofExports != null ? ofExports : unwatchedProbe();
+  }
+
+  /** Whether it is a local probe whose cards were watched all through the first open epoch. */
+  private boolean isWatched(Exporter exporter) {
+    return exporter.sentFrom != null
+        && router.watchedProbes.covers(exporter.sentFrom, epochs.first());
+  }
+
+  private @Nullable Doubt unwatchedProbe() {
+    if (settings.states(StatedFact.FRAMES_ARE_PLAIN)) {
+      return null;
+    }
+    return exporters
+        .awaited()
+        .filter(each -> router.isProbe || each.stream.comesFromProbe())
+        .filter(each -> !isWatched(each))
+        .map(each -> new Doubt(Counter.FRAMES_UNWATCHED, each.id, router.delay.patienceMs()))
+        .findFirst()
+        .orElse(null);
   }
 
   private boolean expectsMore() {
@@ -348,6 +373,7 @@ public final class Collector {
     return epochs
         .countedLoss(epoch)
         .plus(epochs.fields().partlyReadIn(epoch, sampling(epoch)))
+        .plus(epochs.losses().unplacedParts(epoch, sampling(epoch)))
         .plus(epochs.losses().unsampledLoss(epoch, settings.largestPacketBytes()));
   }
 

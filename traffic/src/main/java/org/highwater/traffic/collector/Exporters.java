@@ -1,5 +1,6 @@
 package org.highwater.traffic.collector;
 
+import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,9 @@ final class Exporters {
     // The same count at its last traffic, and when that was read.
     private long lastTrafficDatagram;
     private long lastTrafficMs = Long.MIN_VALUE;
+
+    /** Of its last datagram. */
+    @Nullable InetSocketAddress sentFrom;
 
     private Exporter(StreamId id, ExportStream stream, StreamIntake intake) {
       this.id = id;

@@ -1,7 +1,7 @@
 package org.highwater.traffic.collector;
 
-import java.net.InetSocketAddress;
 import java.util.BitSet;
+import java.util.LongSummaryStatistics;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
@@ -19,6 +19,7 @@ import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.highwater.traffic.ipfix.RepeatedStartDetector;
 import org.highwater.traffic.ipfix.ScaledCountDetector;
+import org.highwater.traffic.live.CoarseSpread;
 import org.highwater.traffic.live.FlowBytes;
 import org.highwater.traffic.live.FlowSpread;
 import org.highwater.traffic.live.UnknownFieldTracker;
@@ -194,11 +195,6 @@ final class FlowIntake extends StreamIntake {
     long closeMs = Epochs.closeMs(epoch);
     if (passedMs < closeMs + timeouts.queuedUntilMs() && !hasOnlySamples()) {
       return new Doubt(Counter.EXPORTER_STALLS, id, router.delay.idlePatienceMs());
-    }
-    if ((router.isProbe || stream.comesFromProbe())
-        && !settings.states(StatedFact.FRAMES_ARE_PLAIN)
-        && !router.isWatched(id, epoch)) {
-      return new Doubt(Counter.FRAMES_UNWATCHED, id, router.delay.patienceMs());
     }
     long endMs = Math.max(closeMs, losses.latestEndMs(epoch));
     if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), endMs, settings.samplingRate())) {
@@ -421,7 +417,7 @@ final class FlowIntake extends StreamIntake {
     long errorMs =
         TimeBudget.CLOCK_ERROR_MS + (settings.stampByArrival() ? router.delay.ms() : lateMs);
     router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
-    if (flow.inWholeSeconds()) {
+    if (flow.inWholeSeconds() && settings.stampByArrival()) {
       checkCoarseTimes(startMs, endMs);
     }
     spread(one, flow, startMs, endMs);
@@ -438,7 +434,7 @@ final class FlowIntake extends StreamIntake {
     router.bound(Epochs.at(startMs), Epochs.at(endMs), one.packets[0], one.bytes[0], why);
   }
 
-  /** Whole seconds show which epochs a flow may have touched, but not their parts. */
+  /** By arrival, whole seconds may be too early or too late, so no part of a flow is known. */
   private void checkCoarseTimes(long startMs, long endMs) {
     long laterMs =
         settings.stampByArrival() && endMs == arrival.latestMs()
@@ -459,11 +455,24 @@ final class FlowIntake extends StreamIntake {
     router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
     int longestBytes =
         router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
-    boolean countsPadding = router.countsPadding || (!router.isProbe && stream.mayComeFromSoftflowd());
+    boolean countsPadding =
+        router.countsPadding || (!router.isProbe && stream.mayComeFromSoftflowd());
     FlowBytes shown =
-        FlowBytes.of(one, longestBytes, flow.hasShortByteCount(), countsPadding, router.watchedProbes.extraBytes(startMs));
+        FlowBytes.of(
+            one,
+            longestBytes,
+            flow.hasShortByteCount(),
+            countsPadding,
+            router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
+    long latestMs = endMs + CoarseSpread.CUT_MS;
+    if (flow.inWholeSeconds()
+        && !settings.stampByArrival()
+        && Epochs.at(startMs) != Epochs.at(latestMs)) {
+      spreadCoarsely(one, flow, startMs, endMs, bytes, doubtfulBytes);
+      return;
+    }
     if (Epochs.at(startMs) == Epochs.at(endMs)) {
       boundBytes(endMs, doubtfulBytes);
       countPart(one, flow, endMs, packets, bytes);
@@ -487,6 +496,42 @@ final class FlowIntake extends StreamIntake {
           one, flow, timeMs, spread.part(packets, fromMs, toMs), spread.part(bytes, fromMs, toMs));
       fromMs = toMs;
     }
+  }
+
+  /** Counts what each open epoch has had for certain, and bounds what it may have had besides. */
+  private void spreadCoarsely(
+      RecordBatch one,
+      ExportedFlow flow,
+      long startMs,
+      long endMs,
+      long bytes,
+      long doubtfulBytes) {
+    int rate = rateOf(flow.samplingRate());
+    long last = Epochs.at(endMs + CoarseSpread.CUT_MS);
+    CoarseSpread spread =
+        new CoarseSpread(
+            startMs,
+            endMs,
+            one.packets[0],
+            rate > 1,
+            endMs - startMs == flow.durationMs(),
+            losses.numberFlow(Math.max(epochs.first(), last)));
+    for (long epoch = Math.max(epochs.first(), Epochs.at(startMs)); epoch <= last; epoch++) {
+      LongSummaryStatistics packets = spread.parts(one.packets[0] * rate, epoch);
+      // A flow that need not have had a packet here is no item of a distinct count.
+      long leastBytes = packets.getMin() == 0 ? 0 : spread.parts(bytes, epoch).getMin();
+      long mostBytes = spread.parts(bytes + doubtfulBytes, epoch).getMax();
+      losses.flowEnds(epoch, endMs + CoarseSpread.CUT_MS);
+      losses.sampler(epoch, rate);
+      losses.unplacedPart(epoch, packets.getMax() - packets.getMin(), mostBytes - leastBytes);
+      countPart(
+          one,
+          flow,
+          Epochs.startMs(epoch) + (++parts * 7_919) % Epochs.LENGTH_MS,
+          packets.getMin(),
+          leastBytes);
+    }
+    note(Counter.RECORDS_COARSE_TIME);
   }
 
   private void boundBytes(long timeMs, long bytes) {

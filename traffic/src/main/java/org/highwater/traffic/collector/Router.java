@@ -1,9 +1,5 @@
 package org.highwater.traffic.collector;
 
-import org.highwater.traffic.export.StreamId;
-import java.net.InetSocketAddress;
-import org.highwater.traffic.export.Protocol;
-import org.highwater.traffic.live.WatchedProbes;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,9 +9,11 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
+import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.live.EdgePorts;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.OpenEpochs;
+import org.highwater.traffic.live.WatchedProbes;
 import org.jspecify.annotations.Nullable;
 
 /** What all the streams of one router share. Its {@link Collector} guards it. */
@@ -60,7 +58,9 @@ final class Router {
     edgePorts = new EdgePorts(settings.edges());
     epochs =
         new OpenEpochs(Epochs.at(startMs - delay.ms()), Epochs.at(startMs), settings.bufferBytes());
-    watchedProbes = new WatchedProbes(epochs, settings.largestPacketBytes(), settings.protocol() == Protocol.FLOWS);
+    watchedProbes =
+        new WatchedProbes(
+            epochs, settings.largestPacketBytes(), settings.protocol() == Protocol.FLOWS);
     repeatedStarts =
         settings.longestRecordMs() > 0
             ? new RepeatedStarts(settings.longestRecordMs(), startMs)
@@ -70,11 +70,6 @@ final class Router {
   void recognizeProbe(boolean isSoftflowd) {
     isProbe = true;
     countsPadding |= isSoftflowd;
-  }
-
-  /** Whether the stream is of a local probe whose cards were watched all through the epoch. */
-  boolean isWatched(StreamId id, long epoch) {
-    return watchedProbes.covers(new InetSocketAddress(id.sender(), id.port()), epoch);
   }
 
   /** When all records of the first open epoch should have come. */

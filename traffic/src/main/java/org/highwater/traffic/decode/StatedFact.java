@@ -14,7 +14,9 @@ public enum StatedFact {
   /** The traffic does not keep step with a sampler that takes every nth packet. */
   TRAFFIC_IS_APERIODIC,
 
-  /** A probe gets no stacked tags, MPLS labels, trailers or merged packets, nor pmacct fragments. */
+  /**
+   * A probe gets no stacked tags, MPLS labels, trailers or merged packets, nor pmacct fragments.
+   */
   FRAMES_ARE_PLAIN,
 
   /** The active timeout exports a flow that has fallen idle too. */

@@ -439,7 +439,9 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
     // softflowd gives IPv6's later fragments the protocol 0, and pmacct the first one's ports.
-    boolean hadPorts = template.isPmaccts() || ((isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]));
+    boolean hadPorts =
+        template.isPmaccts()
+            || ((isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]));
     return new ExportedFlow(
         id,
         durationMs,

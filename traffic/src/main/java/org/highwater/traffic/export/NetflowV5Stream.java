@@ -101,8 +101,12 @@ final class NetflowV5Stream implements ExportStream {
       sink.rateChanged(lastRate, rate);
       lastRate = rate;
     }
-    for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES && !routes; at += RECORD_BYTES) {
-      routes = (i32(datagram, at + 8) | i32(datagram, at + 40) | u16(datagram, at + 44)) != 0 || u16(datagram, at + 12) != u16(datagram, at + 14);
+    for (int at = HEADER_BYTES;
+        at < HEADER_BYTES + count * RECORD_BYTES && !routes;
+        at += RECORD_BYTES) {
+      routes =
+          (i32(datagram, at + 8) | i32(datagram, at + 40) | u16(datagram, at + 44)) != 0
+              || u16(datagram, at + 12) != u16(datagram, at + 14);
     }
     for (int at = HEADER_BYTES; at < HEADER_BYTES + count * RECORD_BYTES; at += RECORD_BYTES) {
       int input = u16(datagram, at + 12);

@@ -87,8 +87,7 @@ public final class StampResolution {
   }
 
   public boolean isWholeSeconds() {
-    return fine
-        ? !sawFraction && Long.bitCount(lengths) >= COARSE_LENGTHS
-        : endedBeforeAnExport || (phaseMs == 0 && (ofUptimes || !endedAtItsExport));
+    return (!sawFraction && Long.bitCount(lengths) >= COARSE_LENGTHS)
+        || (!fine && (endedBeforeAnExport || (phaseMs == 0 && (ofUptimes || !endedAtItsExport))));
   }
 }

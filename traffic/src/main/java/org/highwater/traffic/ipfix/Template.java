@@ -145,7 +145,10 @@ public final class Template {
         && word(Element.EGRESS_INTERFACE) == word(Element.END_REASON) - 2;
   }
 
-  /** Whether it has the number of one of pmacct 1.7's templates, and the fields that follow their times. */
+  /**
+   * Whether it has the number of one of pmacct 1.7's templates, and the fields that follow their
+   * times.
+   */
   public boolean isPmaccts() {
     return (id & ~1) == (hasV6() ? 2048 : 1024)
         && has(Element.IP_VERSION)

@@ -1,7 +1,7 @@
 package org.highwater.traffic.live;
 
-import java.util.Set;
 import java.util.Arrays;
+import java.util.Set;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.Counter;
@@ -12,8 +12,15 @@ public final class EpochLossTracker {
   /** Ten minutes: far longer than a switch may trail and still be of use. */
   private static final int REMEMBERED_EPOCHS = 120;
 
-  /** These show only that records of flows have not come in time. Those that have come are right. */
-  private static final Set<Counter> OVERDUE = Set.of(Counter.EXPORTER_SILENCES, Counter.EXPORTER_STALLS, Counter.RECORDS_LATE, Counter.EXPORTER_TIMEOUTS_ADD_UP);
+  /**
+   * These show only that records of flows have not come in time. Those that have come are right.
+   */
+  private static final Set<Counter> OVERDUE =
+      Set.of(
+          Counter.EXPORTER_SILENCES,
+          Counter.EXPORTER_STALLS,
+          Counter.RECORDS_LATE,
+          Counter.EXPORTER_TIMEOUTS_ADD_UP);
 
   private static final class Entry {
     final long epoch;
@@ -26,6 +33,7 @@ public final class EpochLossTracker {
     long lostSamples;
     long lostJumbos;
     long unplacedSamples;
+    InputLoss unplacedParts = InputLoss.NONE;
     long latestEndMs;
     long spreadFlows;
 
@@ -66,7 +74,8 @@ public final class EpochLossTracker {
   }
 
   public void markIncompleteThrough(long last, Counter why) {
-    mayOverstateThrough = OVERDUE.contains(why) ? mayOverstateThrough : Math.max(last, mayOverstateThrough);
+    mayOverstateThrough =
+        OVERDUE.contains(why) ? mayOverstateThrough : Math.max(last, mayOverstateThrough);
     if (last > incompleteThrough) {
       incompleteThrough = last;
       lastingGap = why;
@@ -134,6 +143,22 @@ public final class EpochLossTracker {
     }
   }
 
+  /** So much of a flow, after scaling, may or may not belong to this epoch. */
+  public void unplacedPart(long epoch, long packets, long bytes) {
+    Entry entry = entry(epoch);
+    entry.unplacedParts = entry.unplacedParts.plus(InputLoss.dropped(packets, bytes));
+  }
+
+  /** The most traffic that such parts can stand for. */
+  public InputLoss unplacedParts(long epoch, InputSampling sampling) {
+    InputLoss parts = find(epoch).unplacedParts;
+    if (parts.isNone() || !sampling.isSampled()) {
+      return parts;
+    }
+    InputLoss.Amount most = sampling.mostBehind(parts.dropped());
+    return InputLoss.dropped(most.packets(), most.bytes());
+  }
+
   public long lostSamples(long epoch) {
     return find(epoch).lostSamples;
   }
@@ -164,7 +189,8 @@ public final class EpochLossTracker {
   /** Whether more is wrong with the epoch than that it has lost many samples. */
   public boolean isMarkedIncomplete(long epoch) {
     Entry entry = find(epoch);
-    return (entry.gap != null || epoch <= incompleteThrough) && !(entry.boundedOtherwise && isOnlyOverdue(epoch));
+    return (entry.gap != null || epoch <= incompleteThrough)
+        && !(entry.boundedOtherwise && isOnlyOverdue(epoch));
   }
 
   public InputSampling sampling(long epoch, int largestPacketBytes) {

@@ -18,7 +18,8 @@ public record FlowBytes(long least, long doubtful) {
   /**
    * @param longestBytes of one packet
    * @param mayWrap whether the count of bytes has only 32 bits
-   * @param extraBytes the most that a probe which counts padding has counted besides, in each packet
+   * @param extraBytes the most that a probe which counts padding has counted besides, in each
+   *     packet
    */
   public static FlowBytes of(
       RecordBatch one, int longestBytes, boolean mayWrap, boolean countsPadding, int extraBytes) {
@@ -30,7 +31,12 @@ public record FlowBytes(long least, long doubtful) {
       long paddedPackets = Math.min(one.packets[0], roomBytes / (longestBytes - PADDED_BYTES));
       long payloadBytes = one.bytes[0] - one.packets[0] * shortestBytes;
       paddingBytes =
-          Math.max(0, Math.min(paddedPackets * Math.max(0, PADDED_BYTES - shortestBytes) + one.packets[0] * extraBytes, payloadBytes));
+          Math.max(
+              0,
+              Math.min(
+                  paddedPackets * Math.max(0, PADDED_BYTES - shortestBytes)
+                      + one.packets[0] * extraBytes,
+                  payloadBytes));
     }
     return new FlowBytes(one.bytes[0] - paddingBytes, paddingBytes + wrappedBytes);
   }

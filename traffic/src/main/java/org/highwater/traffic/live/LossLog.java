@@ -87,15 +87,19 @@ public final class LossLog {
           "elements 23 and 24 may count replies, so they are in the bound. If they count what the router forwarded, "
               + add(StatedFact.OUT_COUNTS_ARE_FORWARDED)
               + ". Otherwise export each direction in its own record";
-      case FRAMES_MISCOUNTED -> "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
-      case FRAMES_UNWATCHED -> "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments. If its link has none, " + add(StatedFact.FRAMES_ARE_PLAIN) + ". Otherwise run the switch on its host, with CAP_NET_RAW";
+      case FRAMES_MISCOUNTED ->
+          "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
+      case FRAMES_UNWATCHED ->
+          "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments. If its link has none, "
+              + add(StatedFact.FRAMES_ARE_PLAIN)
+              + ". Otherwise run the switch on its host, with CAP_NET_RAW";
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
       case RECORDS_WITHOUT_START ->
           "a flow's rate is unknown without a start before its end; export that. If its records"
               + " repeat its first start, add 'repeats_flow_start: true' and active_timeout_ms";
       case RECORDS_COARSE_TIME ->
-          "a flow whose times are in whole seconds cannot be split between epochs; export its start"
+          "a flow whose times are in whole seconds cannot be split exactly between epochs, which widens every bound; export its start"
               + " and end in milliseconds, or send packet samples";
       case RECORDS_QUEUE_FULL -> "raise buffer_megabytes, or shorten the exporter's timeouts";
       case SEQUENCE_GAPS -> "datagrams were lost or repeated, or the exporter restarted";

@@ -1,10 +1,10 @@
 package org.highwater.traffic.live;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
@@ -47,7 +47,9 @@ public final class WatchedProbes {
     bySender.values().removeIf(each -> Epochs.at(each.untilMs()) < epochs.first() - 1);
 
     framesByEpoch.headMap(epochs.first()).clear();
-    for (long epoch = Math.max(epochs.first(), Epochs.at(watch.untilMs())); epoch <= Math.min(Epochs.at(nowMs), epochs.first() + MAX_EPOCHS); epoch++) {
+    for (long epoch = Math.max(epochs.first(), Epochs.at(watch.untilMs()));
+        epoch <= Math.min(Epochs.at(nowMs), epochs.first() + MAX_EPOCHS);
+        epoch++) {
       framesByEpoch.merge(epoch, frames.getOrDefault(Kind.ANY, 0L), Long::sum);
     }
 
@@ -68,7 +70,9 @@ public final class WatchedProbes {
 
   public boolean covers(InetSocketAddress sender, long epoch) {
     Watch watch = bySender.get(sender);
-    return watch != null && watch.fromMs() <= Epochs.startMs(epoch) && watch.untilMs() >= Epochs.closeMs(epoch);
+    return watch != null
+        && watch.fromMs() <= Epochs.startMs(epoch)
+        && watch.untilMs() >= Epochs.closeMs(epoch);
   }
 
   /**

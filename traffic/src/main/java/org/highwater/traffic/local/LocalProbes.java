@@ -1,7 +1,5 @@
 package org.highwater.traffic.local;
 
-import java.util.ArrayList;
-import org.highwater.traffic.capture.MiscountedFrames;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.NetworkInterface;
 import java.nio.file.Files;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +17,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.highwater.traffic.capture.CardTotals;
+import org.highwater.traffic.capture.MiscountedFrames;
 import org.highwater.traffic.decode.Counter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +38,9 @@ public final class LocalProbes {
 
     void lost(Counter why);
 
-    /** These frames have passed its cards since the last call. It comes only while they are watched. */
+    /**
+     * These frames have passed its cards since the last call. It comes only while they are watched.
+     */
     void miscounted(InetSocketAddress sender, Map<MiscountedFrames.Kind, Long> frames);
   }
 
@@ -80,7 +82,7 @@ public final class LocalProbes {
         return;
       }
       boolean isSoftflowd = process.read("comm").startsWith("softflowd");
- observer.found(isSoftflowd);
+      observer.found(isSoftflowd);
       AtomicReference<Observer> latest =
           watched.computeIfAbsent(sender, unused -> new AtomicReference<>());
       if (latest.getAndSet(observer) == null) {
@@ -92,7 +94,10 @@ public final class LocalProbes {
         }
         parts.forEach(part -> look(part, sender, onLoss));
         Probe capturing = parts.getLast();
-        count(new MiscountedFrames(capturing.cardIndexes(), isSoftflowd), capturing, frames -> requireNonNull(latest.get()).miscounted(sender, frames));
+        count(
+            new MiscountedFrames(capturing.cardIndexes(), isSoftflowd),
+            capturing,
+            frames -> requireNonNull(latest.get()).miscounted(sender, frames));
       }
     } catch (IOException e) {
       LOG.warn("cannot watch the probe that sends from {}: {}", sender, e.toString());
@@ -130,7 +135,8 @@ public final class LocalProbes {
     soon(() -> look(probe, sender, onLoss));
   }
 
-  private void count(MiscountedFrames frames, Probe probe, Consumer<Map<MiscountedFrames.Kind, Long>> onCount) {
+  private void count(
+      MiscountedFrames frames, Probe probe, Consumer<Map<MiscountedFrames.Kind, Long>> onCount) {
     try {
       if (probe.isCapturing()) {
         onCount.accept(frames.take());

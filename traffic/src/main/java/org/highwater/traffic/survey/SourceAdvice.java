@@ -41,7 +41,7 @@ public final class SourceAdvice {
       lines.add("  export_delay_ms: 0");
     }
     List<Counter> problems = new ArrayList<>(router.problems());
-    if (ofFlows.stream().anyMatch(each -> each.decoder.comesFromProbe())) {
+    if (router.isProbe || ofFlows.stream().anyMatch(each -> each.decoder.comesFromProbe())) {
       describeAssumption(StatedFact.FRAMES_ARE_PLAIN);
     }
     if (router.countsReplies) {
@@ -115,7 +115,8 @@ public final class SourceAdvice {
                   "elements 23 and 24 count what it forwarded, and not replies.";
               case LOSES_NOTHING ->
                   "it has room for any flood. If not, have it state its losses every 10 s.";
-              case FRAMES_ARE_PLAIN -> "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments. A switch on its host needs no such line.";
+              case FRAMES_ARE_PLAIN ->
+                  "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments. A switch on its host needs no such line.";
               case CUTS_IDLE_FLOWS ->
                   "that timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });

@@ -40,8 +40,10 @@ class MiscountedFramesIT {
   void eachFrameIsOfTheKindThatItsProbeMakesIt() throws Throwable {
     VirtualLink.enter();
     try (CardStates states = new CardStates();
-        MiscountedFrames ofSoftflowd = new MiscountedFrames(List.of(states.of("near").index()), true);
-        MiscountedFrames ofPmacct = new MiscountedFrames(List.of(states.of("near").index()), false)) {
+        MiscountedFrames ofSoftflowd =
+            new MiscountedFrames(List.of(states.of("near").index()), true);
+        MiscountedFrames ofPmacct =
+            new MiscountedFrames(List.of(states.of("near").index()), false)) {
       for (String line : FRAMES.lines().toList()) {
         List<String> columns = List.of(line.split(" +"));
         byte[] headers = HexFormat.of().parseHex(columns.get(0).replace(":", ""));
