@@ -16,7 +16,7 @@ A first fix held only stops of over two minutes, and let any one switch end the 
 Voters cannot tell fast clocks from a stop of that length, so the plain rule would stop every cluster that restarts while half of its fleet is away. Three things spare most of them:
 
 - Monotonic clocks carry the proof: a peer's, the machine's own through the durability mark, and that of any switch that kept running.
-- "Most" is of the switches that were ever connected at once, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
+- "Most" is of the switches that have ever been connected and are still enrolled, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
 - Retiring switches needs no time, so an operator can end the wait. That is refused between a forced start and its `Begin`, so a forced start needs only one switch.
 
 If the switches are split in halves, the half that agrees with the proven time counts. Before, the voters broke the tie, so half of the switches could vouch for fast voters.
@@ -29,4 +29,4 @@ If the switches are split in halves, the half that agrees with the proven time c
 ## Cost
 
 If every coordinator reboots, no switch that they hear kept running, and half of the switches or more stay away, the others get no answers until an operator retires those.
-A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no count, so that also holds from an upgrade until the first switch connects, where the rule of two minutes remains.
+A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no list, so [an upgraded one](L-606-fast-voters-at-an-upgrade.md) waits for its first switch, and counts from there.

@@ -92,5 +92,6 @@ A cluster that loses a disk in a power cut now waits for one switch.
 ## Why the rest has no fix
 
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
-That is the state after a power cut at that earlier moment, in which the switches are slower to return. Promise 2 then needs the cluster to go on, and no rule can act differently on equal inputs.
+That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster must then serve what it has, and no rule can act differently on equal inputs.
+It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, a read of what it lacks is 404.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

@@ -145,7 +145,9 @@ final class DownstreamSender {
 
   private void giveReceipt(SwitchSession session, Downstream.Builder news) {
     Receipt latest = receipts.latest();
-    if (!latest.equals(session.toldReceipt) && !latest.equals(Receipt.NONE)) {
+    if (!latest.equals(session.toldReceipt)
+        && !latest.equals(Receipt.NONE)
+        && !session.shownReceipt.isBeyond(latest)) {
       session.toldReceipt = latest;
       news.setReceipt(ReceiptCodec.write(latest));
     }

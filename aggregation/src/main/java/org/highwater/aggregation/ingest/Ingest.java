@@ -23,6 +23,7 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
@@ -70,6 +71,7 @@ public final class Ingest implements Connection.Listener {
   private final UnjudgedFrames unjudged;
   private final Tuner tuner;
   private final Receipts receipts;
+  private final Map<Integer, Receipt> aheadOfTheLog = new HashMap<>();
 
   /** By switch, the certificate that last told its progress. */
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
@@ -260,6 +262,27 @@ public final class Ingest implements Connection.Listener {
       return LongStream.empty();
     }
     return table.clockOffsetsMs(onlyAtHome, now);
+  }
+
+  /**
+   * Refuses the switches that know of a commit which this log lacks, and takes the time that the
+   * others have carried. Returns how many switches are still ahead of the log.
+   */
+  public int refuseThoseAheadOfTheLog() {
+    Receipt latest = receipts.latest();
+    for (SwitchSession session : List.copyOf(table.sessions())) {
+      if (session.shownReceipt.isBeyond(latest)) {
+        aheadOfTheLog.put(session.device, session.shownReceipt);
+        refusals(metrics, "old_log").increment();
+        session.connection.close();
+        closed(session.connection);
+      } else {
+        mesh.time().hearCarried(session.carriedOffsetMs);
+        session.carriedOffsetMs = Long.MIN_VALUE;
+      }
+    }
+    aheadOfTheLog.values().removeIf(shown -> !shown.isBeyond(latest));
+    return aheadOfTheLog.size();
   }
 
   /** How many of the switches whose home this is know that their clocks are behind the voters'. */
@@ -583,8 +606,8 @@ public final class Ingest implements Connection.Listener {
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
     if (session.status == null || status.hasReceipt()) {
-      receipts.onShown(
-          session.device, session.identity.serial(), ReceiptCodec.read(status.getReceipt()));
+      session.shownReceipt = ReceiptCodec.read(status.getReceipt());
+      receipts.onShown(session.device, session.identity.serial(), session.shownReceipt);
     }
     session.status = status;
     session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
@@ -599,7 +622,7 @@ public final class Ingest implements Connection.Listener {
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getCarriedUnixMs() > 0) {
-      mesh.time().hearCarried(status.getCarriedUnixMs() - session.heardMs);
+      session.carriedOffsetMs = status.getCarriedUnixMs() - session.heardMs;
     }
     if (status.getHome()) {
       tellWrongClock(session);

@@ -35,6 +35,9 @@ final class SwitchSession {
   /** Its clock less this node's monotonic one, which holds though the cluster's time steps. */
   long unixLessMonotonicMs;
 
+  /** The proven time that it brought, less this node's monotonic time, until that is used. */
+  long carriedOffsetMs = Long.MIN_VALUE;
+
   /** The offset that the other coordinators were last told, and when. */
   long toldClockOffsetMs;
 
@@ -73,6 +76,7 @@ final class SwitchSession {
   boolean toldPaced;
   boolean toldServing;
   Receipt toldReceipt = Receipt.NONE;
+  Receipt shownReceipt = Receipt.NONE;
   EarlyTuning toldEarlyTuning = EarlyTuning.getDefaultInstance();
   Greeting toldGreeting = Greeting.getDefaultInstance();
   List<String> toldExcluded = List.of();

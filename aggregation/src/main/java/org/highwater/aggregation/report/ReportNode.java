@@ -235,8 +235,12 @@ public final class ReportNode {
       if (inTouch) {
         ingest.advancePlanWatermark();
       }
+      if (!time.hasPassed()) {
+        checkReceipts();
+      }
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
+        time.setSwitchesWithAHome(fleet.connected().cardinality());
         time.hearSwitches(
             ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
       }
@@ -273,7 +277,7 @@ public final class ReportNode {
       }
       if (time.isWitnessed()
           && log.takesAnswers()
-          && time.mayCloseFrom(watermark.firstOpenEpoch())
+          && time.mayCloseFrom(watermark.firstOpenEpoch(), this::lastAnswersHadContributors)
           && now >= closesFromMs) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
@@ -327,6 +331,21 @@ public final class ReportNode {
 
   private boolean leavesOutASwitchInService(long epoch) {
     return merges.isMergingFewerThan(catalog.enrolled().size() - awaited.outOfService(), epoch);
+  }
+
+  /**
+   * Switches may boot after a roll call has passed without them. Until they have proved the time,
+   * an old log has given out no id and published nothing.
+   */
+  private void checkReceipts() {
+    int installed = log.installedSwitches();
+    if (ingest.refuseThoseAheadOfTheLog() > installed / 2 && installed > 0) {
+      log.receipts().onOutrun();
+    }
+  }
+
+  private boolean lastAnswersHadContributors() {
+    return !watermark.contributors(catalog, watermark.firstOpenEpoch() - 1).isEmpty();
   }
 
   private boolean willLackASwitch(long epoch) {

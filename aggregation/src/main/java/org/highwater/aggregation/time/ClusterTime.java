@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -87,6 +88,7 @@ public final class ClusterTime {
 
   private final ProvenTime proven = new ProvenTime();
   private int installed;
+  private int withAHome;
   private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
   private SwitchClocks homeSwitches = new SwitchClocks();
@@ -150,6 +152,11 @@ public final class ClusterTime {
     installed = count;
   }
 
+  /** How many different switches have a home. */
+  public void setSwitchesWithAHome(int count) {
+    withAHome = count;
+  }
+
   /** Takes a proven time that another's monotonic clock has carried, as an offset. */
   public void hearCarried(long offsetMs) {
     proven.hearCarried(offsetMs);
@@ -165,9 +172,11 @@ public final class ClusterTime {
    * fast clocks cannot tell that from a long stop. So even those that have counted no switch yet,
    * as after an upgrade, then wait for one.
    */
-  public boolean mayCloseFrom(long epoch) {
+  public boolean mayCloseFrom(long epoch, BooleanSupplier lastHadContributors) {
     boolean holds =
-        lacksProof || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
+        lacksProof
+            || (lacksSwitches && installed == 0 && lastHadContributors.getAsBoolean())
+            || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
     if (holds && !isHoldingEpochs) {
       LOG.warn("Answers from epoch {} on wait for the switches to confirm the time", epoch);
     }
@@ -277,7 +286,9 @@ public final class ClusterTime {
     agreedHereMs = agreeHere ? now : agreedHereMs;
     Optional<SwitchClocks> switches = agreeHere ? Optional.of(connectedSwitches) : pooled(now);
     int heard = switches.map(SwitchClocks::size).orElse(0);
-    prove(switches.filter(all -> all.size() > installed / 2), byVoters);
+    // Two homes tell of a switch that has just moved.
+    boolean areDistinct = agreeHere || heard <= withAHome;
+    prove(switches.filter(all -> areDistinct && heard > installed / 2), byVoters);
     boolean areMost = heard > half;
     fewSwitchesSinceMs = areMost || heard == 0 ? Long.MAX_VALUE : Math.min(fewSwitchesSinceMs, now);
     boolean hasWaited = steadyMs >= SWITCH_WAIT_MS;

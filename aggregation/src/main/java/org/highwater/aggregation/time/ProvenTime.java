@@ -27,12 +27,12 @@ final class ProvenTime {
     carriedMs = UNKNOWN;
   }
 
-  /** It moves only as far as both the voters and more than half of these clocks have. */
+  /** It rises with more than half of these clocks, and falls only if the voters' have too. */
   void follow(SwitchClocks most, long byVotersMs) {
     offsetMs =
         Math.clamp(
             offsetMs,
-            Math.min(byVotersMs, most.medianNearest(Long.MIN_VALUE)),
+            most.medianNearest(Long.MIN_VALUE),
             Math.max(byVotersMs, most.medianNearest(Long.MAX_VALUE)));
   }
 

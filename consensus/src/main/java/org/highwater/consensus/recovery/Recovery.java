@@ -202,7 +202,7 @@ public final class Recovery {
         seats.heard(),
         forming,
         onDisk == null ? salvage : null,
-        witnesses.about(table.cluster().id()).orElse(null));
+        witnesses.about(table.cluster()).orElse(null));
   }
 
   private SeatTable sync() throws IOException {

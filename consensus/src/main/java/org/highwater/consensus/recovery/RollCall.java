@@ -159,7 +159,9 @@ final class RollCall {
         best = told;
       }
     }
-    if (!newest.log().last().reaches(best.saved())) {
+    // An old log that has run without switches has a later term, and still lacks the entry.
+    LogPosition last = newest.log().last();
+    if (!last.reaches(best.saved()) || last.index() < best.saved().index()) {
       return Optional.of(
           "a disk with %s, which switch %d knows to be saved (the newest log here is on %s)"
               .formatted(best.saved(), best.device(), newestOfAll()));

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Clock;
@@ -24,6 +25,7 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   private final Predicate<BigInteger> revoked;
   private final Clock clock;
   private final Map<Integer, Shown> byDevice = new HashMap<>();
+  private volatile boolean isOutrun;
   private long listenedMs;
   private long listenedAtMs;
 
@@ -54,14 +56,23 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   }
 
   @Override
-  public Optional<Testimony> about(long cluster) {
+  public void onOutrun() {
+    isOutrun = true;
+  }
+
+  public boolean isOutrun() {
+    return isOutrun;
+  }
+
+  @Override
+  public Optional<Testimony> about(ClusterIdentity cluster) {
     if (!hasListened()) {
       return Optional.empty();
     }
     List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
     List<Shown> receipts =
         believed.stream()
-            .filter(one -> one.cluster() == cluster)
+            .filter(one -> cluster.isMeantBy(one.cluster()))
             .sorted(Comparator.comparing(Shown::saved))
             .toList();
     if (receipts.isEmpty()) {

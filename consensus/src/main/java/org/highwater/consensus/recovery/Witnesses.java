@@ -1,6 +1,7 @@
 package org.highwater.consensus.recovery;
 
 import java.util.Optional;
+import org.highwater.consensus.seats.ClusterIdentity;
 
 /** Those outside the coordinators who may know that every disk in a roll call is old. */
 public interface Witnesses {
@@ -20,5 +21,5 @@ public interface Witnesses {
   }
 
   /** Empty until the switches have had time to connect. */
-  Optional<Testimony> about(long cluster);
+  Optional<Testimony> about(ClusterIdentity cluster);
 }

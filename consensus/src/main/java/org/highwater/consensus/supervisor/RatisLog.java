@@ -262,7 +262,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       return Receipt.NONE;
     }
     LogPosition committed = context.mark().committed();
-    return new Receipt(context.seats().cluster().id(), committed.term(), committed.index());
+    return new Receipt(supervisor.clusterId(), committed.term(), committed.index());
   }
 
   @Override
@@ -272,12 +272,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public boolean recovered() {
-    return supervisor.recovered();
+    return supervisor.recovered() && !switches.isOutrun();
   }
 
   @Override
   public boolean inTouch() {
-    return supervisor.inTouch();
+    return supervisor.inTouch() && !switches.isOutrun();
   }
 
   @Override
@@ -297,7 +297,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public Optional<String> waitingFor() {
-    return supervisor.waitingFor();
+    return switches.isOutrun()
+        ? Optional.of(
+            "waiting for an operator: most switches know of saved entries that this log lacks. See \"highwater coordinator recover\" in the runbook")
+        : supervisor.waitingFor();
   }
 
   /** Transfers the lead first, which spares the others an election timeout. */

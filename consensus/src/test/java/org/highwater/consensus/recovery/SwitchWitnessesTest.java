@@ -3,7 +3,9 @@ package org.highwater.consensus.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
+import java.util.List;
 import org.highwater.consensus.recovery.Witnesses.Testimony;
+import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
@@ -44,7 +46,7 @@ class SwitchWitnessesTest {
   void aPauseIsNoPartOfTheWait() {
     nowMs += 60_000;
     switches.onListening();
-    assertThat(switches.about(CLUSTER)).isEmpty();
+    assertThat(switches.about(new ClusterIdentity(CLUSTER, List.of("a")))).isEmpty();
   }
 
   private void listen() {
@@ -59,6 +61,6 @@ class SwitchWitnessesTest {
   }
 
   private Testimony testimony() {
-    return switches.about(CLUSTER).orElseThrow();
+    return switches.about(new ClusterIdentity(CLUSTER, List.of("a"))).orElseThrow();
   }
 }

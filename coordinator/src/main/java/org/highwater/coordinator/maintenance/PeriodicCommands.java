@@ -89,7 +89,7 @@ public final class PeriodicCommands implements Runnable {
               .tick(state.answers(), nowMs)
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
-              .setConnectedSwitches(fleet.connectedSwitches())
+              .setNewSwitches(fleet.connectedSwitches().minus(state.installedSwitches()).toString())
               .setFinishesEpochs(true)
               .setCorrectsTime(true)
               .setDropsUnusedLists(true));

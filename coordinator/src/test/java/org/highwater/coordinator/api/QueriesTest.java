@@ -134,6 +134,18 @@ class QueriesTest extends TwoNodes {
     assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(trueMs);
   }
 
+  /** L-602. */
+  @Test
+  void aTokenThatHasNotExpiredWorksWhileTheVotersMayBeFast() {
+    String body = "{\"owner\":\"ana\",\"role\":\"viewer\",\"expires_in_seconds\":60}";
+    String token = a.send(ADMIN, "POST", "/v1/tokens", body).text("token");
+    fleet.knowsTime = false;
+    fleet.awaitsSwitchClocks = true;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(200);
+    fleet.nowMs += 60_000;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
+  }
+
   /** K-47. */
   @Test
   void whileClocksDisagreeOnlyWhatNamesAnEpochWaits() {

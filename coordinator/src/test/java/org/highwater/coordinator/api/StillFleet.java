@@ -24,6 +24,8 @@ final class StillFleet implements Fleet {
   /** If it is set, the time has passed though it is not known. */
   volatile long disagreementMs;
 
+  volatile boolean awaitsSwitchClocks;
+
   volatile Runnable afterDenyingTime = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
@@ -109,6 +111,11 @@ final class StillFleet implements Fleet {
   @Override
   public boolean hasClusterTimePassed() {
     return disagreementMs != 0 || knowsClusterTime();
+  }
+
+  @Override
+  public boolean awaitsSwitchClocks() {
+    return awaitsSwitchClocks;
   }
 
   @Override

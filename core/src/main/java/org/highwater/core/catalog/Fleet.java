@@ -1,9 +1,11 @@
 package org.highwater.core.catalog;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
@@ -60,8 +62,10 @@ public interface Fleet {
 
   List<Device> devices();
 
-  default int connectedSwitches() {
-    return (int) devices().stream().filter(Device::connected).count();
+  default DeviceSet connectedSwitches() {
+    BitSet ids = new BitSet();
+    devices().stream().filter(Device::connected).forEach(device -> ids.set(device.id()));
+    return DeviceSet.copyOf(ids);
   }
 
   Delivery delivered();

@@ -7,4 +7,8 @@ package org.highwater.core.catalog;
 public record Receipt(long cluster, long term, long index) {
   /** Of no cluster. */
   public static final Receipt NONE = new Receipt(0, 0, 0);
+
+  public boolean isBeyond(Receipt other) {
+    return cluster == other.cluster && index > other.index;
+  }
 }

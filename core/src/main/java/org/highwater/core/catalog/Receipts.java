@@ -17,4 +17,7 @@ public interface Receipts {
 
   /** That switch, with that certificate, holds this receipt, which may be {@link Receipt#NONE}. */
   default void onShown(int device, BigInteger serial, Receipt receipt) {}
+
+  /** Most switches hold receipts beyond this log, so this process must serve nothing more. */
+  default void onOutrun() {}
 }

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.highwater.consensus.ReplicatedState;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -84,6 +85,7 @@ public final class ClusterState implements ReplicatedState {
 
   private volatile Set<BigInteger> knownRevoked = Set.of();
   private volatile Catalog catalog = Catalog.EMPTY;
+  private volatile DeviceSet installedSwitches = DeviceSet.EMPTY;
   private volatile long keysOnDisk;
   private volatile Consumer<String> outdated = why -> {};
 
@@ -123,9 +125,15 @@ public final class ClusterState implements ReplicatedState {
     return keysOnDisk == 0 ? Long.MAX_VALUE : keysOnDisk;
   }
 
-  /** The most switches that were ever connected at once, less any that must have been retired. */
-  public int installedSwitches() {
-    return Math.min(parts.installedSwitches, catalog.enrolled().size());
+  /** The enrolled switches that have ever been connected. */
+  public DeviceSet installedSwitches() {
+    return installedSwitches;
+  }
+
+  /** It takes most of so many switches to vouch for the time. */
+  public int witnessingSwitches() {
+    // After a loss most may be gone too, and none can be retired before the cluster has begun.
+    return Math.min(installedSwitches.size(), awaitsBegin() ? 1 : Integer.MAX_VALUE);
   }
 
   public boolean isFormed() {
@@ -525,6 +533,7 @@ public final class ClusterState implements ReplicatedState {
         parts.isFormed()
             ? parts.cluster.catalog(parts.queries.plan(), parts.queries.reservedCosts(), revoked)
             : Catalog.EMPTY;
+    installedSwitches = parts.installedSwitches.intersect(fresh.enrolled());
     if (!fresh.equals(catalog)) {
       catalog = fresh;
     }

@@ -2,6 +2,7 @@ package org.highwater.state.machine;
 
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.Backup;
@@ -43,12 +44,12 @@ final class StateParts {
   volatile long timeMs;
 
   volatile Lifecycle lifecycle;
-  volatile int installedSwitches;
+  volatile DeviceSet installedSwitches;
 
   StateParts(Snapshot saved, Tables store) {
     lifecycle = saved.getLifecycle();
     timeMs = saved.getTimeMs();
-    installedSwitches = saved.getInstalledSwitches();
+    installedSwitches = DeviceSet.parse(saved.getInstalledSwitches());
     cluster = new MembershipState(saved.getCluster());
     queries = new QueryState(saved.getQueries(), cluster.enrolled().size());
     answers = new AnswerState(store, saved.getAnswers());
@@ -116,8 +117,9 @@ final class StateParts {
       return;
     }
     installedSwitches =
-        Math.min(
-            cluster.enrolled().size(), Math.max(installedSwitches, tick.getConnectedSwitches()));
+        installedSwitches
+            .plus(DeviceSet.parse(tick.getNewSwitches()))
+            .intersect(cluster.enrolled());
     answers.finalizeEpochs(queries.plan(), nowMs, tick);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {
@@ -248,7 +250,7 @@ final class StateParts {
         .setAnswers(answers.save())
         .addAllTokens(tokens.all())
         .setLifecycle(lifecycle)
-        .setInstalledSwitches(installedSwitches)
+        .setInstalledSwitches(installedSwitches.toString())
         .setStamps(stamps.save())
         .addAllRestoreParts(restoreParts.save())
         .setAlerts(alerts.save())

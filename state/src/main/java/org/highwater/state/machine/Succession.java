@@ -1,6 +1,7 @@
 package org.highwater.state.machine;
 
 import java.util.List;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
@@ -33,10 +34,6 @@ final class Succession {
     parts.cluster.replaceMembers(form.getCluster().getMembersList());
     parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
     audit("forced_start", form);
-    // Most switches may be lost too, and none can be retired before the cluster has begun.
-    if (parts.installedSwitches > 1) {
-      parts.installedSwitches = 1;
-    }
     parts.tokens.suspendAll();
     parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
     // A backup that was waiting for Begin goes on waiting.
@@ -89,6 +86,7 @@ final class Succession {
       parts.correctTime(nowMs);
       parts.bringForward(nowMs, nowMs);
       parts.closeLostEpochs(nowMs);
+      parts.installedSwitches = DeviceSet.EMPTY;
     }
     publish.run();
     parts.lifecycle = parts.lifecycle.toBuilder().clearAwaitsBegin().clearBackup().build();

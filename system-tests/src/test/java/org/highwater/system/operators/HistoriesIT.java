@@ -95,29 +95,18 @@ class HistoriesIT {
   void theSwitchesKeepOldDisksFromGoingOnAfterAPowerCut() throws Exception {
     JsonNode standing = operator.add(A, "standing");
     cluster.kill(A, B, C);
-    for (String name : List.of(B, C)) {
-      Process copying =
-          new ProcessBuilder(
-                  "cp", "-a", diskOf(name, "").toString(), diskOf(name, ".old").toString())
-              .start();
-      assertThat(copying.waitFor()).isZero();
-    }
+    copyDisks(B, C);
     operator.start(A, B, C);
     JsonNode later = operator.add(A, "later");
     operator.read(B, answerPath(later, later.path("first_epoch").asLong()));
 
-    String[] switches =
-        cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new);
-    cluster.kill(switches);
+    cluster.kill(switches());
     cluster.powerOff(A, B, C);
     cluster.wipe(A);
-    for (String name : List.of(B, C)) {
-      Files.move(diskOf(name, ""), diskOf(name, ".new"));
-      Files.move(diskOf(name, ".old"), diskOf(name, ""));
-    }
+    putDisksBack(B, C);
     cluster.restart(A, B, C);
     operator.awaitWords(C, "a switch to connect");
-    cluster.restart(switches);
+    cluster.restart(switches());
     operator.awaitWords(C, "knows to be saved");
     assertThat(operator.get(C, path(later)).status()).isEqualTo(503);
 
@@ -126,6 +115,46 @@ class HistoriesIT {
     operator.start(B);
     for (JsonNode query : List.of(standing, later)) {
       assertThat(operator.status(C, path(query))).isEqualTo(200);
+    }
+  }
+
+  /** L-601. */
+  @Test
+  void soDoSwitchesThatBootAfterTheRollCall() throws Exception {
+    JsonNode standing = operator.add(A, "standing");
+    operator.read(A, answerPath(standing, standing.path("first_epoch").asLong()));
+    cluster.kill(A, B, C);
+    copyDisks(A, B, C);
+    operator.start(A, B, C);
+    long lost = Epochs.at(System.currentTimeMillis()) + 6;
+    operator.read(A, answerPath(standing, lost));
+
+    cluster.kill(switches());
+    cluster.powerOff(A, B, C);
+    putDisksBack(A, B, C);
+    operator.start(A, B, C);
+    cluster.restart(switches());
+    for (String name : List.of(A, B, C)) {
+      operator.awaitWords(name, "entries that this log lacks");
+      assertThat(operator.get(name, answerPath(standing, lost)).status()).isEqualTo(503);
+    }
+  }
+
+  private String[] switches() {
+    return cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new);
+  }
+
+  private void copyDisks(String... names) throws Exception {
+    for (String name : names) {
+      String from = diskOf(name, "").toString();
+      assertThat(new ProcessBuilder("cp", "-a", from, from + ".old").start().waitFor()).isZero();
+    }
+  }
+
+  private void putDisksBack(String... names) throws IOException {
+    for (String name : names) {
+      Files.move(diskOf(name, ""), diskOf(name, ".new"));
+      Files.move(diskOf(name, ".old"), diskOf(name, ""));
     }
   }
 

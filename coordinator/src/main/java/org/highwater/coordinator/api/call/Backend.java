@@ -108,12 +108,12 @@ public record Backend(
     return fleet.clusterTimeMs();
   }
 
-  /**
-   * As {@link #knownTimeMs}, but also a 503 if the clocks disagree on whether that moment has come.
-   */
+  /** The cluster's time, or a 503 if it is in doubt whether that moment has come. */
   public long timeToCompareWith(long momentMs) {
-    long nowMs = knownTimeMs();
-    if (nowMs < momentMs && momentMs <= nowMs + Math.abs(fleet.clockDisagreementMs())) {
+    boolean mayBeFast = fleet.awaitsSwitchClocks();
+    long nowMs = mayBeFast ? fleet.clusterTimeMs() : knownTimeMs();
+    if ((mayBeFast || nowMs < momentMs)
+        && momentMs <= nowMs + Math.abs(fleet.clockDisagreementMs())) {
       throw timeInDoubt();
     }
     return nowMs;

@@ -165,7 +165,7 @@ public final class CoordinatorProcess {
                       .setRetentionMs(RETENTION_MS)
                       .setKeysOnDisk(keysOnDisk)
                       .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
-                      .setConnectedSwitches(requireNonNull(node).fleet().connectedSwitches())
+                      .setNewSwitches(requireNonNull(node).fleet().connectedSwitches().toString())
                       .setFinishesEpochs(true)
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),

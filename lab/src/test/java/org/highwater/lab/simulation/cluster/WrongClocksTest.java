@@ -199,6 +199,25 @@ class WrongClocksTest {
     assertPublishesThePresent();
   }
 
+  /** L-607. */
+  @Test
+  void aFastSwitchThatChangesHomesCountsOnce() {
+    startWithQueries();
+    List<Host> few = cluster.switches.subList(0, cluster.switches.size() / 2);
+    cluster.switches.forEach(host -> cluster.network.crash(host, true));
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, true));
+    for (List<Host> hosts : List.of(few, cluster.coordinatorHosts())) {
+      step(hosts, 90_000);
+      hosts.forEach(Host::start);
+    }
+    for (Host host : cluster.coordinatorHosts()) {
+      timeline.runUntil(timeline.nowMs() + 20_000);
+      host.pause(1_500);
+    }
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
   private void assertPublishesThePresent() {
     long present = Epochs.at(timeline.nowMs());
     assertThat(lastPublishedEpoch()).isBetween(present - 2, present - 1);

@@ -1,0 +1,19 @@
+# L-606. Fast voters published the future just after an upgrade
+
+**Fixed.** An upgraded cluster whose last answers had contributors publishes nothing until it hears a switch.
+
+## How it showed
+
+Found on real processes by a model that tested the fixes of L-25 and K-23, and had not written them. The voters returned from the upgrade 90 s fast, before any switch had been upgraded.
+
+## Cause
+
+Earlier releases kept no list of their switches, so the cluster took itself for one that has none.
+
+## Fix
+
+The last answers show that it has some.
+
+## Test and cost
+
+It has no test of its own: the case was run again on both builds. `no_data` answers wait until the first switch is upgraded.

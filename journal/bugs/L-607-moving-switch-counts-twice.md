@@ -1,0 +1,19 @@
+# L-607. A fast switch that changed homes counted as two
+
+**Fixed.** A proof of the time needs different switches.
+
+## How it showed
+
+Found on real processes by a model that tested the fixes of L-25 and K-23, and had not written them. The voters and one switch of three returned 90 s fast from a power cut, and a coordinator paused.
+
+## Cause
+
+The homes' readings are added up, and for a moment both homes have that of a switch which has moved.
+
+## Fix
+
+Readings prove nothing while they outnumber the switches that have a home.
+
+## Test and cost
+
+`WrongClocksTest.aFastSwitchThatChangesHomesCountsOnce`. It costs nothing.
