@@ -1,5 +1,7 @@
 package org.highwater.traffic;
 
+import org.highwater.core.time.Epochs;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -81,6 +83,55 @@ class SflowBatchesTest extends DrivenSflowCollector {
         Stream.iterate(0L, ms -> ms < 60_000, ms -> ms + STEP_MS * random.nextLong(6, 21)).toList();
     sendSteadyTraffic(1, 5, timesMs::contains);
     assertAllInBound();
+  }
+
+  /** Each batch begins 100 ms before a whole second. */
+  @ParameterizedTest
+  @ValueSource(ints = {150, 300})
+  void aBatchMayTakeAWhileToSend(int takesMs) {
+    List<byte[]> held = new ArrayList<>();
+    int[] leaving = {0};
+    run(
+        "",
+        1,
+        7,
+        ms -> {
+          agent.enter(1, Epochs.at(ms) == 4 ? 50 : 5);
+          held.addAll(agent.unsent);
+          agent.unsent.clear();
+          int sinceMs = (int) (ms + 100) % 1_000;
+          leaving[0] = sinceMs == 0 ? held.size() : leaving[0];
+          if (sinceMs <= takesMs) {
+            List<byte[]> part = held.subList(0, leaving[0] / (1 + (takesMs - sinceMs) / STEP_MS));
+            leaving[0] -= part.size();
+            agent.unsent.addAll(part);
+            part.clear();
+          }
+        });
+    assertThat(missing(7)).isEmpty();
+    LongStream.rangeClosed(1, 7).forEach(epoch -> assertInBound(epoch, epoch == 4 ? 5_000 : 500));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_000, 2_000})
+  void aFloodsFirstBatchIsAwaitedThoughEarlierOnesWereSmall(int periodMs) {
+    List<byte[]> held = new ArrayList<>();
+    byte[] sample = Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4);
+    run(
+        "",
+        100,
+        6,
+        ms -> {
+          held.addAll(Collections.nCopies(ms >= 24_900 ? 100 : ms % 200 == 0 ? 1 : 0, sample));
+          if (ms % periodMs == 25_800 % periodMs) {
+            agent.unsent.addAll(held);
+            held.clear();
+          }
+          pollEverySecond(ms, 2);
+        });
+    assertThat(missing(6)).isEmpty();
+    assertThat(collector.sampling(3).lostPackets()).isZero();
+    assertThat(100L * (25 + 200)).isBetween(packetsIn(4), packetsIn(4) + collector.sampling(4).lostPackets());
   }
 
   @Test

@@ -25,6 +25,12 @@ final class SampleBatches {
   /** A batch is sent within this, or a tenth of its silence. pmacct takes up to 50 ms. */
   private static final int SENDING_MS = 100;
 
+  /** One in datagrams of several samples may be paced over half of its silence, up to this. */
+  private static final int PACED_MS = 500;
+
+  /** Chosen, not measured: a prompt agent seldom has none, and then so many, twice in a row. */
+  private static final int SEVERAL_SAMPLES = 4;
+
   /** Where a flood follows at once, only so much of its beginning can be what the agent held. */
   private static final int AT_ONCE_MS = 15;
 
@@ -45,6 +51,7 @@ final class SampleBatches {
 
   private boolean heard;
   private long lastSampleMs;
+  private boolean datagramIsNew;
 
   // Of the burst that followed the last silence.
   private long burstMs;
@@ -52,17 +59,26 @@ final class SampleBatches {
   private long firstEpoch;
   private long samples;
   private long samplesAtOnce;
+  private long datagrams;
+  private boolean spokeInSilence;
   private boolean unsampled;
   private boolean undecided;
 
   /** Whether that burst was a batch; while it is undecided, whether the one before was. */
   private boolean wasBatch;
 
-  /** The silence between the last two bursts, if both were batches; otherwise 0. */
+  /** The bursts in a row with several samples, after a datagram that had none. */
+  private long heldWhileSpeaking;
+
+  /** The silence between the last two bursts, if the agent held both; otherwise 0. */
   private long intervalMs;
 
   SampleBatches(Sink sink) {
     this.sink = sink;
+  }
+
+  void beginDatagram() {
+    datagramIsNew = true;
   }
 
   /** Takes a sample of this datagram. */
@@ -72,14 +88,17 @@ final class SampleBatches {
     decide(lastSampleMs + quietMs);
     if (!heard || quietMs > SHORTEST_SILENCE_MS) {
       beginBurst(arrival, rate);
-    } else if (undecided && nowMs > burstMs + sendingMs()) {
+    } else if (undecided && nowMs > burstMs + longestBatchMs()) {
       endBurst(samplesAtOnce);
     } else if (nowMs > burstMs + ALLOWED_HOLD_MS) {
       wasBatch = false;
+      heldWhileSpeaking = 0;
     }
     heard = true;
     lastSampleMs = nowMs;
     samples++;
+    datagrams += datagramIsNew ? 1 : 0;
+    datagramIsNew = false;
     samplesAtOnce += nowMs <= burstMs + AT_ONCE_MS ? 1 : 0;
     if (undecided && firstEpoch < Epochs.at(nowMs)) {
       keep(one, nowMs, rate);
@@ -93,11 +112,13 @@ final class SampleBatches {
     long closeMs = Epochs.startMs(Epochs.at(nowMs));
     // An agent that has spoken since the close, and was not waited for, held nothing then.
     boolean spansClose = heard && (isDue(closeMs, nowMs) || arrival.previousMs() < closeMs);
-    firstEpoch = Epochs.at(spansClose ? lastSampleMs : nowMs);
+    firstEpoch = Epochs.at(spansClose ? heldSinceMs() : nowMs);
     // The silence before a stream's first batch may have been of any length.
     silenceMs = heard ? nowMs - lastSampleMs : Epochs.LENGTH_MS;
-    boolean follows = (wasBatch || !heard) && silenceMs <= Epochs.LENGTH_MS + SHORTEST_SILENCE_MS;
+    boolean follows = (wasBatch || heldWhileSpeaking > 0 || !heard) && silenceMs <= Epochs.LENGTH_MS + SHORTEST_SILENCE_MS;
     intervalMs = follows ? silenceMs : 0;
+    spokeInSilence = arrival.previousMs() > lastSampleMs;
+    datagrams = 0;
     burstMs = nowMs;
     samples = 0;
     samplesAtOnce = 0;
@@ -107,6 +128,16 @@ final class SampleBatches {
 
   private long sendingMs() {
     return Math.clamp(silenceMs / 10, SENDING_MS, SHORTEST_SILENCE_MS);
+  }
+
+  private long longestBatchMs() {
+    return Math.max(sendingMs(), samples < 2 * datagrams ? 0 : Math.min(silenceMs / 2, PACED_MS));
+  }
+
+  /** The next batch began to fill while a paced one was being sent. */
+  private long heldSinceMs() {
+    long tookMs = lastSampleMs - burstMs;
+    return wasBatch && tookMs > SENDING_MS && tookMs <= longestBatchMs() ? burstMs : lastSampleMs;
   }
 
   private void keep(RecordBatch one, long nowMs, int rate) {
@@ -138,6 +169,7 @@ final class SampleBatches {
     long heldUntilMs = held == samples ? Long.MAX_VALUE : burstMs + AT_ONCE_MS;
     release(isBatch || wasBatch ? heldUntilMs : Long.MIN_VALUE);
     wasBatch = isBatch;
+    heldWhileSpeaking = spokeInSilence && held >= SEVERAL_SAMPLES ? heldWhileSpeaking + 1 : 0;
     undecided = false;
   }
 
@@ -173,8 +205,8 @@ final class SampleBatches {
   /** A batch that is overdue at a close may slip by as long as any sample may be held. */
   private boolean isDue(long closeMs, long nowMs) {
     long nextMs = lastSampleMs + intervalMs + SHORTEST_SILENCE_MS;
-    return wasBatch
-        && Epochs.closeMs(Epochs.at(lastSampleMs)) == closeMs
+    return (wasBatch || heldWhileSpeaking > 1)
+        && Epochs.closeMs(Epochs.at(heldSinceMs())) == closeMs
         && nowMs <= Math.max(closeMs + ALLOWED_HOLD_MS, nextMs);
   }
 }

@@ -57,6 +57,7 @@ final class SampleIntake extends StreamIntake implements SampleBatches.Sink {
   @Override
   void begin(Arrival next) {
     super.begin(next);
+    batches.beginDatagram();
     judgeSilence(next.earliestMs());
     silences.heard(next.earliestMs(), next.latestMs());
     heldMs.add(0, next.latestMs());
