@@ -167,6 +167,15 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "I-606: a sampler that states only an interval and a space is taken to be random",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatNamesNoAlgorithm() {
+    sampleOneInTwo(304, ms -> 0);
+    assertThat(collector.isComplete(EPOCH)).isFalse();
+  }
+
+  @Test
   void itCountsWhereTheTrafficIsStatedToBeAperiodic() {
     facts.add(StatedFact.TRAFFIC_IS_APERIODIC);
     sampleOneInTwo(304, ms -> 1);

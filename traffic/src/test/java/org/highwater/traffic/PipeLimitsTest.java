@@ -168,6 +168,21 @@ class PipeLimitsTest extends DrivenPipe {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "I-36: in a pipe, a small merged packet that no other follows counts as one",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfAConnectionsLastPacket() throws Exception {
+    beginPcap();
+    nowMs = 6_000;
+    write(
+        ByteBuffer.wrap(new Packet(nowMs, 1_112).inPcap())
+            .putShort(16 + 36, (short) 0xf081)
+            .array());
+    awaitReader();
+    assertNotSealedAsExact();
+  }
+
+  @Test
   void aJumboFrameCountsIfTheOperatorHasStatedThem() throws Exception {
     close();
     open(PipeGapsTest.TRUSTING);

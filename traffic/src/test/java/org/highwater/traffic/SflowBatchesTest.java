@@ -1,15 +1,15 @@
 package org.highwater.traffic;
 
-import org.highwater.core.time.Epochs;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.highwater.core.time.Epochs;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,7 +131,8 @@ class SflowBatchesTest extends DrivenSflowCollector {
         });
     assertThat(missing(6)).isEmpty();
     assertThat(collector.sampling(3).lostPackets()).isZero();
-    assertThat(100L * (25 + 200)).isBetween(packetsIn(4), packetsIn(4) + collector.sampling(4).lostPackets());
+    assertThat(100L * (25 + 200))
+        .isBetween(packetsIn(4), packetsIn(4) + collector.sampling(4).lostPackets());
   }
 
   @Test

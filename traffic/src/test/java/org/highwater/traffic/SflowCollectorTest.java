@@ -355,10 +355,13 @@ class SflowCollectorTest extends DrivenCollector {
   void aProbesLongPacketMayBeMergedOnesUnlessJumbosAreStated(int port, int stated, boolean counts) {
     facts.add(StatedFact.FRAMES_ARE_PLAIN);
     maxPacketBytes = stated;
-    startSflow();
+    expectSflow();
+    start();
     byte[] packet = Sflow.tagged(3, big().ints(4, 2_948, 6, 1, 2, 8, 443, 0, 0));
-    Octets head = big().ints(4, 0, 7, 100, 0, 0, port, 0x3fff_ffff, 1);
-    send(6_000, Sflow.datagram(2, Sflow.tagged(1, head.add(packet))));
+    byte[] head = big().ints(4, 0, 7, 100, 0, 0, port, 0x3fff_ffff, 1).bytes();
+    send(100, Sflow.datagram(0, Sflow.tagged(1, big().add(head).add(RAW_TCP_V4))));
+    send(5_000, Sflow.datagram(1));
+    send(6_000, Sflow.datagram(2, Sflow.tagged(1, big().add(head).add(packet))));
     send(10_000, Sflow.datagram(3));
     assertThat(collector.isComplete(1)).as(collector.problem(1)).isEqualTo(counts);
   }

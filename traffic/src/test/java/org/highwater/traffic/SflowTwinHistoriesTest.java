@@ -364,6 +364,19 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         });
   }
 
+  @Test
+  void aRoutersPacketToItselfDoesNotMakeItAProbe() {
+    run(
+        "",
+        1,
+        8,
+        ms -> {
+          agent.sample(3, NO_INTERFACE, NO_INTERFACE, ms % 20_000 == 0 ? 1 : 0);
+          agent.enter(1, 5);
+        });
+    assertThat(missing(8)).isEmpty();
+  }
+
   private void sampleEntering(Route route) {
     agent.sample(route.in(), route.inName(), route.outName(), 1);
   }

@@ -115,7 +115,9 @@ final class SampleBatches {
     firstEpoch = Epochs.at(spansClose ? heldSinceMs() : nowMs);
     // The silence before a stream's first batch may have been of any length.
     silenceMs = heard ? nowMs - lastSampleMs : Epochs.LENGTH_MS;
-    boolean follows = (wasBatch || heldWhileSpeaking > 0 || !heard) && silenceMs <= Epochs.LENGTH_MS + SHORTEST_SILENCE_MS;
+    boolean follows =
+        (wasBatch || heldWhileSpeaking > 0 || !heard)
+            && silenceMs <= Epochs.LENGTH_MS + SHORTEST_SILENCE_MS;
     intervalMs = follows ? silenceMs : 0;
     spokeInSilence = arrival.previousMs() > lastSampleMs;
     datagrams = 0;

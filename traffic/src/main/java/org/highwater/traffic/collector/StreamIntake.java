@@ -111,6 +111,11 @@ abstract class StreamIntake implements ExportSink {
   }
 
   @Override
+  public void fromRouter() {
+    router.isProbe = false;
+  }
+
+  @Override
   public void fromProbe() {
     router.recognizeProbe(/* isSoftflowd= */ false);
   }

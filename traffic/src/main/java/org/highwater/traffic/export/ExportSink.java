@@ -89,6 +89,9 @@ public interface ExportSink {
   /** The next sample is of a program that captures behind a card, as pmacct does. */
   default void fromProbe() {}
 
+  /** An agent names its first port, so any samples before were of its own packets. */
+  default void fromRouter() {}
+
   /** The router has shown, by a sample or by counters, that it has a port with this ifIndex. */
   default void hasPort(long port) {}
 

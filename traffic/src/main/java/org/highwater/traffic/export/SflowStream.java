@@ -175,8 +175,10 @@ final class SflowStream implements ExportStream {
     int rate = sample.rate() > Integer.MAX_VALUE ? ExportSink.UNUSABLE_RATE : (int) sample.rate();
     Samplers.Gap gap = samplers.follow(sample, sequenceBreaks, sink.earliestArrivalMs());
     declare(gap, sink);
-    if (sample.isFromProbe()) {
+    if (!directions.hasNamedAnInput() && sample.isFromProbe()) {
       sink.fromProbe();
+    } else if (!directions.hasNamedAnInput() && sample.inputPort() != 0) {
+      sink.fromRouter();
     }
     Outcome outcome = packets.read(records.copy());
     if (one.size > 0) {

@@ -88,6 +88,10 @@ public final class SampleDirections {
     this.edges = edges;
   }
 
+  public boolean hasNamedAnInput() {
+    return namedAnInput;
+  }
+
   /** The sub-agent may sample other ports from now on. */
   public void restarted(long subAgent) {
     ports.values().stream()

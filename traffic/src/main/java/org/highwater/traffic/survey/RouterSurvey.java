@@ -226,6 +226,11 @@ final class RouterSurvey {
     }
 
     @Override
+    public void fromRouter() {
+      isProbe = false;
+    }
+
+    @Override
     public void fromProbe() {
       isProbe = true;
     }
