@@ -1,5 +1,7 @@
 package org.highwater.admission.stats;
 
+import java.util.Collection;
+import org.highwater.core.flow.TrafficMix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ public final class RefreshSchedule {
   /** A refresh that takes less than this delays no merge. */
   private static final int BRIEF_MS = 50;
 
+private static final int MIX_BUCKETS = 4_096;
+
   private long lastRound = -1;
   private long refreshedRound = -1;
   private double[] refreshedWeights = {};
@@ -38,19 +42,32 @@ public final class RefreshSchedule {
 
   private Map<Integer, Integer> refreshedRates = Map.of();
 
+  private TrafficMix mix = new TrafficMix(MIX_BUCKETS);
+  private TrafficMix refreshedMix = mix;
+
+  /** Takes the mix of traffic from each switch's newest sample. */
+  public void noteMix(List<TrafficStats> recentStats) {
+    mix = new TrafficMix(MIX_BUCKETS);
+    newestOf(recentStats.stream().filter(stats -> !stats.sample().isEmpty()).toList())
+        .forEach(stats -> stats.sample().forEach(mix::add));
+  }
+
+  private static Collection<TrafficStats> newestOf(List<TrafficStats> all) {
+    Map<Integer, TrafficStats> byDevice = new HashMap<>();
+    for (TrafficStats stats : all) {
+      byDevice.merge(stats.device(), stats, (one, other) -> other.epoch() > one.epoch() ? other : one);
+    }
+    return byDevice.values();
+  }
+
   /** Takes the sampling rates from the statistics that a refresh would now use. */
   public void noteSampling(List<TrafficStats> recentStats) {
     if (recentStats.stream().noneMatch(stats -> stats.input().sampling().isSampled())) {
       rates = Map.of();
       return;
     }
-    Map<Integer, TrafficStats> newest = new HashMap<>();
-    for (TrafficStats stats : recentStats) {
-      newest.merge(
-          stats.device(), stats, (one, other) -> other.epoch() > one.epoch() ? other : one);
-    }
     rates = new HashMap<>();
-    for (TrafficStats stats : newest.values()) {
+    for (TrafficStats stats : newestOf(recentStats)) {
       if (stats.input().sampling().isSampled()) {
         rates.put(stats.device(), stats.input().sampling().rate());
       }
@@ -70,7 +87,7 @@ public final class RefreshSchedule {
     boolean suits = round != lastRound;
     lastRound = round;
     long restedMs = nowMs - endedMs;
-    boolean urgent = isAnyLarger(weights, refreshedWeights) || isAnyCoarser();
+    boolean urgent = isAnyLarger(weights, refreshedWeights) || isAnyCoarser() || mix.hasRisenFrom(refreshedMix);
     // Too large an envelope breaks no promise, so a fall is not worth a core during a merge.
     boolean fallen = isAnyLarger(refreshedWeights, weights);
     boolean changed = urgent || (fallen && (suits || tookMs < BRIEF_MS));
@@ -97,6 +114,7 @@ public final class RefreshSchedule {
     refreshedRound = lastRound;
     refreshedWeights = weights;
     refreshedRates = rates;
+refreshedMix = mix;
     endedMs = endMs;
     tookMs = endMs - startMs;
   }

@@ -345,8 +345,9 @@ public final class TrafficSnapshot {
       Function<TrafficStats, List<SampledRecord>> sampleOf,
       boolean onceEach) {
     FilterSelectivity ofRecent = new FilterSelectivity(pool(recent, sampleOf, onceEach), groups);
-    return new PooledSample(
-        ofRecent,
+    List<List<TrafficStats>> newest =
+        recent.stream().map(own -> own.stream().filter(one -> !sampleOf.apply(one).isEmpty()).limit(1).toList()).toList();
+    return new PooledSample(new FilterSelectivity(pool(newest, sampleOf, onceEach), groups), ofRecent,
         longer.isEmpty()
             ? ofRecent
             : new FilterSelectivity(pool(longer, sampleOf, onceEach), groups));

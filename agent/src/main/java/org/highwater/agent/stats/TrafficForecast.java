@@ -1,5 +1,7 @@
 package org.highwater.agent.stats;
 
+import org.highwater.core.flow.TrafficMix;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import java.util.function.Supplier;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
  * has just started, or was idle, would otherwise be unknown to admission for up to two epochs. One
  * whose traffic surges sends a forecast too, so that admission knows of a storm before its first
- * epoch has closed. That epoch's traffic is what the next query's envelope must cover.
+ * epoch has closed. That epoch's traffic is what the next query's envelope must cover. So does one whose {@link TrafficMix} shifts.
  */
 public final class TrafficForecast {
   /**
@@ -31,13 +33,13 @@ public final class TrafficForecast {
   /** Halfway through the epoch, which leaves coordinators 2.5 s to cost the plan again. */
   private static final int SURGE_LOOK_MS = Epochs.LENGTH_MS / 2;
 
-  /**
-   * Times the last epoch's records, packets or bytes. It is half of the default headroom, on a
-   * logarithmic scale.
-   */
-  static final double SURGE = Math.sqrt(2);
+  /** Times the last epoch's records, packets or bytes. */
+static final double SURGE = TrafficMix.NOTABLE_RISE;
 
-  private static final long NONE = Long.MAX_VALUE;
+/** They take 64 counters, and show a new tenth of a full sample. */
+private static final int MIX_BUCKETS = 128;
+
+private static final long NONE = Long.MAX_VALUE;
 
   private boolean wanted = true;
   private boolean toldAny;
@@ -45,10 +47,12 @@ public final class TrafficForecast {
   private long lookedMs;
   private long flows;
   private long addressPairs;
-  private long recordsLastEpoch = NONE;
-  private long packetsLastEpoch = NONE;
-  private long bytesLastEpoch = NONE;
-  private long surgeLookAtMs = NONE;
+  
+  /** The figures of the last sealed epoch, without its samples. */
+  private StatsMessage last = StatsMessage.newBuilder().setRecords(NONE).setPackets(NONE).setBytes(NONE).build();
+
+private long surgeLookAtMs = NONE;
+private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
 
   /**
    * Starts on an epoch.
@@ -63,11 +67,11 @@ public final class TrafficForecast {
     surgeLookAtMs = Epochs.startMs(epoch) + SURGE_LOOK_MS;
   }
 
-  public void sealed(StatsMessageOrBuilder stats) {
-    recordsLastEpoch = stats.getRecords();
-    packetsLastEpoch = stats.getPackets();
-    bytesLastEpoch = stats.getBytes();
-  }
+  public void sealed(StatsMessage.Builder stats) {
+mixLastEpoch = mixOf(stats);
+    last = StatsMessage.newBuilder().setPlanVersion(stats.getPlanVersion()).setRecords(stats.getRecords()).setPackets(stats.getPackets()).setBytes(stats.getBytes())
+ .setFlows(stats.getFlows()).setAddressPairs(stats.getAddressPairs()).setCountersNeeded(stats.getCountersNeeded()).setReportBytes(stats.getReportBytes()).setThrottled(stats.getThrottled()).build();
+}
 
   public void sawRecord(long unixMs) {
     firstRecordMs = Math.min(firstRecordMs, unixMs);
@@ -113,11 +117,20 @@ public final class TrafficForecast {
     double times = timesToWhole(untilMs - surgeLookAtMs + SURGE_LOOK_MS);
     surgeLookAtMs = NONE;
     StatsMessage.Builder seen = soFar.get();
-    return times * seen.getRecords() > SURGE * recordsLastEpoch
-            || times * seen.getPackets() > SURGE * packetsLastEpoch
-            || times * seen.getBytes() > SURGE * bytesLastEpoch
-        ? scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT)
-        : null;
+    if (times * seen.getRecords() > SURGE * last.getRecords()
+            || times * seen.getPackets() > SURGE * last.getPackets()
+            || times * seen.getBytes() > SURGE * last.getBytes()
+        ) {
+      return scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT);
+    }
+    // Only the samples are news.
+return mixOf(seen).hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
+}
+
+  private static TrafficMix mixOf(StatsMessage.Builder stats) {
+    TrafficMix mix = new TrafficMix(MIX_BUCKETS);
+    TrafficStatsCodec.decode(StatsMessage.newBuilder().addAllSample(stats.getSampleList()).build()).sample().forEach(mix::add);
+    return mix;
   }
 
   private StatsMessage.Builder scaled(

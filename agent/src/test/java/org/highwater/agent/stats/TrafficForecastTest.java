@@ -1,5 +1,7 @@
 package org.highwater.agent.stats;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.highwater.core.flow.Header;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -57,6 +59,34 @@ class TrafficForecastTest {
     assertThat(run(EPOCH + 1, true, 0))
         .extracting(StatsMessage.Builder::getBytes)
         .containsExactly(50_000L);
+  }
+
+  @Test
+  void aShiftToAnotherPortIsToldWithTheLastEpochsTotals() {
+    assertThat(afterHalfAnEpochWith(400, 0)).isNull();
+    assertThat(afterHalfAnEpochWith(400, 80).getRecords()).isEqualTo(50_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "PF-502: a switch of a large fleet has too few rows to see a shift", withExceptions = AssertionError.class)
+  void alsoByASwitchOfALargeFleet() {
+    assertThat(afterHalfAnEpochWith(8, 2)).isNotNull();
+  }
+
+  private StatsMessage.Builder afterHalfAnEpochWith(int rows, int rowsOnANewPort) {
+    run(EPOCH, false, 0);
+    forecast.sealed(sampled(epochOf(50_000, 50_000), rows, 0));
+    forecast.open(EPOCH + 1, true);
+    forecast.sawRecord(Epochs.startMs(EPOCH + 1));
+    return forecast.due(Epochs.startMs(EPOCH + 1) + 2_500, () -> sampled(epochOf(26_000, 26_000), rows, rowsOnANewPort));
+  }
+
+  private static StatsMessage.Builder sampled(StatsMessage.Builder stats, int rows, int rowsOnANewPort) {
+    for (long row = 0; row < rows; row++) {
+      long header = Header.of(false, 999, row < rowsOnANewPort ? 53 : 80, 17, 0);
+      stats.addAllSample(List.of(0L, row << 8, 0L, 7L, header, 1L, 100L));
+    }
+    return stats;
   }
 
   private static StatsMessage.Builder epochOf(long records, long bytes) {
