@@ -101,7 +101,10 @@ final class PlanCache {
 
   void hear(Downstream news) {
     if (news.hasPlan()) {
+      boolean isFirst = plan == Plan.NONE;
       plan = compiler.apply(plan, news.getPlan());
+      // Only now can it ask for lists, so its wait for them begins here.
+      wokeMs = isFirst && !plan.lists().isEmpty() ? clock.monotonicMs() : wokeMs;
       lists.follow(plan, compiledEpoch);
     }
     news.getListsList().forEach(lists::take);

@@ -217,7 +217,7 @@ public final class Admission implements AutoCloseable {
       if (whole.isPresent()) {
         double[] weights = weights(whole.get());
         schedule.noteSampling(whole.get());
-schedule.noteMix(whole.get());
+        schedule.noteMix(whole.get());
         pollAtMs = Math.min(restedAtMs(startMs, whole.get()), nowMs() + untilNextRoundMs());
         refreshIfDue(whole.get(), weights);
         trust.renew();

@@ -1,11 +1,11 @@
 package org.highwater.admission.stats;
 
 import java.util.Collection;
-import org.highwater.core.flow.TrafficMix;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.flow.TrafficStats;
 
 /**
@@ -29,7 +29,7 @@ public final class RefreshSchedule {
   /** A refresh that takes less than this delays no merge. */
   private static final int BRIEF_MS = 50;
 
-private static final int MIX_BUCKETS = 4_096;
+  private static final int MIX_BUCKETS = 4_096;
 
   private long lastRound = -1;
   private long refreshedRound = -1;
@@ -55,7 +55,8 @@ private static final int MIX_BUCKETS = 4_096;
   private static Collection<TrafficStats> newestOf(List<TrafficStats> all) {
     Map<Integer, TrafficStats> byDevice = new HashMap<>();
     for (TrafficStats stats : all) {
-      byDevice.merge(stats.device(), stats, (one, other) -> other.epoch() > one.epoch() ? other : one);
+      byDevice.merge(
+          stats.device(), stats, (one, other) -> other.epoch() > one.epoch() ? other : one);
     }
     return byDevice.values();
   }
@@ -87,7 +88,8 @@ private static final int MIX_BUCKETS = 4_096;
     boolean suits = round != lastRound;
     lastRound = round;
     long restedMs = nowMs - endedMs;
-    boolean urgent = isAnyLarger(weights, refreshedWeights) || isAnyCoarser() || mix.hasRisenFrom(refreshedMix);
+    boolean urgent =
+        isAnyLarger(weights, refreshedWeights) || isAnyCoarser() || mix.hasRisenFrom(refreshedMix);
     // Too large an envelope breaks no promise, so a fall is not worth a core during a merge.
     boolean fallen = isAnyLarger(refreshedWeights, weights);
     boolean changed = urgent || (fallen && (suits || tookMs < BRIEF_MS));
@@ -114,7 +116,7 @@ private static final int MIX_BUCKETS = 4_096;
     refreshedRound = lastRound;
     refreshedWeights = weights;
     refreshedRates = rates;
-refreshedMix = mix;
+    refreshedMix = mix;
     endedMs = endMs;
     tookMs = endMs - startMs;
   }

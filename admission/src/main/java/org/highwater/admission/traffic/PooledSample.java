@@ -1,7 +1,7 @@
 package org.highwater.admission.traffic;
 
-import org.highwater.core.flow.TrafficMix;
 import java.util.Map;
+import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Filter;
 
@@ -15,13 +15,14 @@ import org.highwater.core.query.Filter;
 record PooledSample(FilterSelectivity newest, FilterSelectivity recent, FilterSelectivity longer) {
   /**
    * The one to estimate a filter from. That is the longer, unless the recent one has more matches
-   * than it suggests by two standard errors, as when an attack has just begun. The newest is taken only for a rise that would use up half of the headroom, as its error is largest.
- */
+   * than it suggests by two standard errors, as when an attack has just begun. The newest is taken
+   * only for a rise that would use up half of the headroom, as its error is largest.
+   */
   FilterSelectivity forFilter(Filter filter, Map<String, PrefixList> lists) {
     if (hasJustRisen(filter, lists)) {
-return newest;
-}
-if (longer.sample.size == recent.sample.size) {
+      return newest;
+    }
+    if (longer.sample.size == recent.sample.size) {
       return recent;
     }
     double expected =
@@ -40,6 +41,7 @@ if (longer.sample.size == recent.sample.size) {
     }
     double expected = part * recent.sample.select(filter, lists).length;
     double byChance = expected + 3 * Math.sqrt(expected * (1 - part));
-    return newest.sample.select(filter, lists).length > Math.max(TrafficMix.NOTABLE_RISE * expected, byChance);
+    return newest.sample.select(filter, lists).length
+        > Math.max(TrafficMix.NOTABLE_RISE * expected, byChance);
   }
 }

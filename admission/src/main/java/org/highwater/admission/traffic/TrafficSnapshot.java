@@ -346,8 +346,13 @@ public final class TrafficSnapshot {
       boolean onceEach) {
     FilterSelectivity ofRecent = new FilterSelectivity(pool(recent, sampleOf, onceEach), groups);
     List<List<TrafficStats>> newest =
-        recent.stream().map(own -> own.stream().filter(one -> !sampleOf.apply(one).isEmpty()).limit(1).toList()).toList();
-    return new PooledSample(new FilterSelectivity(pool(newest, sampleOf, onceEach), groups), ofRecent,
+        recent.stream()
+            .map(
+                own -> own.stream().filter(one -> !sampleOf.apply(one).isEmpty()).limit(1).toList())
+            .toList();
+    return new PooledSample(
+        new FilterSelectivity(pool(newest, sampleOf, onceEach), groups),
+        ofRecent,
         longer.isEmpty()
             ? ofRecent
             : new FilterSelectivity(pool(longer, sampleOf, onceEach), groups));

@@ -1,16 +1,18 @@
 package org.highwater.admission.decision;
 
-import org.highwater.core.budget.Verdict;
-import org.highwater.core.query.Query;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.highwater.admission.stats.RefreshSchedule;
+
+import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.highwater.admission.stats.RefreshSchedule;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
-import org.highwater.core.plan.Envelope;
-import java.util.List;
-import org.highwater.core.flow.TrafficStats;
-import java.util.ArrayList;
+
 /** A tenth of the traffic moves to another port, and no total changes. */
 class RisenTrafficTest {
 
@@ -26,7 +28,8 @@ class RisenTrafficTest {
     network.policy.refresh(recent, network.catalog());
 
     assertThat(envelopeOf("SUM(packets) > 100000").total()).isBetween(1.0 * MOVED, 4.0 * MOVED);
-    assertThat(envelopeOf("COUNT(DISTINCT src_ip) > 2000").total()).isBetween(1.0 * MOVED, 4.0 * MOVED);
+    assertThat(envelopeOf("COUNT(DISTINCT src_ip) > 2000").total())
+        .isBetween(1.0 * MOVED, 4.0 * MOVED);
   }
 
   @Test
@@ -48,14 +51,16 @@ class RisenTrafficTest {
 
   private void addEpoch(int rarePort) {
     network.rarePort = rarePort;
-    network.carry(device -> {
-      recent.add(network.stats(device, RECORDS, 0, 1));
-      return recent.getLast();
-    });
+    network.carry(
+        device -> {
+          recent.add(network.stats(device, RECORDS, 0, 1));
+          return recent.getLast();
+        });
   }
 
   private Envelope envelopeOf(String having) {
-    Query query = QueryText.parse("SELECT dst_ip WHERE dst_port = 123 HAVING " + having + " WITHIN 25%");
+    Query query =
+        QueryText.parse("SELECT dst_ip WHERE dst_port = 123 HAVING " + having + " WITHIN 25%");
     return ((Verdict.Admitted) network.assess(query)).envelope();
   }
 }

@@ -1,18 +1,18 @@
 package org.highwater.agent.stats;
 
-import org.highwater.core.flow.TrafficMix;
-import org.highwater.wire.codec.TrafficStatsCodec;
 import java.util.function.Supplier;
+import org.highwater.core.flow.TrafficMix;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.message.StatsMessage;
-import org.highwater.wire.message.StatsMessageOrBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statistics message ahead of time, scaled up from the first moments of traffic. A switch that
  * has just started, or was idle, would otherwise be unknown to admission for up to two epochs. One
  * whose traffic surges sends a forecast too, so that admission knows of a storm before its first
- * epoch has closed. That epoch's traffic is what the next query's envelope must cover. So does one whose {@link TrafficMix} shifts.
+ * epoch has closed. That epoch's traffic is what the next query's envelope must cover. So does one
+ * whose {@link TrafficMix} shifts.
  */
 public final class TrafficForecast {
   /**
@@ -34,12 +34,12 @@ public final class TrafficForecast {
   private static final int SURGE_LOOK_MS = Epochs.LENGTH_MS / 2;
 
   /** Times the last epoch's records, packets or bytes. */
-static final double SURGE = TrafficMix.NOTABLE_RISE;
+  static final double SURGE = TrafficMix.NOTABLE_RISE;
 
-/** They take 64 counters, and show a new tenth of a full sample. */
-private static final int MIX_BUCKETS = 128;
+  /** They take 64 counters, and show a new tenth of a full sample. */
+  private static final int MIX_BUCKETS = 128;
 
-private static final long NONE = Long.MAX_VALUE;
+  private static final long NONE = Long.MAX_VALUE;
 
   private boolean wanted = true;
   private boolean toldAny;
@@ -47,12 +47,13 @@ private static final long NONE = Long.MAX_VALUE;
   private long lookedMs;
   private long flows;
   private long addressPairs;
-  
-  /** The figures of the last sealed epoch, without its samples. */
-  private StatsMessage last = StatsMessage.newBuilder().setRecords(NONE).setPackets(NONE).setBytes(NONE).build();
 
-private long surgeLookAtMs = NONE;
-private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
+  /** The figures of the last sealed epoch, without its samples. */
+  private StatsMessage last =
+      StatsMessage.newBuilder().setRecords(NONE).setPackets(NONE).setBytes(NONE).build();
+
+  private long surgeLookAtMs = NONE;
+  private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
 
   /**
    * Starts on an epoch.
@@ -68,10 +69,20 @@ private TrafficMix mixLastEpoch = new TrafficMix(MIX_BUCKETS);
   }
 
   public void sealed(StatsMessage.Builder stats) {
-mixLastEpoch = mixOf(stats);
-    last = StatsMessage.newBuilder().setPlanVersion(stats.getPlanVersion()).setRecords(stats.getRecords()).setPackets(stats.getPackets()).setBytes(stats.getBytes())
- .setFlows(stats.getFlows()).setAddressPairs(stats.getAddressPairs()).setCountersNeeded(stats.getCountersNeeded()).setReportBytes(stats.getReportBytes()).setThrottled(stats.getThrottled()).build();
-}
+    mixLastEpoch = mixOf(stats);
+    last =
+        StatsMessage.newBuilder()
+            .setPlanVersion(stats.getPlanVersion())
+            .setRecords(stats.getRecords())
+            .setPackets(stats.getPackets())
+            .setBytes(stats.getBytes())
+            .setFlows(stats.getFlows())
+            .setAddressPairs(stats.getAddressPairs())
+            .setCountersNeeded(stats.getCountersNeeded())
+            .setReportBytes(stats.getReportBytes())
+            .setThrottled(stats.getThrottled())
+            .build();
+  }
 
   public void sawRecord(long unixMs) {
     firstRecordMs = Math.min(firstRecordMs, unixMs);
@@ -118,18 +129,19 @@ mixLastEpoch = mixOf(stats);
     surgeLookAtMs = NONE;
     StatsMessage.Builder seen = soFar.get();
     if (times * seen.getRecords() > SURGE * last.getRecords()
-            || times * seen.getPackets() > SURGE * last.getPackets()
-            || times * seen.getBytes() > SURGE * last.getBytes()
-        ) {
+        || times * seen.getPackets() > SURGE * last.getPackets()
+        || times * seen.getBytes() > SURGE * last.getBytes()) {
       return scaled(seen, times, MIN_EXPONENT, MIN_EXPONENT);
     }
     // Only the samples are news.
-return mixOf(seen).hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
-}
+    return mixOf(seen).hasRisenFrom(mixLastEpoch) ? scaled(seen, 0, 1, 1).mergeFrom(last) : null;
+  }
 
   private static TrafficMix mixOf(StatsMessage.Builder stats) {
     TrafficMix mix = new TrafficMix(MIX_BUCKETS);
-    TrafficStatsCodec.decode(StatsMessage.newBuilder().addAllSample(stats.getSampleList()).build()).sample().forEach(mix::add);
+    TrafficStatsCodec.decode(StatsMessage.newBuilder().addAllSample(stats.getSampleList()).build())
+        .sample()
+        .forEach(mix::add);
     return mix;
   }
 

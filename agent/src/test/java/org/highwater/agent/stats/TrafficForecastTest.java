@@ -1,16 +1,16 @@
 package org.highwater.agent.stats;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.highwater.core.flow.Header;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.highwater.core.flow.Header;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrafficForecastTest {
   private static final long EPOCH = 100;
@@ -68,7 +68,9 @@ class TrafficForecastTest {
   }
 
   @Test
-  @ExpectedToFail(value = "PF-502: a switch of a large fleet has too few rows to see a shift", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "PF-502: a switch of a large fleet has too few rows to see a shift",
+      withExceptions = AssertionError.class)
   void alsoByASwitchOfALargeFleet() {
     assertThat(afterHalfAnEpochWith(8, 2)).isNotNull();
   }
@@ -78,10 +80,13 @@ class TrafficForecastTest {
     forecast.sealed(sampled(epochOf(50_000, 50_000), rows, 0));
     forecast.open(EPOCH + 1, true);
     forecast.sawRecord(Epochs.startMs(EPOCH + 1));
-    return forecast.due(Epochs.startMs(EPOCH + 1) + 2_500, () -> sampled(epochOf(26_000, 26_000), rows, rowsOnANewPort));
+    return forecast.due(
+        Epochs.startMs(EPOCH + 1) + 2_500,
+        () -> sampled(epochOf(26_000, 26_000), rows, rowsOnANewPort));
   }
 
-  private static StatsMessage.Builder sampled(StatsMessage.Builder stats, int rows, int rowsOnANewPort) {
+  private static StatsMessage.Builder sampled(
+      StatsMessage.Builder stats, int rows, int rowsOnANewPort) {
     for (long row = 0; row < rows; row++) {
       long header = Header.of(false, 999, row < rowsOnANewPort ? 53 : 80, 17, 0);
       stats.addAllSample(List.of(0L, row << 8, 0L, 7L, header, 1L, 100L));

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.DoubleToLongFunction;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.highwater.aggregation.answer.KeyListing.Finding;
@@ -284,10 +286,12 @@ public final class AnswerBuilder {
    * Nearly always one group: they differ only by a switch with an old plan, another version of a
    * prefix list, sampled input, or unknown fields.
    *
-   * @param worst the least fit of a report that counts
+   * @param outdated by query, the switches whose reports count even if they are outdated
    */
   public Map<List<Contributor>, List<PlannedQuery>> byContributors(
-      List<PlannedQuery> queries, List<Contributor> complete, ReportFit.Fit worst) {
+      List<PlannedQuery> queries,
+      List<Contributor> complete,
+      Function<PlannedQuery, IntPredicate> outdated) {
     long oldest = complete.stream().mapToLong(each -> each.seal().planVersion()).min().orElse(0);
     List<Contributor> unusual =
         complete.stream()
@@ -302,7 +306,9 @@ public final class AnswerBuilder {
           each.listNames().isEmpty() && oldest >= each.measuredSinceVersion()
               ? unusual
               : complete) {
-        if (fit.of(from).compareTo(worst) > 0) {
+        ReportFit.Fit found = fit.of(from);
+        if (found == ReportFit.Fit.UNUSABLE
+            || (found == ReportFit.Fit.OUTDATED && !outdated.apply(each).test(from.device()))) {
           leftOut.set(from.device());
         }
       }

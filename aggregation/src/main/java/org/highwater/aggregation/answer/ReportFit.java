@@ -29,8 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReportFit {
 
-  /** From the best to the worst. */
-  public enum Fit {
+  enum Fit {
     CURRENT,
     OUTDATED,
     UNUSABLE

@@ -72,9 +72,13 @@ final class Assembler {
     double unsampledPairs;
     boolean hasOutdated;
 
+    /** Whether it also has the outdated reports that are in no answer yet. */
+    boolean isWider;
+
     void add(Declaration more) {
       sets.add(more.getContributors());
       declared.add(ErrorSummary.parse(more.getDeclared()));
+      hasOutdated |= isWider || more.getHasOutdated();
       words += more.getWords();
       unsampledPairs += more.getUnsampledPairs();
     }
@@ -183,8 +187,7 @@ final class Assembler {
             from.getWithOutdatedList()
                 .forEach(
                     each ->
-                        withOutdated.computeIfAbsent(each.getQuery(), _ -> new Total())
-                                .hasOutdated =
+                        withOutdated.computeIfAbsent(each.getQuery(), _ -> new Total()).isWider =
                             true));
     for (Declarations from : declarations) {
       Map<Long, Declaration> wider = new HashMap<>();
@@ -209,11 +212,12 @@ final class Assembler {
       AnswerBuilder.Basis basis =
           bases.computeIfAbsent(
               total.sets, sets -> AnswerBuilder.Basis.of(contributors(declarations, sets)));
+      basis = allowingForOutdated(each, basis, total);
       Total wider = withOutdated.get(entry.getKey());
       if (wider != null) {
-        List<Contributor> all = contributors(declarations, wider.sets);
-        ReportFit fit = new ReportFit(each.query(), merge.catalog.plan(), merge.request.getEpoch());
-        AnswerBuilder.Basis ofAll = AnswerBuilder.Basis.of(all).with(fit.outdatedAmong(all));
+        AnswerBuilder.Basis ofAll =
+            allowingForOutdated(
+                each, AnswerBuilder.Basis.of(contributors(declarations, wider.sets)), wider);
         if (takesOutdated(each, basis, total, ofAll, wider)) {
           total = wider;
           basis = ofAll;
@@ -241,7 +245,7 @@ final class Assembler {
           planned.add(
               Scan.newBuilder()
                   .setQuery(entry.getKey())
-                  .setWithOutdated(total.hasOutdated)
+                  .setWithOutdated(total.isWider)
                   .setCutoff(Long.MAX_VALUE));
           scanned.add(total);
         }
@@ -255,23 +259,40 @@ final class Assembler {
     return divide(planned, scanned);
   }
 
+  private AnswerBuilder.Basis allowingForOutdated(
+      AnswerBuilder.Wanted wanted, AnswerBuilder.Basis basis, Total total) {
+    if (!total.hasOutdated) {
+      return basis;
+    }
+    ReportFit fit = new ReportFit(wanted.query(), merge.catalog.plan(), merge.request.getEpoch());
+    return basis.with(fit.outdatedAmong(contributors(declarations, total.sets)));
+  }
+
   /**
    * Outdated reports may widen a bound, so they follow in a revision of their own, once the others
    * have had their answer. But a pane goes into the first answers of later windows, so it takes
    * them only if that costs those nothing.
    */
-  private static boolean takesOutdated(
+  private boolean takesOutdated(
       AnswerBuilder.Wanted wanted,
       AnswerBuilder.Basis current,
       Total ofCurrent,
       AnswerBuilder.Basis all,
       Total ofAll) {
     if (!wanted.query().query().hasWindow()) {
-      return current.devices().isEmpty() || !AnswerBuilder.improves(wanted, current.devices());
+      return current.devices().isEmpty()
+          || !AnswerBuilder.improves(
+              wanted, ask(wanted, current, ofCurrent, declarations).basis().devices());
+    }
+    if (wanted.base() != null) {
+      // The pane's other pairs may be by the new secret.
+      return !all.outdated().hasReplacedSecret() && Panes.wouldBeOk(wanted, all, ofAll.declared);
     }
     DeviceSet previous = wanted.previous();
-    return (previous != null && !current.devices().containsAll(previous))
-        || Panes.wouldBeOk(wanted, all, ofAll.declared)
+    if (previous != null && !current.devices().containsAll(previous.intersect(all.devices()))) {
+      throw new IllegalStateException("a scanner had yet to hear of the last revision");
+    }
+    return Panes.wouldBeOk(wanted, all, ofAll.declared)
         || (!all.outdated().widenBound()
             && (current.devices().isEmpty()
                 || !Panes.wouldBeOk(wanted, current, ofCurrent.declared)));

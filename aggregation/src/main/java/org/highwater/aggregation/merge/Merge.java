@@ -23,7 +23,6 @@ import java.util.function.Supplier;
 import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.KeyTable;
-import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.EpochRows;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
@@ -162,7 +161,7 @@ final class Merge {
         .byContributors(
             List.copyOf(queries.values()),
             whole.stream().map(Contributor::of).toList(),
-            ReportFit.Fit.OUTDATED)
+            _ -> _ -> true)
         .forEach(
             (eligible, alike) -> {
               BitSet counted = new BitSet();

@@ -9,13 +9,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.highwater.aggregation.answer.Contributor;
-import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.work.DividedTask;
+import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.wire.codec.ByteSink;
@@ -55,7 +55,7 @@ final class Scanner {
   /** By query. Workers add to it, each before the assembler can ask about that query. */
   private final Map<Long, RowScan> scans = new ConcurrentHashMap<>();
 
-  /** The same with the outdated reports, for the queries that have any. */
+  /** The same with the outdated reports that are in no answer yet, where there are any. */
   private final Map<Long, RowScan> scansWithOutdated = new ConcurrentHashMap<>();
 
   /** By group. */
@@ -165,32 +165,53 @@ final class Scanner {
       List<PlannedQuery> queries, List<Contributor> contributors, Senders all) {
     Declarations.Builder message = Declarations.newBuilder().setRequest(merge.request);
     Map<Long, Integer> current = new HashMap<>();
-    merge
-        .answers
-        .byContributors(queries, contributors, ReportFit.Fit.CURRENT)
+    var groups = merge.answers.byContributors(queries, contributors, _ -> _ -> false);
+    groups.forEach(
+        (eligible, alike) -> alike.forEach(query -> current.put(query.number(), eligible.size())));
+    Map<Long, Integer> counted = new HashMap<>();
+    boolean allAreCurrent = withFewer(queries, current, contributors).isEmpty();
+    (allAreCurrent
+            ? groups
+            : merge.answers.byContributors(queries, contributors, this::countedAlready))
         .forEach(
             (eligible, alike) -> {
-              message.addAllDeclarations(declareSet(alike, eligible, all, scans, message));
-              alike.forEach(query -> current.put(query.number(), eligible.size()));
+              for (Declaration each : declareSet(alike, eligible, all, scans, message)) {
+                counted.put(each.getQuery(), eligible.size());
+                message.addDeclarations(
+                    each.toBuilder()
+                        .setHasOutdated(
+                            eligible.size() > requireNonNull(current.get(each.getQuery()))));
+              }
             });
-    BiFunction<List<PlannedQuery>, List<Contributor>, List<PlannedQuery>> lacking =
-        (some, more) ->
-            some.stream()
-                .filter(query -> requireNonNull(current.get(query.number())) < more.size())
-                .toList();
     merge
         .answers
-        .byContributors(lacking.apply(queries, contributors), contributors, ReportFit.Fit.OUTDATED)
+        .byContributors(withFewer(queries, counted, contributors), contributors, _ -> _ -> true)
         .forEach(
             (eligible, alike) ->
                 message.addAllWithOutdated(
                     declareSet(
-                        lacking.apply(alike, eligible),
+                        withFewer(alike, counted, eligible),
                         eligible,
                         all,
                         scansWithOutdated,
                         message)));
     return message;
+  }
+
+  /** A revision needs every earlier contributor, outdated or not. */
+  private IntPredicate countedAlready(PlannedQuery query) {
+    AnswerLog.Published latest = merge.host.log().latest(query.number(), merge.request.getEpoch());
+    return device -> latest != null && latest.contributors().contains(device);
+  }
+
+  /**
+   * @param counts by query, how many contributors it has
+   */
+  private static List<PlannedQuery> withFewer(
+      List<PlannedQuery> queries, Map<Long, Integer> counts, List<Contributor> than) {
+    return queries.stream()
+        .filter(query -> requireNonNull(counts.get(query.number())) < than.size())
+        .toList();
   }
 
   /**

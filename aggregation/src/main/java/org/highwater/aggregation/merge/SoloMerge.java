@@ -19,7 +19,6 @@ import org.highwater.aggregation.answer.AnswerBuilder;
 import org.highwater.aggregation.answer.Contributor;
 import org.highwater.aggregation.answer.ErrorSummary;
 import org.highwater.aggregation.answer.KeyTable;
-import org.highwater.aggregation.answer.ReportFit;
 import org.highwater.aggregation.rows.Senders;
 import org.highwater.aggregation.store.Contribution;
 import org.highwater.aggregation.store.StoredFrame;
@@ -173,7 +172,7 @@ public final class SoloMerge {
     List<Outcome> outcomes = new ArrayList<>();
     merge
         .answers
-        .byContributors(queries, contributors, ReportFit.Fit.CURRENT)
+        .byContributors(queries, contributors, _ -> _ -> false)
         .forEach(
             (eligible, alike) -> {
               for (List<PlannedQuery> ofMeasurement :

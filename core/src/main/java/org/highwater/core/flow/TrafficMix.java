@@ -1,8 +1,8 @@
 package org.highwater.core.flow;
 
 /**
- * How often a sample has each port, protocol and prefix, as counts in hash buckets. Two of them show
- * that some kind of traffic has risen, even if the totals have not. Used by one thread.
+ * How often a sample has each port, protocol and prefix, as counts in hash buckets. Two of them
+ * show that some kind of traffic has risen, even if the totals have not. Used by one thread.
  */
 public final class TrafficMix {
 

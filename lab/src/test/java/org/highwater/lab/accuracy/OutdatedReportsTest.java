@@ -7,12 +7,19 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.highwater.agent.count.Meter;
+import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.HashSecrets;
@@ -29,6 +36,7 @@ import org.highwater.lab.oracle.AnswerForm;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Replay;
 import org.highwater.language.QueryText;
+import org.highwater.traffic.InputQuality;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +259,63 @@ class OutdatedReportsTest {
     assertThat(run(begun(pending, next.startingWith(EPOCH)), pending, SWITCHES))
         .extracting(answer -> answer.status() == Answer.Status.OK)
         .containsExactly(fitsTwice, true);
+  }
+
+  /** */
+  @Test
+  void aWindowThatHasTakenAQuietSwitchStillRefusesABusyOneAndTakesALateOne() {
+    traffic.get(0).add(Row.v4(1 << 24, 1, 100));
+    IntStream.range(1, SWITCHES).forEach(id -> scan(id, 1 << 24, 5_000));
+    Map<Prefix, String> kept = Map.of(block(false, 1), "zenith");
+    Plan old =
+        withLists(
+            planOf("SELECT src_ip@names HAVING SUM(bytes) > 500000 OVER 1m WITHIN 10%"),
+            version(1, 0, Map.of(block(false, 1), "zenith", block(false, 2), "acme")));
+    old =
+        old.withQueries(List.of(old.queries().getFirst().withEpochs(EPOCH, PlannedQuery.STANDING)));
+    LocalMerge merge =
+        measured(begun(old, version(2, EPOCH, kept)), old, 2, _ -> InputQuality.EXACT);
+
+    List<Answer> answers =
+        Stream.of("2", "0,2", "0-2", "0-3")
+            .flatMap(held -> merge.merge(DeviceSet.parse(held)).stream())
+            .toList();
+    assertThat(answers)
+        .extracting(each -> each.contributors().toString())
+        .containsExactly("2", "0,2", "0,2-3");
+    assertThat(answers).extracting(Answer::status).containsOnly(Answer.Status.OK);
+  }
+
+  /** */
+  @Test
+  void aSampledSwitchThatIsLeftOutHoldsUpNoOutdatedReport() {
+    scan(0, 1, 5_000);
+    Plan old = planOf("SELECT src_ip HAVING SUM(bytes) > 100000 WITHIN 10%");
+    InputQuality sampled = new InputQuality(true, new InputSampling(1_024, 1_500, 0, 0));
+    LocalMerge merge =
+        measured(edited(old, 99_000), old, 1, id -> id == 3 ? sampled : InputQuality.EXACT);
+
+    assertThat(merge.merge())
+        .extracting(each -> each.contributors().toString())
+        .containsExactly("1-2");
+    assertThat(merge.merge())
+        .extracting(each -> each.contributors().toString())
+        .containsExactly("0-2");
+  }
+
+  private LocalMerge measured(Plan now, Plan old, int unaware, IntFunction<InputQuality> inputs) {
+    LocalMerge merge = new LocalMerge(EPOCH, new Catalog(now, ALL, List.of(), Set.of()), 2, 1);
+    IntStream.range(0, SWITCHES)
+        .forEach(
+            id -> {
+              Plan own = id < unaware ? old : now;
+              Meter meter =
+                  new Meter(id, (_, frame, _) -> merge.add(id, frame), random.split(), false);
+              meter.open(EPOCH, own, new PlanCompiler().compile(own, EPOCH, id));
+              Pipeline.measure(meter, traffic.get(id), null);
+              meter.seal(inputs.apply(id));
+            });
+    return merge;
   }
 
   /** Every revision, once it is checked. The first so many switches have the old plan. */

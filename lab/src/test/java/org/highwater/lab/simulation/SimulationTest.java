@@ -48,6 +48,11 @@ class SimulationTest {
         .isEmpty();
   }
 
+  @Test
+  void aSwitchThatGetsItsFirstPlanLateWaitsForItsLists() {
+    assertThat(Simulation.run(81, Scenario.WINDOWS, KINDS, null).violations()).isEmpty();
+  }
+
   /** A plan is lost only when an outage's edges fall just so, which a general sweep seldom hits. */
   @Test
   @Tag("slow")

@@ -8,8 +8,11 @@ import org.highwater.core.plan.Budgets;
  * are set aside first, duplicate filters must ask, and the table of sums gets all the rest.
  */
 public final class CounterBudget {
-  /** The switch's own totals and running figures, its counts of events, its mix of traffic, and the pacer's window. */
-private static final int BASE = 256;
+  /**
+   * The switch's own totals and running figures, its counts of events, its mix of traffic, and the
+   * pacer's window.
+   */
+  private static final int BASE = 256;
 
   /** Enough for the estimates of pairs, the smallest duplicate filters and a small table. */
   private static final int MIN_POOL = 2_048;
