@@ -50,6 +50,8 @@ It failed once, over NetFlow v9: flows were placed 3 ms late, where it allows 1.
 The test later passed in 39 s with its set-up, and then failed once under a load average of 90 on 32 cores. Its logs show one roll call and one term, as designed, but the JVMs took up to 22 s to start, and Ratis 18 s more.
 The winner was elected after 58 s of the 60. So it still needs most of two cores to itself.
 
+`MembershipIT.restartsOneAtATimeHandingOverTheLead` failed once in the same way, while it formed its cluster on shared cores. Its JVMs took about 11, 30 and 36 s to open their ports, and handshakes timed out. One roll call then passed, about 4 s too late.
+
 ## Properties with random seeds
 
 Each jqwik property was repeated for 8 s with fresh seeds, and none failed. Fourteen slow or statistical ones then had over a minute each, which was 13 to 830 runs, and none failed either.

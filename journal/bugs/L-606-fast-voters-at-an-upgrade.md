@@ -16,4 +16,4 @@ The last answers show that it has some.
 
 ## Test and cost
 
-It has no test of its own: the case was run again on both builds. `no_data` answers wait until the first switch is upgraded.
+`WrongClocksTest.fastVotersWaitAfterAnUpgradeToo`. `no_data` answers wait until the first switch is upgraded.

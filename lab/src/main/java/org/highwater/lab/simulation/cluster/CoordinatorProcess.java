@@ -49,6 +49,9 @@ public final class CoordinatorProcess {
   /** If it is set, its ticks say that the disk is filling. */
   public long keysOnDisk;
 
+  /** An earlier release's ticks named no switches. */
+  boolean namesSwitches = true;
+
   public DiskRoom diskRoom = DiskRoom.AMPLE;
 
   /** What it takes besides, after a start, to rejoin the log. */
@@ -165,7 +168,10 @@ public final class CoordinatorProcess {
                       .setRetentionMs(RETENTION_MS)
                       .setKeysOnDisk(keysOnDisk)
                       .setFirstRevisableEpoch(requireNonNull(node).fleet().firstRevisableEpoch())
-                      .setNewSwitches(requireNonNull(node).fleet().connectedSwitches().toString())
+                      .setNewSwitches(
+                          namesSwitches
+                              ? requireNonNull(node).fleet().connectedSwitches().toString()
+                              : "")
                       .setFinishesEpochs(true)
                       .setCorrectsTime(true)
                       .setDropsUnusedLists(true)),

@@ -23,6 +23,7 @@ class WrongClocksTest {
   private Timeline timeline;
   private SimulatedCluster cluster;
   private List<Host> mostVoters;
+  private boolean isEarlierRelease;
 
   @ParameterizedTest
   @ValueSource(ints = {3, 5})
@@ -199,6 +200,14 @@ class WrongClocksTest {
     assertPublishesThePresent();
   }
 
+  /** L-606. */
+  @Test
+  void fastVotersWaitAfterAnUpgradeToo() {
+    isEarlierRelease = true;
+    stopAllAndStartTheVoters(0, 1_000, 50_000, true);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
   /** L-607. */
   @Test
   void aFastSwitchThatChangesHomesCountsOnce() {
@@ -290,6 +299,7 @@ class WrongClocksTest {
       cluster = new SimulatedCluster(Scenario.STANDARD, timeline, new SplittableRandom(++seed));
     } while (cluster.coordinators.size() != voters
         || cluster.enrolled().stream().anyMatch(cluster.traffic::isBusy));
+    cluster.coordinators.forEach(one -> one.namesSwitches = !isEarlierRelease);
     mostVoters = cluster.coordinatorHosts().subList(voters / 2, voters);
     timeline.runUntil(Timeline.START_MS + 5_000);
   }
