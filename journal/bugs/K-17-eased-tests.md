@@ -36,7 +36,7 @@ These conditions are the contract's own:
 
 ## Test
 
-`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail, and still does now that small epochs are written before their answers. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. In its seed 25 all coordinators are killed twice, and reports that had just arrived must be sent again behind the first outage's backlog, which takes 19 s. With all kinds of fault, none of 102 seeds of `FULL_LINKS` had a late revision. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 
