@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
@@ -32,8 +33,7 @@ class NoReportGivenUpTest {
           FaultKind.PAUSE_SWITCH,
           FaultKind.KILL_SWITCH,
           FaultKind.DRAIN_TWO_COORDINATORS,
-          FaultKind.SHORT_DISKS,
-          FaultKind.SEAL);
+          FaultKind.SHORT_DISKS);
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 40));
@@ -42,10 +42,22 @@ class NoReportGivenUpTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyReportThatStillExistsIsRevised(long seed) {
+    assertThatNoneIsGivenUp(KINDS, seed);
+  }
+
+  /** Another kind gives every seed other faults. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void alsoAcrossSeals(long seed) {
+    assertThatNoneIsGivenUp(
+        Stream.concat(KINDS.stream(), Stream.of(FaultKind.SEAL)).toList(), seed);
+  }
+
+  private static void assertThatNoneIsGivenUp(List<FaultKind> kinds, long seed) {
     Timeline timeline = new Timeline(null);
     SplittableRandom random = new SplittableRandom(seed);
     SimulatedCluster cluster = new SimulatedCluster(Scenario.STANDARD, timeline, random.split());
-    Faults faults = new Faults(cluster, KINDS, random.split());
+    Faults faults = new Faults(cluster, kinds, random.split());
     Operator operator = new Operator(cluster, random.split());
     operator.workUntil(faults.endMs());
     operator.editAt(faults.turnsMs());
