@@ -4,7 +4,7 @@
 
 ## How it showed
 
-A model that tested heavy use saw the live heap rise from 100 to 117 MB in an hour of churn. In a repeat, two histograms 22 minutes apart showed 16 MB more, of which 9 MB were arrays of longs, and `RowBuffers` had risen from 389 to 1,277.
+A model that tested heavy use saw the live heap rise from 100 to 117 MB in an hour of churn. In a repeat, two histograms 22 minutes apart showed 16 MB more, of which 9 MB were arrays of longs, and `RowBuffers` had risen from 389 to 1,277. After 8, 30, 52 and 72 minutes the heap held 141, 157, 166 and 170 MB. That run had no faults, and all 43,913 answers that it counted again were right and on time.
 
 ## Cause
 
@@ -16,7 +16,7 @@ Each thread kept a buffer for every distinct count that it had ever seen, until 
 
 ## Test
 
-`RowWriterTest`.
+`RowWriterTest`. The soak was not repeated with the fix.
 
 ## Cost
 

@@ -1,6 +1,6 @@
 # K-39. One stolen coordinator's key makes switches refuse all honest ones
 
-**Fixed.** What a thief told a switch ends when the stolen certificate is in that switch's `tls.revoked`.
+**Open.** Whoever holds one coordinator's key can make a switch refuse honest coordinators, until that certificate is in the switch's own `tls.revoked`.
 
 ## How it showed
 
@@ -24,7 +24,7 @@ Weighed, and not built:
 
 ## Test
 
-`KnownRevocationsTest.whatAThiefSaidEndsWithItsRevocation`, which now says who spoke, and the two tests after it. It was not shown on real processes.
+`KnownRevocationsTest.whatAThiefSaidEndsWithItsRevocation`, which now says who spoke, and the two tests after it. `anHonestCoordinatorVoidsAThiefsWord` is expected to fail: only the authority's signature could tell it from the test before it. None of this was shown on real processes.
 
 ## Cost
 

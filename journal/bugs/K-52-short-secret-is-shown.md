@@ -1,6 +1,6 @@
 # K-52. A short secret in a URL is shown
 
-**Fixed.** A generated secret of 8 characters or more is hidden by default, and any other when the URL is called secret.
+**Open.** Without `--secret-url`, a secret in a webhook's path that is very short or looks like a word appears in listings, and in backups in the clear.
 
 ## How it showed
 
@@ -14,11 +14,11 @@ By a reading: secrets in a path are recognized only by their look.
 
 Nothing in `/hook/swordfish` shows whether it is a secret, so the administrator can state it: `secret_url`, or `--secret-url`. All that follows the server is then masked, encrypted in backups and refused over plain HTTP. Sending back the listed URL keeps the mark, so the console and scripts do not clear it.
 
-Without the mark, a run of 8 characters that mixes both cases and digits now counts too. A shorter or plainer secret needs the mark. Hiding every path was rejected: each backup with a webhook would need unlocking, which breaks documented restores.
+Without the mark, a run of 8 characters in which a letter follows a digit now counts too. The first pattern asked for both cases, and a model that tested it and had not written it saw 40 of 40 hex secrets listed (L-605). A shorter or plainer secret needs the mark. Hiding every path was rejected: each backup with a webhook would need unlocking, which breaks documented restores.
 
 ## Test
 
-`DestinationSecretsTest.aShortSecretIsNotShown`, unchanged, and `aUrlThatIsCalledSecretStaysSoInListingsAndBackups`.
+`DestinationSecretsTest.aShortSecretIsNotShown`, unchanged, and `aUrlThatIsCalledSecretStaysSoInListingsAndBackups`. `norIsOneThatLooksLikeAWord` is expected to fail.
 
 ## Cost
 

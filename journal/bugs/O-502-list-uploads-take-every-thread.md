@@ -20,4 +20,4 @@ Reading has its own queue and thread. Any request that has not begun is withdraw
 
 ## Cost
 
-None.
+None. In a repeat of the case the other user was not held up, and 196 of the 200 uploads were still reset: together they are far over the limit on bodies.

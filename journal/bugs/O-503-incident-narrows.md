@@ -20,4 +20,4 @@ That fraction is gone. A wider attack always widens the target. Any other become
 
 ## Cost
 
-None.
+When a target narrows, the series of measures that only the wider one had are dropped.

@@ -21,3 +21,20 @@ The benchmark fails at `1fe53da9` each time, since it now demands the traffic in
 Three differences were not traced: the slower admission, the memory, and the two answers that were not `ok`. Those may be switches that were short of time, as in [S-102](../bugs/S-102-small-packets-inside-envelopes.md), since the generators share their cores.
 
 One more run, of `b2dd2912` on a like machine, admitted 498 in 5.5 s. No answer was wrong, absent or not `ok` inside its envelope two epochs on, and the slowest took 1.93 s. Revision 0 had 99.6% of the switches and 82% of the traffic.
+
+## The later fixes
+
+The same benchmark and method, with `bce141b2` against `eef24718`. The latter counts reports of older plans, extends answers, and has switches witness the log and the time. Each cell has the three runs.
+
+| | `bce141b2` | `eef24718` |
+| --- | --- | --- |
+| slowest answer, ms | 1,995, 1,948, 2,026 | 2,068, 1,949, 1,978 |
+| wrong or missing answers | none | none |
+| admitted of 500 | 497, 497, 498 | 497, 497, 497 |
+| time to admit them, s | 6.8, 5.8, 5.6 | 6.8, 5.6, 5.9 |
+| traffic in revision 0, % | 63.6, 81.5, 81.3 | 80.8, 82.9, 80.1 |
+| coordinators' CPU an epoch, s | 20.1, 17.4, 17.2 | 19.4, 17.3, 18.8 |
+| coordinators' memory, GB | 7.0, 8.7, 8.6 | 8.7, 8.6, 7.9 |
+| switches' CPU an epoch, s | 111, 103, 103 | 109, 102, 103 |
+
+No difference is beyond the spread. The first run of `bce141b2` waited 64 s for its virtual processors, and the others under 7 s. All six fail on [K-43](../bugs/K-43-storms-lack-the-busiest-switches.md).

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.highwater.wire.tls.Identity;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownRevocationsTest {
   private static final BigInteger A = BigInteger.valueOf(0xa1);
@@ -59,6 +60,20 @@ class KnownRevocationsTest {
     known.flush();
 
     assertThat(refusedBy(start())).containsExactly(C, D);
+  }
+
+  /** A switch hears the same as in the test above. */
+  @Test
+  @ExpectedToFail(
+      value = "K-39: only the switch's own configuration voids a thief's word",
+      withExceptions = AssertionError.class)
+  void anHonestCoordinatorVoidsAThiefsWord() throws IOException {
+    KnownRevocations known = start();
+    known.add(holderOf(A), List.of(C));
+    known.add(holderOf(D), List.of(A));
+    known.flush();
+
+    assertThat(refusedBy(start())).containsExactly(A);
   }
 
   @Test

@@ -14,13 +14,13 @@ public final class DestinationUrls {
 
   /**
    * The value of a parameter that is named as credentials are, a run of 16 characters or more that
-   * is not just lower-case words, or one of 8 or more that mixes both cases and digits.
+   * is not just lower-case words, or one of 8 or more in which a letter follows a digit.
    */
   private static final Pattern SECRET =
       Pattern.compile(
           "(?<=(?i:token|key|secret|sig|signature|password|auth|code)=)[^&#]+"
               + "|(?<![\\w%+~-])(?=[\\w%+~-]*[A-Z0-9])[\\w%+~-]{16,}"
-              + "|(?<![\\w%+~-])(?=[\\w-]*[A-Z])(?=[\\w-]*[a-z])(?=[\\w-]*\\d)[\\w-]{8,}");
+              + "|(?<![\\w%+~-])(?=\\p{Alnum}{8})(?=\\p{Alnum}*\\d\\p{Alpha})[\\w-]{8,}");
 
   private static final Pattern SERVER = Pattern.compile("https?://[^/?#]*");
 

@@ -10,12 +10,15 @@ import org.highwater.identity.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
   @ParameterizedTest
   @CsvSource({
     "/services/T01/B02/aB3dE5fG7hJ9kL1mN3pQ5rS7, /services/T01/B02/REDACTED",
+    "/webhook1/3fa94c07be12, /webhook1/REDACTED",
+    "/hook/MZXW6YTBOI4DQNR, /hook/REDACTED",
     "/hook?team=noc&api_key=abc, /hook?team=noc&api_key=REDACTED",
     "/alertmanager-webhook-receiver, /alertmanager-webhook-receiver"
   })
@@ -54,6 +57,15 @@ class DestinationSecretsTest extends TwoNodes {
   void aShortSecretIsNotShown() {
     assertThat(put("https://noc.invalid/hook/Zk3vQ9xT7mB2wLp", "").text("url"))
         .doesNotContain("Zk3v");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-52: a secret that looks like a word needs secret_url",
+      withExceptions = AssertionError.class)
+  void norIsOneThatLooksLikeAWord() {
+    assertThat(put("https://noc.invalid/hook/swordfish", "").text("url"))
+        .doesNotContain("swordfish");
   }
 
   @Test
