@@ -36,7 +36,7 @@ If every export is 900 ms late, a router that booted 900 ms later and is prompt 
 
 ## Test
 
-In `MiscountingExportersTest`, `flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`, `idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs` and `uptimesAreBelievedOnceAFlowHasLastedForTheActiveTimeout`. `soAreFlowsThatAreAllDelayedAlike` is marked.
+In `MiscountingExportersTest`, `flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`, `idleFlowsThatAreStampedByArrivalAreNotCountedLate` and `uptimesAreBelievedOnceAFlowHasLastedForTheActiveTimeout`. `soAreFlowsThatAreAllDelayedAlike` is marked.
 The first case is `MisleadingRecordsTest.aLostDatagramDoesNotMoveFlowsThatAreStampedByArrival`.
 
 ## Cost

@@ -43,7 +43,7 @@ One that sends nothing between its delay and 89 s after a close stays `missing` 
 ## A local probe's card is counted
 
 The switch counts all frames at a local probe's card ([I-18](I-18-losses-inside-an-exporter.md)). If an epoch had at most 250, and nothing is wrong but that records are overdue, those frames go into its bound and the switch contributes.
-`ProbeExportsTest.theFewFramesOfAQuietLinkAreInTheBoundHoweverLateItsProbeIs` shows it. A real softflowd at two packets a second was then right in all six epochs. Its first export is what tells the switch which process to watch.
+`ProbeExportsTest.theFewFramesOfAQuietLinkAreInTheBoundHoweverLateItsProbeIs` shows it. A real softflowd at two packets a second was then right in all six epochs. In that run, a softflowd whose traffic fell from 450 to 100 packets a second was taken for stalled, and `missing`. Its first export is what tells the switch which process to watch.
 
 ## Why no more is possible
 

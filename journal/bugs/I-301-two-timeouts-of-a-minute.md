@@ -19,9 +19,9 @@ Its timeouts show the risk before that. So it is now `missing` whenever they add
 Junos has 60 s and 60 s by default, cuts every flow at the first, and must contribute with no setting. So a flow that was exported at the active timeout, after idling for over half of that time, also ends the doubt. Packets at even intervals cannot give such a record at the other kind of exporter.
 Of 600 random routers in virtual time, a sixth of them with these timeouts, none lost an epoch to the new rule.
 
-## Why no more is possible
+## What remains
 
-A burst whose successor comes just after the active timeout gives the same record, at the same time, at both kinds. If no other flow tells them apart, their exports are equal until the flood's record comes, which is after the last revision. Only demanding the line of every such Junos would close that.
+A burst whose successor comes just after the active timeout gives the same record, at the same time, at both kinds. If no other flow tells them apart, their exports are equal until the flood's record comes, which is after the last revision. Only demanding the line of every such Junos would close that, so leaving it open is a choice between two promises.
 
 ## Test
 

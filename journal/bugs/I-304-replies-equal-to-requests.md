@@ -13,7 +13,7 @@ Equal counts were taken, record by record, for what a router forwarded.
 ## Fix
 
 A template with elements 23 and 24 shows the risk, so their counts are always in the bound. The switch and `source check` print `out_counts_are_forwarded: true`, which leaves them out.
-No router forwards more packets than came in, so one such record voids that line for its stream.
+No router forwards more than came in, so one such record voids that line for its stream ([I-601](I-601-amplified-replies.md)).
 
 ## Test
 

@@ -21,3 +21,5 @@ Through that minute, `EdgePorts` wants the listed ports seen after each close. P
 ## Cost
 
 An edge port that falls idle within a minute of a new core port needs `core_interfaces`.
+
+The stricter rule of [I-604](I-604-port-joins-a-busy-bundle.md) has since replaced this one.

@@ -52,9 +52,9 @@ Its bytes are those of a router whose setting is stale, so no setting helps. Hav
 
 That a count cannot be known does not make it exact. Several templates for one protocol that name no sampler now need `sampling_rate`, which takes the first case from a hundredfold count to `missing` on real processes.
 
-A monitor is attached to one interface, for one family and direction. So records that name no sampler, and differ in any of those, need `sampling_rate` too, which `source check` prints. The check also covers samplers that are described in another domain, which it had missed.
+A monitor is attached to one interface, for one family and direction. So records that name no sampler, and differ in any of those, need `sampling_rate`, or the `all_monitors_sample: true` that `source check` prints. The check also covers samplers that are described in another domain, which it had missed.
 `MiscountingExportersTest.monitorsOfSeveralPortsShareAnUnnamedSamplerOnlyByPromise` fails without it. On real processes that case is `missing`, and right with the line.
 
-## Why no more is possible
+## What remains
 
-What remains is one sampler in the options, and records that nothing sets apart. That is exactly the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting. A record of 1,000 packets stands for 100,000 there, and for 1,000 here. `anUnsampledMonitorIsNeverScaled` is marked.
+What remains is one sampler in the options, and records that nothing sets apart. That is exactly the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting. A record of 1,000 packets stands for 100,000 there, and for 1,000 here. Demanding the line of both would close this bug and open that one. `anUnsampledMonitorIsNeverScaled` is marked.

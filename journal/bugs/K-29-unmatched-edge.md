@@ -16,7 +16,7 @@ Whatever was unlisted passed for transit.
 
 For a while a port was exempt if its traffic all left by listed ports, for the sake of idle backup links ([S-201](S-201-idle-backup-port.md)). That hid a typo at a router without a core. A listed port that is never seen shows the risk, so the exemption is gone, and the switch prints the line `core_interfaces`.
 
-A port can also join an unlisted bundle that is busy already. So a listed port must be seen again once a pair of addresses that it carried enters by an unlisted one.
+A port can also join an unlisted bundle that is busy already. So the listed ports must be seen after each such epoch ([I-604](I-604-port-joins-a-busy-bundle.md)).
 
 With `core_interfaces` nothing is inferred: any port in neither list is doubted. Only that finds an edge port that was simply never listed, which otherwise looks like the core.
 
@@ -26,4 +26,4 @@ With `core_interfaces` nothing is inferred: any port in neither list is doubted.
 
 ## Cost
 
-Without `core_interfaces`, a listed port that is wholly idle, or whose traffic fails over to the core, keeps the router `missing`. With it, each new port must be listed.
+Without `core_interfaces`, an idle listed port keeps a router that exports its core links `missing`. With it, each new port must be listed.

@@ -1,6 +1,6 @@
 # S-201. A listed but idle port made its router `missing`
 
-**Open.** A router that exports its core links too, and has a wholly idle port in `edge_interfaces`, is `missing` until it gets the line `core_interfaces` that it prints.
+**Open.** A router that exports its core links too, and has an idle port in `edge_interfaces`, is `missing` until it gets the line `core_interfaces` that it prints.
 
 ## How it showed
 

@@ -21,3 +21,5 @@ An unlisted port was cleared for good once the listed ones had been seen after i
 ## Cost
 
 A router with sparse traffic between core ports and a listed port that is silent for half a minute needs `core_interfaces`.
+
+The stricter rule of [I-604](I-604-port-joins-a-busy-bundle.md) has since replaced this one.

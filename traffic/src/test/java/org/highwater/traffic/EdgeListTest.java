@@ -40,8 +40,15 @@ class EdgeListTest {
     }
 
     @Test
-    void anEdgePortMayFallIdleOrOnlySendBesideTheCore() {
-      edges = new EdgeInterfaces(List.of("7", "513"));
+    void anEdgePortMayOnlySendBesideTheCore() {
+      edges = new EdgeInterfaces(List.of("7"));
+      run(40, ms -> export(1, FLOWS, between(9, 7)));
+      assertThat(counted(4, VICTIM)).isZero();
+    }
+
+    @Test
+    void itMayFallIdleIfTheCoreIsListed() {
+      edges = new EdgeInterfaces(List.of("7", "513"), List.of(9L));
       run(40, ms -> export(1, FLOWS, between(9, 7), between(ms < 3_000 ? 513 : 9, 7)));
       assertThat(counted(4, VICTIM)).isZero();
     }
@@ -78,7 +85,7 @@ class EdgeListTest {
                   1,
                   FLOWS,
                   flow(OTHER, 1).with(10, 100).with(14, 9),
-                  flow(ms < 22_000 ? VICTIM : "203.0.113.3", 1)
+                  flow(ms < 17_000 ? VICTIM : "203.0.113.3", 1)
                       .with(10, ms < 17_000 ? 1 : 100)
                       .with(14, 9)));
 

@@ -212,6 +212,10 @@ class ExportSurveyTest extends ScriptedRouter {
   @Test
   void soDoOutCountsUnlessTheyAreReplies() {
     assertThat(
+            adviceFor(
+                10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 1_400)))
+        .doesNotContain(": true");
+    assertThat(
             adviceFor(10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 104)))
         .contains("\n  out_counts_are_forwarded: true")
         .doesNotContain("TO FIX");
@@ -228,7 +232,7 @@ class ExportSurveyTest extends ScriptedRouter {
                 10,
                 ms -> about(48, 1).with(50, 100).with(36, 10),
                 () -> flow(VICTIM, 1).with(10, nowMs < 100_000 ? 1 : 2)))
-        .contains("\n  sampling_rate: 100\n")
+        .contains("\n  all_monitors_sample: true")
         .doesNotContain("TO FIX");
   }
 }

@@ -235,4 +235,21 @@ class HeldFlowsTest extends ScriptedRouter {
     sampleAMinute(optionsMs, 100);
     assertThat(counted(13, VICTIM)).isBetween(5_000L, 5_100L);
   }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "5, false", "2, true"})
+  void onlyTheActiveTimeoutsOwnRecordShowsThatItCutsIdleFlows(int endReason, boolean complete) {
+    waitAsNeeded(0);
+    run(
+        170,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
+          }
+          Fields record = ms == 62_050 ? packets(OTHER, 9).from(2_000, 7_007) : flow(OTHER, 1);
+          export(1, FLOWS, record.with(136, endReason));
+        });
+
+    assertThat(collector.isComplete(14)).isEqualTo(complete);
+  }
 }

@@ -137,7 +137,8 @@ class MiscountingExportersTest extends ScriptedRouter {
         };
     samplingRate = 0;
     run(30, script);
-    assertMissing(EPOCH, "records_unknown_rate");
+    assertMissing(EPOCH, "records_without_sampler");
+    assertThat(collector.problem(EPOCH)).contains("add 'all_monitors_sample: true'");
 
     samplingRate = 100;
     run(30, script);
@@ -205,7 +206,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  void idleFlowsThatAreStampedByArrivalAreInTheirOwnEpochs() {
+  void idleFlowsThatAreStampedByArrivalAreNotCountedLate() {
     byArrival = true;
     delayMs = 17_000;
     run(
@@ -343,6 +344,10 @@ class MiscountingExportersTest extends ScriptedRouter {
 
     if (hasPromptFlow) {
       assertThat(counted(EPOCH, VICTIM)).isEqualTo(45);
+    } else if (start == 152) {
+      // The headers place this clock within a second.
+      assertThat(counted(EPOCH, VICTIM)).isGreaterThan(30);
+      assertPackets(45 + counted(EPOCH, OTHER));
     } else {
       assertMissing(EPOCH, "exporter_uptime_unplaced");
     }
@@ -353,5 +358,49 @@ class MiscountingExportersTest extends ScriptedRouter {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, 1).with(23, 100)));
 
     assertPackets(100);
+  }
+
+  @Test
+  void cardsWithDifferentRatesNeedOnlyTheLineThatAllMonitorsSample() {
+    samplingRate = 0;
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    run(
+        30,
+        ms -> {
+          for (int card = 1; card <= 2; card++) {
+            export(card, OPTIONS, about(48, 1).with(50, 100L * card));
+            export(
+                card, FLOWS, flow(OTHER, 3).with(10, 10L * card), flow(VICTIM, 7).with(10, card));
+          }
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(350 * 300);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-609: with only uptimes, a router is missing until it has a long flow",
+      withExceptions = AssertionError.class)
+  void uptimesOfFlowsThatAllEndIdleArePlacedToo() {
+    byArrival = true;
+    delayMs = 32_000;
+    run(
+        70,
+        ms -> {
+          long uptimeMs = UPTIME_AT_START_MS + ms - 15_000;
+          export(1, OPTIONS, about(149, 1).with(36, 30).with(37, 15));
+          export(1, FLOWS, packets(VICTIM, 1).with(22, uptimeMs).with(21, uptimeMs));
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-27: with loses_nothing, a first loss is in no bound until it is stated",
+      withExceptions = AssertionError.class)
+  void aLossThatTheOperatorDidNotForeseeIsNotTakenForNone() {
+    facts.add(StatedFact.LOSES_NOTHING);
+    lossesThatAreStatedEveryTenMinutesAreNotTakenForNone();
   }
 }

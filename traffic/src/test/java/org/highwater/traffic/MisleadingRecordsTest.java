@@ -207,7 +207,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
         };
     samplingRate = 0;
     run(30, twoMonitors);
-    assertMissing(4, "records_unknown_rate");
+    assertMissing(4, "records_without_sampler");
     samplingRate = 100;
     run(30, twoMonitors);
     assertThat(counted(4, VICTIM)).isEqualTo(5_000);
@@ -313,5 +313,16 @@ class MisleadingRecordsTest extends ScriptedRouter {
         ms -> export(1, FLOWS, flow(VICTIM, ms == unscaledMs ? 1 : 1_000 * (1 + ms / 100 % 10))));
 
     assertMissing(4, "records_scaled_already");
+  }
+
+  /** The flow has 2 packets of 100 bytes. */
+  @ParameterizedTest
+  @CsvSource({"2, 208, 0", "2, 2800, 100", "1, 1400, 50", "1, 40, 50"})
+  void theLineOnOutCountsCoversOnlyThoseThatAreLikeTheFlows(int packets, int bytes, int bound) {
+    facts.add(StatedFact.OUT_COUNTS_ARE_FORWARDED);
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 2).with(24, packets).with(23, bytes)));
+
+    assertThat(counted(4, VICTIM)).isEqualTo(100);
+    assertThat(collector.countedLoss(4).dropped().packets()).isEqualTo(bound);
   }
 }

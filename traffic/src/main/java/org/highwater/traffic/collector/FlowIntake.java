@@ -14,6 +14,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
+import org.highwater.traffic.export.OutCounts;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
@@ -56,6 +57,9 @@ final class FlowIntake extends StreamIntake {
   /** How much longer one line card may hold a packet sample than another. */
   private static final int SAMPLE_HOLD_MS = 1_000;
 
+  /** Flows can wait so long for their clock to be placed exactly, and still get into a revision. */
+  private static final int PLACING_MS = 75_000;
+
   private static final int SHORTEST_PACKET_BYTES = 20;
 
   private final ExportStream stream;
@@ -92,6 +96,9 @@ final class FlowIntake extends StreamIntake {
 
   private boolean stampedAhead;
   private boolean outOfSequence;
+
+  /** Whether the flow being taken may have been up to a second later than it is placed. */
+  private boolean placedRoughly;
 
   private long parts;
 
@@ -291,7 +298,9 @@ final class FlowIntake extends StreamIntake {
   }
 
   private boolean clockIsUnplaced() {
-    return byTime.mayBeTooLow() || byUptime.mayBeTooLow();
+    long awaitedMs = router.delay.isFixed() ? 0 : PLACING_MS;
+    return (byTime.mayBeTooLow() && !byTime.isWithinASecond(arrival.latestMs(), awaitedMs))
+        || (byUptime.mayBeTooLow() && !byUptime.isWithinASecond(arrival.latestMs(), awaitedMs));
   }
 
   private void placeOrHold(RecordBatch one, Unplaced latest) {
@@ -313,6 +322,16 @@ final class FlowIntake extends StreamIntake {
   /** Takes a flow as of its own arrival, so the present datagram's must come last. */
   private void place(RecordBatch one, Unplaced held) {
     arrival = held.arrival();
+    if (held.clock().mayBeTooLow() && !held.flow().inWholeSeconds()) {
+      long leastMs = Math.max(0, held.clock().leastAgeMs(held.endStamp(), arrival.latestMs()));
+      placedRoughly = true;
+      flow(one, held.flow(), held.place(), leastMs + CoarseSpread.CUT_MS);
+      placedRoughly = false;
+      return;
+    }
+    if (held.clock().mayBeTooLow()) {
+      spoil(Counter.RECORDS_COARSE_TIME);
+    }
     long idleMs = held.clock().ageMs(held.endStamp(), arrival.latestMs());
     boolean prompt = held.flow().inWholeSeconds() && idleMs <= HEADER_ERROR_MS;
     flow(one, held.flow(), held.place(), prompt ? 0 : withinOpenEpochs(idleMs));
@@ -344,10 +363,11 @@ final class FlowIntake extends StreamIntake {
   }
 
   private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
+    long input = Integer.toUnsignedLong(one.inIf[0]);
     if (place == Place.TRANSIT) {
-      router.edgePorts.leftOut(one, startMs, endMs);
+      router.edgePorts.leftOut(input, startMs, endMs);
     } else {
-      router.edgePorts.entered(one, endMs);
+      router.edgePorts.saw(input, endMs);
     }
     if (one.shows(Field.OUT_IF, 0)) {
       router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
@@ -467,8 +487,7 @@ final class FlowIntake extends StreamIntake {
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
     long latestMs = endMs + CoarseSpread.CUT_MS;
-    if (flow.inWholeSeconds()
-        && !settings.stampByArrival()
+    if ((settings.stampByArrival() ? placedRoughly : flow.inWholeSeconds())
         && Epochs.at(startMs) != Epochs.at(latestMs)) {
       spreadCoarsely(one, flow, startMs, endMs, bytes, doubtfulBytes);
       return;
@@ -582,12 +601,12 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public boolean mayCountReplies(boolean exceedFlow) {
-    if (exceedFlow && outCountsAreForwarded) {
+  public boolean mayCountReplies(OutCounts counts) {
+    if (counts == OutCounts.HIGHER && outCountsAreForwarded) {
       outCountsAreForwarded = false;
       spoil(Counter.RECORDS_POSSIBLE_REPLIES);
     }
-    return !outCountsAreForwarded;
+    return !outCountsAreForwarded || counts != OutCounts.ALIKE;
   }
 
   @Override

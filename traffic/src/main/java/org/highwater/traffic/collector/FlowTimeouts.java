@@ -25,8 +25,9 @@ final class FlowTimeouts {
    */
   static final int LONGEST_ABSENCE_MS = 3_600_000;
 
-  /** A flowEndReason. Such a flow may have been held beyond the active timeout. */
+  // Values of flowEndReason. An idle flow may have been held beyond the active timeout.
   private static final int IDLE_TIMEOUT = 1;
+  private static final int ACTIVE_TIMEOUT = 2;
 
   private final Router router;
   private final CollectorSettings settings;
@@ -51,8 +52,8 @@ final class FlowTimeouts {
   /** How long its recent records had been idle when they came. */
   private final RecentMaximum idledMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
 
-  /** Whether it has since exported a flow at the active timeout, long after its last packet. */
-  private boolean cutIdleFlow;
+  /** When it last exported a flow at the active timeout, long after its last packet. */
+  private long cutIdleFlowMs = Long.MIN_VALUE;
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -89,7 +90,7 @@ final class FlowTimeouts {
         : Math.max(CollectorSettings.USUAL_TIMEOUT_MS, activeMs());
   }
 
-  private void checkIdleTime(long startMs, long endMs, long nowMs, boolean heldUp) {
+  private void checkIdleTime(long startMs, long endMs, int endReason, long nowMs, boolean heldUp) {
     // Some exporters keep every flow until the active timeout.
     long eitherMs = Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs()));
     queuedMs.add(Math.max(0, nowMs - endMs - eitherMs), nowMs);
@@ -98,10 +99,12 @@ final class FlowTimeouts {
         && nowMs - startMs > eitherMs + queuedMs.get() + CollectorSettings.EXPIRY_SCAN_MS
         && !heldUp) {
       heldForBothMs = nowMs;
-      cutIdleFlow = false;
     } else if (!heldUp) {
       idledMs.add(nowMs - endMs, nowMs);
-      cutIdleFlow |= wasCutWhileIdle(nowMs - startMs, nowMs - endMs);
+      if ((endReason == 0 || endReason == ACTIVE_TIMEOUT)
+          && wasCutWhileIdle(nowMs - startMs, nowMs - endMs)) {
+        cutIdleFlowMs = nowMs;
+      }
     }
   }
 
@@ -128,7 +131,9 @@ final class FlowTimeouts {
       return new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0);
     }
     boolean cuts =
-        cutIdleFlow || settings.states(StatedFact.CUTS_IDLE_FLOWS) || router.delay.isFixed();
+        cutIdleFlowMs > nowMs - ExportDelay.RAISED_MS
+            || settings.states(StatedFact.CUTS_IDLE_FLOWS)
+            || router.delay.isFixed();
     return cuts || activeMs() + knownIdleMs() <= CollectorSettings.MAX_DELAY_MS
         ? null
         : new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, ExportDelay.LONGEST_WAIT_MS);
@@ -203,7 +208,7 @@ final class FlowTimeouts {
     } else if (heldUp ? stalls.isHabit() : !showsTimeout) {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
-    checkIdleTime(startMs, endMs, arrival.earliestMs(), heldUp);
+    checkIdleTime(startMs, endMs, endReason, arrival.earliestMs(), heldUp);
     boolean finalized = Epochs.at(startMs) < epochs.first();
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());

@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import org.highwater.core.time.TimeBudget;
+import org.highwater.traffic.live.CoarseSpread;
 
 /**
  * Tells how long before its arrival a record ended, by a clock that runs right but may show any
@@ -110,7 +111,7 @@ final class RecordAges {
   }
 
   /** A stamp may wrap at 32 bits. */
-  private int leastAgeMs(long stamp, long arrivalMs) {
+  int leastAgeMs(long stamp, long arrivalMs) {
     long sinceMs = arrivalMs - promptestArrivalMs;
     return (int) (promptestStamp + sinceMs - sinceMs / MS_PER_DRIFT_MS - stamp);
   }
@@ -137,6 +138,13 @@ final class RecordAges {
   /** The present burst may have been delayed on its way, so it shows no time of a scan. */
   void distrustBurst() {
     burstWasDelayed = true;
+  }
+
+  /**
+   * Whether they are too low by under a second, after prompter stamps have been awaited so long.
+   */
+  boolean isWithinASecond(long nowMs, long awaitedMs) {
+    return mostDelayMs <= CoarseSpread.CUT_MS && nowMs - firstArrivalMs >= awaitedMs;
   }
 
   /** Whether the ages so far may be too low by more than clocks may differ. */

@@ -47,7 +47,6 @@ abstract class StreamIntake implements ExportSink {
   void begin(Arrival next) {
     arrival = next;
     exportMs = 0;
-    router.edgePorts.heard(next.latestMs());
   }
 
   /** Judges a whole datagram's timing. It is called only once the stream has carried traffic. */

@@ -60,6 +60,8 @@ public enum Counter {
   RECORDS_POSSIBLE_REPLIES,
   /** No sampling rate of the form 1 in n is known. */
   RECORDS_UNKNOWN_RATE,
+  /** Names no sampler, and may be of another monitor than the one that has the stated rate. */
+  RECORDS_WITHOUT_SAMPLER,
   /** Sampled, although sampling_rate is 1. */
   RECORDS_UNEXPECTEDLY_SAMPLED,
   /** Sampled more coarsely than the switch's certificate allows. */

@@ -19,6 +19,9 @@ public enum StatedFact {
    */
   FRAMES_ARE_PLAIN,
 
+  /** No monitor is unsampled, so records that name no sampler have their domain's. */
+  ALL_MONITORS_SAMPLE,
+
   /** The active timeout exports a flow that has fallen idle too. */
   CUTS_IDLE_FLOWS,
 

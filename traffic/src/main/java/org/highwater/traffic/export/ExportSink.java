@@ -44,12 +44,8 @@ public interface ExportSink {
    */
   default void sampledAt(RecordBatch one, int samplingRate, Place place) {}
 
-  /**
-   * Whether the elements 23 and 24 that a record has filled in may count replies.
-   *
-   * @param exceedFlow whether they count more packets than came in, which no router forwards
-   */
-  default boolean mayCountReplies(boolean exceedFlow) {
+  /** Whether the elements 23 and 24 that a record has filled in may count replies. */
+  default boolean mayCountReplies(OutCounts counts) {
     return false;
   }
 

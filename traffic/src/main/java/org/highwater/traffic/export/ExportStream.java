@@ -75,14 +75,6 @@ public interface ExportStream {
   }
 
   /**
-   * The rate of the exporter's samplers, if records that name none can take it only on the
-   * operator's promise. Otherwise {@link ExportSink#UNSTATED_RATE}.
-   */
-  default int rateToPromise() {
-    return ExportSink.UNSTATED_RATE;
-  }
-
-  /**
    * A timeout that was raised since it was last stated may still hold flows from before this close.
    * Gives the time by which the next statement is expected to show that, if it is no later than
    * {@code latestMs}; otherwise a time long past.

@@ -14,6 +14,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.LossTotals;
@@ -161,11 +162,6 @@ final class FlowStream implements ExportStream {
   }
 
   @Override
-  public int rateToPromise() {
-    return rates.rateToPromise();
-  }
-
-  @Override
   public long timeoutRestatedByMs(long closeMs, long latestMs) {
     return timeouts.restatedByMs(closeMs, latestMs);
   }
@@ -295,6 +291,9 @@ final class FlowStream implements ExportStream {
     comesFromProbe |= template.isPmaccts();
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
+    if (rates.assumedAllMonitorsSample() && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
+      sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
+    }
     long input = template.input(bytes, at);
     facts.sawInput(input);
     boolean physical =
@@ -382,7 +381,12 @@ final class FlowStream implements ExportStream {
     boolean mayBeReplies =
         outPackets > 0
             && outBytes > 0
-            && sink.mayCountReplies(outPackets > template.value(Element.PACKETS, bytes, at));
+            && sink.mayCountReplies(
+                OutCounts.of(
+                    template.value(Element.PACKETS, bytes, at),
+                    template.value(Element.BYTES, bytes, at),
+                    outPackets,
+                    outBytes));
     long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
     if (mayBeReplies && (output == 0 || edges.contains(output))) {
       one.size = 0;

@@ -97,7 +97,7 @@ final class SamplingRates {
   /** Of the records that take the unanimous rate. Of several monitors, only one may sample. */
   private final MonitorDetector monitors = new MonitorDetector();
 
-  private int rateToPromise = UNSTATED_RATE;
+  private boolean assumedAllMonitorsSample;
   private RouterFacts router = new RouterFacts();
   private long domain;
   private boolean carriesTraffic;
@@ -222,6 +222,7 @@ final class SamplingRates {
    * @param promisedRate what the caller takes an unstated rate to be, if anything
    */
   int of(int templateId, Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+    assumedAllMonitorsSample = false;
     int rate = stated(template, bytes, at, promisedRate);
     if (!router.flowSelectors.isEmpty()) {
       return UNUSABLE_RATE;
@@ -244,27 +245,24 @@ final class SamplingRates {
     if (found == null) {
       return ofRouter(templateId, template, bytes, at, nowMs, promisedRate);
     }
-    return unanimous.equals(found)
-            && needsPromise(found.rate, templateId, template, bytes, at, promisedRate)
-        ? UNUSABLE_RATE
-        : fallBackOn(found, nowMs);
+    assumedAllMonitorsSample =
+        unanimous.equals(found)
+            && needsPromise(found.rate, templateId, template, bytes, at, promisedRate);
+    return fallBackOn(found, nowMs);
   }
 
   /** Whether a record that names no sampler may be of a monitor that lacks the samplers' rate. */
   private boolean needsPromise(
       int rate, int templateId, Template template, byte[] bytes, int at, int promisedRate) {
-    boolean needs =
-        rate > 1
-            && rate != promisedRate
-            && !template.isSoftflowds()
-            && monitors.observe(templateId, template, bytes, at);
-    rateToPromise = needs ? rate : rateToPromise;
-    return needs;
+    return rate > 1
+        && rate != promisedRate
+        && !template.isSoftflowds()
+        && monitors.observe(templateId, template, bytes, at);
   }
 
-  /** See {@link ExportStream#rateToPromise}. */
-  int rateToPromise() {
-    return rateToPromise;
+  /** Whether the last record's rate holds only if no monitor is unsampled. */
+  boolean assumedAllMonitorsSample() {
+    return assumedAllMonitorsSample;
   }
 
   /** The statement about the record's sampler or interface. */
@@ -305,11 +303,10 @@ final class SamplingRates {
       Statement found = other.named(template, bytes, at);
       found = found == null ? other.general(template, bytes, at) : found;
       if (found != null && mayTake(found, other)) {
-        int offered =
+        assumedAllMonitorsSample |=
             other.unanimous.equals(found)
-                    && needsPromise(found.rate, templateId, template, bytes, at, promisedRate)
-                ? UNUSABLE_RATE
-                : fallBackOn(found, nowMs);
+                && needsPromise(found.rate, templateId, template, bytes, at, promisedRate);
+        int offered = fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }
     }

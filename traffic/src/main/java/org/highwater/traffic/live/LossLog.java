@@ -93,6 +93,9 @@ public final class LossLog {
           "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments. If its link has none, "
               + add(StatedFact.FRAMES_ARE_PLAIN)
               + ". Otherwise run the switch on its host, with CAP_NET_RAW";
+      case RECORDS_WITHOUT_SAMPLER ->
+          "records of several monitors name no sampler, so some may be unsampled. Export the sampler's id, or if every monitor has one, "
+              + add(StatedFact.ALL_MONITORS_SAMPLE);
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
       case RECORDS_WITHOUT_START ->

@@ -23,6 +23,7 @@ import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.ExportedFlow;
+import org.highwater.traffic.export.OutCounts;
 import org.highwater.traffic.export.Place;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
@@ -53,7 +54,7 @@ final class RouterSurvey {
   /** The longest idle timeout in its options, or that a flow has waited after its last packet. */
   long longestIdleMs;
 
-  // Whether elements 23 and 24 have been filled in, and with more packets than the flow had.
+  // Whether elements 23 and 24 have been filled in, and with other counts than the flow had.
   boolean hasOutCounts;
   boolean countsReplies;
 
@@ -73,9 +74,6 @@ final class RouterSurvey {
   private final long firstMs;
   private long nowMs;
   private boolean statesRatesSeldom;
-
-  /** The rate that records which name no sampler are taken to have, once they need a promise. */
-  private int promisedRate = ExportSink.UNSTATED_RATE;
 
   RouterSurvey(Protocol protocol, long firstMs) {
     this.protocol = protocol;
@@ -132,11 +130,6 @@ final class RouterSurvey {
   /** Whether a rate in use has ever gone unconfirmed for longer than an epoch can wait. */
   boolean statesRatesSeldom() {
     return statesRatesSeldom;
-  }
-
-  /** Whether some of its monitors may lack the sampler that it describes. */
-  boolean mayHaveUnsampledMonitors() {
-    return promisedRate != ExportSink.UNSTATED_RATE;
   }
 
   private void note(Counter problem) {
@@ -202,10 +195,7 @@ final class RouterSurvey {
       if (one.inIf[0] != 0 && interfaces.size() < MAX_VALUES) {
         interfaces.add(Integer.toUnsignedLong(one.inIf[0]));
       }
-      if (samplingRate < 1 && !mayHaveUnsampledMonitors() && decoder.rateToPromise() > 1) {
-        promisedRate = decoder.rateToPromise();
-        rates.add(promisedRate);
-      } else if (samplingRate < 1) {
+      if (samplingRate < 1) {
         note(Counter.RECORDS_UNKNOWN_RATE);
       } else if (rates.size() < MAX_VALUES) {
         rates.add(samplingRate);
@@ -253,14 +243,9 @@ final class RouterSurvey {
     }
 
     @Override
-    public int promisedRate() {
-      return promisedRate;
-    }
-
-    @Override
-    public boolean mayCountReplies(boolean exceedFlow) {
+    public boolean mayCountReplies(OutCounts counts) {
       hasOutCounts = true;
-      countsReplies |= exceedFlow;
+      countsReplies |= counts != OutCounts.ALIKE;
       return false;
     }
 

@@ -46,7 +46,7 @@ public final class SourceAdvice {
     }
     if (router.countsReplies) {
       changes.add(
-          "elements 23 and 24 count replies, which widens every bound; export each direction in its own record");
+          "elements 23 and 24 may count replies, which widens every bound; export each direction in its own record");
     } else if (router.hasOutCounts) {
       describeAssumption(StatedFact.OUT_COUNTS_ARE_FORWARDED);
     }
@@ -117,6 +117,8 @@ public final class SourceAdvice {
                   "it has room for any flood. If not, have it state its losses every 10 s.";
               case FRAMES_ARE_PLAIN ->
                   "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments. A switch on its host needs no such line.";
+              case ALL_MONITORS_SAMPLE ->
+                  "its records name no sampler, so no port or family may be monitored without one.";
               case CUTS_IDLE_FLOWS ->
                   "that timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });
@@ -133,14 +135,6 @@ public final class SourceAdvice {
   }
 
   private void describeUnconfirmedRate(RouterSurvey router) {
-    if (router.mayHaveUnsampledMonitors() && router.rates.size() == 1) {
-      lines.add("  # CONFIRM: its records name no sampler, so every monitor must have this one.");
-      lines.add("  sampling_rate: " + router.rates.first());
-      return;
-    }
-    if (router.mayHaveUnsampledMonitors()) {
-      changes.add(new LossLog().line(Counter.RECORDS_UNKNOWN_RATE));
-    }
     if (!router.statesRatesSeldom()) {
       return;
     }

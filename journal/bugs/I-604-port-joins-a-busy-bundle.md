@@ -1,0 +1,23 @@
+# I-604. A port that joined a busy bundle was left out
+
+**Fixed.**
+
+## How it showed
+
+Found by a model that tested the fixes for inputs and had not written them. With spoofed sources, or over sFlow, all 6 answers after the move were `ok` without the flood.
+
+## Cause
+
+The fix of [K-29](K-29-unmatched-edge.md) knew a move only by a repeated pair of addresses.
+
+## Fix
+
+That guess is gone, with the spells and overlaps before it. While an unlisted port has traffic, an epoch needs every listed port to have been seen after it, or `core_interfaces`.
+
+## Test
+
+`EdgeListTest.aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges`.
+
+## Cost
+
+An edge port that falls idle beside exported core links needs that line ([S-201](S-201-idle-backup-port.md)).

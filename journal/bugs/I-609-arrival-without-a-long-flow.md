@@ -1,0 +1,25 @@
+# I-609. Routers that are stamped by arrival were `missing` without a long flow
+
+**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until a flow has lasted for its active timeout.
+
+## How it showed
+
+Found by a model that tested the fixes for inputs and had not written them. Routers with only short flows were in 0 epochs of 6: one with a wrong clock, which had contributed before, and one with only uptimes.
+
+## Cause
+
+The fix of [I-109](I-109-stamped-by-arrival.md) took a clock that was not placed within 250 ms for unusable.
+
+## Fix
+
+A clock that is placed within a second, as headers always do, now counts, with that second in the bound (`CoarseSpread`). Of 8,400 epochs of random routers with only uptimes, those `missing` for this reason fell from 269 to 16, and 533 are degraded.
+
+Uptimes of flows that all wait out the idle timeout are those of flows that are exported at once, as at the end of TCP. Using flowEndReason to tell them apart was not tried.
+
+## Test
+
+`MiscountingExportersTest.flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`. `uptimesOfFlowsThatAllEndIdleArePlacedToo` is marked.
+
+## Cost
+
+Such a router has about a fifth of its traffic in the bound.
