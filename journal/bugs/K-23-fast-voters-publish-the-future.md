@@ -1,6 +1,6 @@
 # K-23. Fast voters publish future epochs
 
-**Fixed.** Once a cluster has had switches, no epoch closes beyond a time that most of them have vouched for.
+**Open.** In a cluster that has just been formed, upgraded, forced or restored, fast voters can publish future epochs without most of the switches.
 
 ## How it showed
 
@@ -29,4 +29,8 @@ If the switches are split in halves, the half that agrees with the proven time c
 ## Cost
 
 If every coordinator reboots, no switch that they hear kept running, and half of the switches or more stay away, the others get no answers until an operator retires those.
-A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no list, so [an upgraded one](L-606-fast-voters-at-an-upgrade.md) waits for its first switch, and counts from there.
+
+## What remains
+
+A forced start and a restore forget which switches exist, since those may be lost too. Waiting for most of them, or for most of an upgraded cluster's last contributors, was not built.
+`evenIfTheirFirstSwitchIsFast` is marked as expected to fail. A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no list, so [an upgraded one](L-606-fast-voters-at-an-upgrade.md) waits for its first switch, and counts from there.

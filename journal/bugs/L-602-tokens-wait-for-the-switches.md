@@ -1,19 +1,20 @@
-# L-602. Tokens with an expiry did nothing while the time was unproven
+# L-602. After a power cut, a minority of the switches gets no answers
 
-**Fixed.** A token that has not expired by the voters' clocks works while the switches are awaited.
+**Open.** If every machine reboots and half of the switches or more stay away, the others get no answers until an operator retires those.
 
 ## How it showed
 
-Found on real processes by a model that tested the fixes of L-25 and K-23, and had not written them. After a power cut, one switch of two stayed away. An administrator's token could neither read an answer nor retire that switch.
+Found on real processes by a model that tested the fixes of L-25 and K-23, and had not written them. One switch of two stayed away. An administrator's token with an expiry could neither read an answer nor retire that switch.
 
 ## Cause
 
-Checking an expiry needed a proven time.
+It is the cost of [K-23](K-23-fast-voters-publish-the-future.md): the time needs most switches. Checking a token's expiry needed that proof too.
 
-## Fix
+## What is fixed
 
-The proof guards against fast clocks, and a token that is valid by a fast clock is valid. One that seems to have expired gets a 503.
+A token that is valid by a clock that may be fast is valid, so it works. One that seems to have expired gets a 503. `QueriesTest.aTokenThatHasNotExpiredWorksWhileTheVotersMayBeFast` shows both.
 
-## Test and cost
+## Why the wait has no fix
 
-`QueriesTest.aTokenThatHasNotExpiredWorksWhileTheVotersMayBeFast`. It costs nothing.
+A stop of a minute with right clocks looks, to every machine that runs, like a stop of ten seconds after which all their clocks are 50 s fast. Promise 2 needs answers in the first case, and forbids them in the second, where most switches are right.
+Waiting loses nothing, and publishing cannot be undone. `WrongClocksTest.oneRightSwitchIsEnoughAfterEveryMachineHasRebooted` is marked as expected to fail.

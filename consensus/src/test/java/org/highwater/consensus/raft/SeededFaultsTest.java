@@ -41,6 +41,18 @@ class SeededFaultsTest {
     }
   }
 
+  @ParameterizedTest(name = "{0} seats")
+  @ValueSource(ints = {3, 5})
+  void aSwitchsReceiptsHoldUpNoSuchCluster(int seats) {
+    for (int seed = 0; seed < Integer.getInteger("recovery.seeds", 50); seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seats, seed);
+      cluster.hasSwitch = true;
+      assertThatCode(new Campaign(cluster, false)::run)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
   /** K-22 showed with these seeds. */
   @ParameterizedTest
   @ValueSource(ints = {200, 2377, 3578})

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import org.junitpioneer.jupiter.cartesian.CartesianTest.Values;
 
@@ -206,6 +207,27 @@ class WrongClocksTest {
     isEarlierRelease = true;
     stopAllAndStartTheVoters(0, 1_000, 50_000, true);
     assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-23: after an upgrade, one fast switch vouches for fast voters",
+      withExceptions = AssertionError.class)
+  void evenIfTheirFirstSwitchIsFast() {
+    isEarlierRelease = true;
+    stopAllAndStartTheVoters(1, 1_000, 50_000, true);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "L-602: after a power cut, a minority of the switches gets no answers",
+      withExceptions = AssertionError.class)
+  void oneRightSwitchIsEnoughAfterEveryMachineHasRebooted() {
+    stopAllAndStartTheVoters(0, 20_000, 0, true);
+    cluster.switches.getFirst().start();
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
   }
 
   /** L-607. */
