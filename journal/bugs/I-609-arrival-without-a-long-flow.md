@@ -1,6 +1,6 @@
 # I-609. Routers that are stamped by arrival were `missing` without a long flow
 
-**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until a flow has lasted for its active timeout.
+**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until its active timeout is stated and a flow has lasted that long.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Uptimes of flows that all wait out the idle timeout are those of flows that are 
 
 ## Test
 
-`MiscountingExportersTest.flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`. `uptimesOfFlowsThatAllEndIdleArePlacedToo` is marked.
+`MiscountingExportersTest.flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`. `uptimesOfFlowsThatAllEndIdleArePlacedToo` is marked. So are two tests without a stated timeout, which passed before I-109 was fixed.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a record shows of its time decides its epoch. */
 class RecordsOwnTimesTest extends ScriptedRouter {
@@ -44,8 +45,20 @@ class RecordsOwnTimesTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"22, 21, 86400000", "22, 21, 4294940000", "152, 153, 3600000"})
   void anIdleFlowKeepsItsEpochThoughItIsStampedByArrival(int start, int end, long aheadMs) {
+    activeTimeoutMs = start == 22 ? 11_000 : 0;
+    assertAnIdleFlowKeepsItsEpoch(start, end, aheadMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-609: with only uptimes and no stated timeout, a router is missing",
+      withExceptions = AssertionError.class)
+  void soDoesOneWithUptimesAndNoStatedTimeout() {
+    assertAnIdleFlowKeepsItsEpoch(22, 21, 86_400_000);
+  }
+
+  private void assertAnIdleFlowKeepsItsEpoch(int start, int end, long aheadMs) {
     byArrival = true;
-    activeTimeoutMs = 11_000;
     delayMs = 17_000;
     run(
         60,
