@@ -1,6 +1,6 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** If every seat gets an old disk back and all reboot, later queries are 404 until the switches connect, and are lost if most switches have lost their receipts too, though a replaced seat's later disk may exist.
+**Open.** If every seat gets an old disk back and all reboot, later queries are 404 until the switches connect, and are lost if most switches have lost their receipts too or the old log has meanwhile grown as long, though a replaced seat's later disk may exist.
 
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
@@ -94,5 +94,6 @@ A cluster that loses a disk in a power cut now waits for one switch.
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
 That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster then serves what it has.
 It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, a read of what it lacks is 404. A 503 would leave every cluster unreadable after a power cut until its switches return, and was not built.
+By a reading, an old log that meanwhile saves as many entries as it lost, such as changes of destinations, overtakes the receipts, since they are compared by index (T-702). A hash of the entry in each receipt would show that, and was not built.
 Only the case in which the switches have lost their receipts too has no fix.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

@@ -71,7 +71,7 @@ public final class Ingest implements Connection.Listener {
   private final UnjudgedFrames unjudged;
   private final Tuner tuner;
   private final Receipts receipts;
-  private final Map<Integer, Receipt> aheadOfTheLog = new HashMap<>();
+  private final LaterReceipts laterReceipts;
 
   /** By switch, the certificate that last told its progress. */
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
@@ -118,6 +118,7 @@ public final class Ingest implements Connection.Listener {
     this.store = store;
     this.tuner = tuner;
     this.receipts = receipts;
+    laterReceipts = new LaterReceipts(receipts);
     this.recentStats = recentStats;
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
@@ -271,8 +272,11 @@ public final class Ingest implements Connection.Listener {
   public int refuseThoseAheadOfTheLog() {
     Receipt latest = receipts.latest();
     for (SwitchSession session : List.copyOf(table.sessions())) {
-      if (session.shownReceipt.isBeyond(latest)) {
-        aheadOfTheLog.put(session.device, session.shownReceipt);
+      boolean isAhead = session.shownReceipt.isBeyond(latest);
+      if (isAhead && !laterReceipts.isConfirmed(session.device)) {
+        laterReceipts.suspect(session.device, session.shownReceipt);
+        table.ignoreUntilUpdated(session);
+      } else if (isAhead) {
         refusals(metrics, "old_log").increment();
         session.connection.close();
         closed(session.connection);
@@ -281,8 +285,7 @@ public final class Ingest implements Connection.Listener {
         session.carriedOffsetMs = Long.MIN_VALUE;
       }
     }
-    aheadOfTheLog.values().removeIf(shown -> !shown.isBeyond(latest));
-    return aheadOfTheLog.size();
+    return laterReceipts.check();
   }
 
   /** How many of the switches whose home this is know that their clocks are behind the voters'. */

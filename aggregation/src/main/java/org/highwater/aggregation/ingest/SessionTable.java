@@ -77,6 +77,11 @@ final class SessionTable {
     }
   }
 
+  /** The switch counts as unheard, and so does its clock. */
+  void ignoreUntilUpdated(SwitchSession session) {
+    rows[session.place * COLUMNS + HEARD_UNTIL_MS] = Long.MIN_VALUE;
+  }
+
   void lookAtOnce(SwitchSession session) {
     rows[session.place * COLUMNS + LOOK_AT_MS] = Long.MIN_VALUE;
   }

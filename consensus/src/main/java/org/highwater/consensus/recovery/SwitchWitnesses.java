@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.highwater.consensus.seats.ClusterIdentity;
@@ -22,6 +23,7 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   private record Shown(int device, BigInteger serial, long cluster, LogPosition saved) {}
 
   private final Supplier<Receipt> latest;
+  private final Supplier<CompletableFuture<Void>> catchUp;
   private final Predicate<BigInteger> revoked;
   private final Clock clock;
   private final Map<Integer, Shown> byDevice = new HashMap<>();
@@ -29,8 +31,9 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   private long listenedMs;
   private long listenedAtMs;
 
-  public SwitchWitnesses(Supplier<Receipt> latest, Predicate<BigInteger> revoked, Clock clock) {
+  public SwitchWitnesses(Supplier<Receipt> latest, Supplier<CompletableFuture<Void>> catchUp, Predicate<BigInteger> revoked, Clock clock) {
     this.latest = latest;
+    this.catchUp = catchUp;
     this.revoked = revoked;
     this.clock = clock;
     listenedAtMs = clock.monotonicMs();
@@ -39,6 +42,11 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   @Override
   public Receipt latest() {
     return latest.get();
+  }
+
+  @Override
+  public CompletableFuture<Void> catchUp() {
+    return catchUp.get();
   }
 
   /** Time in which this process stood still does not count. */

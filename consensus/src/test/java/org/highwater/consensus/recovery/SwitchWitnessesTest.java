@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.highwater.consensus.recovery.Witnesses.Testimony;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
@@ -18,7 +19,7 @@ class SwitchWitnessesTest {
   private long nowMs;
   private final SwitchWitnesses switches =
       new SwitchWitnesses(
-          () -> Receipt.NONE, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
+          () -> Receipt.NONE, CompletableFuture::new, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
 
   @Test
   void oneFalseReceiptIsOutvotedEitherWay() {

@@ -1,6 +1,7 @@
 package org.highwater.core.catalog;
 
 import java.math.BigInteger;
+import java.util.concurrent.CompletableFuture;
 
 /** The log's side of the exchange of {@link Receipt}s with switches. No method blocks. */
 public interface Receipts {
@@ -10,6 +11,11 @@ public interface Receipts {
   /** For the last entry that this node knows to be committed. */
   default Receipt latest() {
     return Receipt.NONE;
+  }
+
+  /** Completes when {@link #latest} covers all that was committed before the call. */
+  default CompletableFuture<Void> catchUp() {
+    return CompletableFuture.completedFuture(null);
   }
 
   /** Call it often, from when the switches can connect. */

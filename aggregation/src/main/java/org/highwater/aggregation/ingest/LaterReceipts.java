@@ -1,0 +1,52 @@
+package org.highwater.aggregation.ingest;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
+
+/**
+ * Tells an old log from a node that merely lags. A receipt shows the log to be old only if it is
+ * still beyond it after a read of the log's end that began once the receipt had been shown.
+ */
+final class LaterReceipts {
+  private final Receipts log;
+
+  // Each is by switch.
+  private Map<Integer, Receipt> unchecked = new HashMap<>();
+  private Map<Integer, Receipt> beingChecked = Map.of();
+  private final Map<Integer, Receipt> confirmed = new HashMap<>();
+
+  private CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
+
+  LaterReceipts(Receipts log) {
+    this.log = log;
+  }
+
+  /** That switch's receipt is beyond what this node has applied. */
+  void suspect(int device, Receipt shown) {
+    unchecked.put(device, shown);
+  }
+
+  /** Call it often. Returns how many switches show the log to be old. */
+  int check() {
+    if (read.isDone()) {
+      if (!read.isCompletedExceptionally()) {
+        confirmed.putAll(beingChecked);
+      }
+      beingChecked = unchecked;
+      unchecked = new HashMap<>();
+      if (!beingChecked.isEmpty()) {
+        read = log.catchUp();
+      }
+    }
+    Receipt latest = log.latest();
+    confirmed.values().removeIf(shown -> !shown.isBeyond(latest));
+    return confirmed.size();
+  }
+
+  boolean isConfirmed(int device) {
+    return confirmed.containsKey(device);
+  }
+}
