@@ -20,6 +20,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.core.time.TimeMemory;
 import org.junit.jupiter.api.Test;
 
 /** The coordinator that starts the merges comes back, and finds its log hours further on. */
@@ -85,6 +86,19 @@ class LongAbsenceTest implements AnswerLog {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public int installedSwitches() {
+    return 2;
+  }
+
+  /** They have vouched for its clock, on which Unix time and monotonic time are equal. */
+  @Override
+  public TimeMemory timeMemory() {
+    TimeMemory memory = new TimeMemory();
+    memory.keep(0);
+    return memory;
   }
 
   @Override

@@ -31,7 +31,11 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   private long listenedMs;
   private long listenedAtMs;
 
-  public SwitchWitnesses(Supplier<Receipt> latest, Supplier<CompletableFuture<Void>> catchUp, Predicate<BigInteger> revoked, Clock clock) {
+  public SwitchWitnesses(
+      Supplier<Receipt> latest,
+      Supplier<CompletableFuture<Void>> catchUp,
+      Predicate<BigInteger> revoked,
+      Clock clock) {
     this.latest = latest;
     this.catchUp = catchUp;
     this.revoked = revoked;

@@ -154,7 +154,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         new RevokedSerials(settings.dataDir(), replica::revoked, state::onRevoked);
     Predicate<BigInteger> isRevoked = settings.revoked().or(revoked::contains);
     PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), isRevoked);
-    switches = new SwitchWitnesses(this::latestReceipt, () -> catchUp(Duration.ofSeconds(2)), isRevoked, clock);
+    switches =
+        new SwitchWitnesses(
+            this::latestReceipt, () -> catchUp(Duration.ofSeconds(2)), isRevoked, clock);
     lock = disk.lock();
     markFile =
         MarkFile.open(

@@ -74,7 +74,9 @@ final class SimulatedProcess {
     this.cluster = machine.cluster;
     this.seats = new Seats(machine.name, machine.clock);
     this.mark = new DurabilityMark(machine);
-    this.switches = new SwitchWitnesses(() -> Receipt.NONE, CompletableFuture::new, serial -> false, machine.clock);
+    this.switches =
+        new SwitchWitnesses(
+            () -> Receipt.NONE, CompletableFuture::new, serial -> false, machine.clock);
     this.recovery =
         new Recovery(
             "",

@@ -19,7 +19,10 @@ class SwitchWitnessesTest {
   private long nowMs;
   private final SwitchWitnesses switches =
       new SwitchWitnesses(
-          () -> Receipt.NONE, CompletableFuture::new, serial -> serial.intValue() == REVOKED, Clock.of(() -> nowMs));
+          () -> Receipt.NONE,
+          CompletableFuture::new,
+          serial -> serial.intValue() == REVOKED,
+          Clock.of(() -> nowMs));
 
   @Test
   void oneFalseReceiptIsOutvotedEitherWay() {
