@@ -14,10 +14,13 @@ The fix of [K-29](K-29-unmatched-edge.md) knew a move only by a repeated pair of
 
 That guess is gone, with the spells and overlaps before it. While an unlisted port has traffic, an epoch needs every listed port to have been seen after it, or `core_interfaces`.
 
+If the bundle sampled for itself, the port's own later samples were taken to be from egress. They now spoil their epochs, unless their output is listed.
+
 ## Test
 
-`EdgeListTest.aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges`.
+`EdgeListTest.aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges`, and `SflowTwinHistoriesTest.aPortThatJoinsABundleWhichSamplesTooIsNotLeftOutUnseen`.
 
 ## Cost
 
 An edge port that falls idle beside exported core links needs that line ([S-201](S-201-idle-backup-port.md)).
+A router that names a member on ingress, and its bundle as the output on egress, must list that bundle too.

@@ -377,6 +377,20 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
     assertThat(missing(8)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "1 100"})
+  void aPortThatJoinsABundleWhichSamplesTooIsNotLeftOutUnseen(String edgePorts) {
+    run(
+        edgePorts,
+        1,
+        5,
+        ms -> {
+          sampleEntering(new Route(100, 9, 100, 9));
+          sampleEntering(new Route(1, 9, ms < 17_000 ? 1 : 100, 9));
+        });
+    assertThat(missing(5)).containsExactly(3L, 4L, 5L);
+  }
+
   private void sampleEntering(Route route) {
     agent.sample(route.in(), route.inName(), route.outName(), 1);
   }

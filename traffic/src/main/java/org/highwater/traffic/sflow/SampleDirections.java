@@ -119,6 +119,9 @@ public final class SampleDirections {
         && !(input == NO_INTERFACE && edges.contains(input))) {
       return withoutInput(sample);
     }
+    if (mayHaveJoinedItsInput(sample)) {
+      return Direction.RENAMED;
+    }
     if (!edges.contains(input)) {
       return edges.omits(input) && mayHaveEnteredByItsSampler(sample)
           ? Direction.RENAMED
@@ -194,6 +197,19 @@ public final class SampleDirections {
         && !wasSeenLeaving(sample)
         && !sample.leftBySeveralPorts()
         && !toItsBundle;
+  }
+
+  /**
+   * Whether a listed port that used to name itself now names a port that samples too, and an output
+   * that is no listed bundle of its own.
+   */
+  private boolean mayHaveJoinedItsInput(FlowSample sample) {
+    return sample.outputPort() != 0
+        && !edges.contains(sample.output())
+        && edges.contains(sample.sampler())
+        && (edges.contains(sample.input()) || edges.omits(sample.input()))
+        && wasSeenLeaving(sample)
+        && samplesItsIngress(sample.sampler());
   }
 
   /** Whether a bundle's member has now sampled a packet that went the other way than its last. */
