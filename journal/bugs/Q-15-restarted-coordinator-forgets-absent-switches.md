@@ -37,4 +37,4 @@ A model that tested heavy use, and had not written the code, paused a busy switc
 Each coordinator now saves every switch's newest statistics (`StatsFile`), once an epoch or at 100 kB a second. After a start they count as a silent switch's for three minutes, however long the outage was, and never as fresh.
 That costs one synced write between closes. Putting them in the log would have cost megabytes of it in a large fleet.
 
-`StatsFileTest` restarts real report nodes. It replaces a marked test in `StatsCoverageTest`, whose fake fleet had never been told of the switch.
+`StatsFileTest` restarts real report nodes. `StatsCoverageTest.aViewAfterARestartAllowsForASwitchThatIsAway` was the marked test. Its fake fleet now has the restored statistics.

@@ -61,6 +61,16 @@ class StatsCoverageTest implements Fleet {
   }
 
   @Test
+  void aViewAfterARestartAllowsForASwitchThatIsAway() {
+    connected = SWITCHES - 1;
+    hear(connected, SWITCHES, 100 - TrafficStats.MAX_FRESH_EPOCHS - 1);
+    hear(0, connected, 100);
+    after(0);
+
+    assertThat(after(StatsCoverage.CONNECTING_MS).orElseThrow()).hasSize(SWITCHES);
+  }
+
+  @Test
   void aSwitchThatSendsNoStatsIsGivenUpOn() {
     hear(1, SWITCHES, 100);
     assertThat(after(0)).isEmpty();

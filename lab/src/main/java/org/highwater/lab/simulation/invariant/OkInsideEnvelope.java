@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.invariant;
 
+import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.lab.simulation.cluster.Scenario;
 
@@ -20,6 +21,7 @@ final class OkInsideEnvelope implements Invariant {
   private static boolean isWidenedByAnOutdatedReport(Evidence run, Answer answer) {
     return run.cluster.scenario == Scenario.CHANGES
         && answer.revision() > 0
-        && String.valueOf(answer.reason()).contains("had not heard of");
+        && Stream.of("a pair may have been counted", "by an older version of a prefix list")
+            .anyMatch(String.valueOf(answer.reason())::contains);
   }
 }
