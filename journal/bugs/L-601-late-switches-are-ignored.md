@@ -12,7 +12,7 @@ Only the roll call read the receipts, though after a power cut the cluster waits
 
 ## Fix
 
-Until the time is proven, a switch whose receipt is beyond the log is refused, so it proves nothing and keeps its receipt. Once most are, the coordinator serves nothing more, and says why.
+Until the time is proven, a switch whose receipt is beyond the log is refused, so it proves nothing and keeps its receipt. Once most are, the coordinator serves nothing more, and says why. It goes on refusing them: when it did not, they stayed, and the third voter never heard them.
 A roll call also compares indexes, since such a log has meanwhile reached a later term.
 
 ## Test and cost

@@ -31,6 +31,7 @@ import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -283,6 +284,9 @@ public final class ReportNode {
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
         lastResort.tick(catalog, canPublish);
       }
+    } else if (!time.hasPassed() && !log.receipts().latest().equals(Receipt.NONE)) {
+      // One that has stopped for an old log must keep no switch from telling the others.
+      checkReceipts();
     }
     if (now - ingestMs >= TimeBudget.HEARTBEAT_MS / 2) {
       ingestMs = now;

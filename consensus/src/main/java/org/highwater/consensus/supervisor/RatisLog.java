@@ -260,7 +260,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private Receipt latestReceipt() {
-    if (!recovered()) {
+    if (!supervisor.recovered()) {
       return Receipt.NONE;
     }
     LogPosition committed = context.mark().committed();
