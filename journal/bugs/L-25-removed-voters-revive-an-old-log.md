@@ -94,6 +94,6 @@ A cluster that loses a disk in a power cut now waits for one switch.
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
 That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster then serves what it has.
 It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, a read of what it lacks is 404. A 503 would leave every cluster unreadable after a power cut until its switches return, and was not built.
-By a reading, an old log that meanwhile saves as many entries as it lost, such as changes of destinations, overtakes the receipts, since they are compared by index (T-702). A hash of the entry in each receipt would show that, and was not built.
+A model that tested the fix showed on real processes that an old log that meanwhile saves as many entries as it lost, such as changes of destinations, overtakes the receipts, since they are compared by index (T-702). A hash of the entry in each receipt would show that, and was not built.
 Only the case in which the switches have lost their receipts too has no fix.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

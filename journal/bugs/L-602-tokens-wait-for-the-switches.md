@@ -14,6 +14,8 @@ It is the cost of [K-23](K-23-fast-voters-publish-the-future.md): the time needs
 
 A token that is valid by a clock that may be fast is valid, so it works. One that seems to have expired gets a 503. `QueriesTest.aTokenThatHasNotExpiredWorksWhileTheVotersMayBeFast` shows both.
 
+If every switch that ever connected is retired while spare ids stay enrolled, `no_data` answers still wait for a switch (T-704, seen once). By a reading, that passes for an upgrade.
+
 ## Why the wait has no fix
 
 A stop of a minute with right clocks looks, to every machine that runs, like a stop of ten seconds after which all their clocks are 50 s fast. Promise 2 needs answers in the first case, and forbids them in the second, where most switches are right.

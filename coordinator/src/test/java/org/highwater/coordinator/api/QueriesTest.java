@@ -144,6 +144,13 @@ class QueriesTest extends TwoNodes {
     assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(200);
     fleet.nowMs += 60_000;
     assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
+
+    // T-703: once a tick has passed its expiry, no slow clock revives it.
+    fleet.knowsTime = true;
+    a.periodicCommands.run();
+    fleet.knowsTime = false;
+    fleet.nowMs -= 60_000;
+    assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
   }
 
   /** K-47. */

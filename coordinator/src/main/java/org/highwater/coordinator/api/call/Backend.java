@@ -111,7 +111,7 @@ public record Backend(
   /** The cluster's time, or a 503 if it is in doubt whether that moment has come. */
   public long timeToCompareWith(long momentMs) {
     boolean mayBeFast = fleet.awaitsSwitchClocks();
-    long nowMs = mayBeFast ? fleet.clusterTimeMs() : knownTimeMs();
+    long nowMs = mayBeFast ? Math.max(fleet.clusterTimeMs(), state.timeMs()) : knownTimeMs();
     if ((mayBeFast || nowMs < momentMs)
         && momentMs <= nowMs + Math.abs(fleet.clockDisagreementMs())) {
       throw timeInDoubt();
