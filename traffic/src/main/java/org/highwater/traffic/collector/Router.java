@@ -13,7 +13,7 @@ import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.live.EdgePorts;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.live.OpenEpochs;
-import org.highwater.traffic.live.WatchedProbes;
+import org.highwater.traffic.probe.WatchedProbes;
 import org.jspecify.annotations.Nullable;
 
 /** What all the streams of one router share. Its {@link Collector} guards it. */

@@ -1,4 +1,4 @@
-package org.highwater.traffic.live;
+package org.highwater.traffic.probe;
 
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -10,6 +10,7 @@ import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.capture.MiscountedFrames;
 import org.highwater.traffic.capture.MiscountedFrames.Kind;
+import org.highwater.traffic.live.OpenEpochs;
 
 /**
  * Puts the {@link MiscountedFrames} of the probes on this host into their epochs' bounds, and knows
