@@ -16,9 +16,11 @@ That guess is gone, with the spells and overlaps before it. While an unlisted po
 
 If the bundle sampled for itself, the port's own later samples were taken to be from egress. They now spoil their epochs, unless their output is listed.
 
+A third form had another cause. If the bundle samples for itself, `SampleDirections` took its new member's samples for egress. It now doubts them.
+
 ## Test
 
-`EdgeListTest.aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges`, and `SflowTwinHistoriesTest.aPortThatJoinsABundleWhichSamplesTooIsNotLeftOutUnseen`.
+`EdgeListTest.aMembersSamplesAreNotLeftOutBesideItsBundlesOwn` and `EdgeListTest.aPortThatJoinsABusyBundleIsMissedThoughItsTrafficThenChanges`, and `SflowTwinHistoriesTest.aPortThatJoinsABundleWhichSamplesTooIsNotLeftOutUnseen`.
 
 ## Cost
 

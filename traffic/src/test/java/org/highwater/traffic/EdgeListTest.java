@@ -201,6 +201,22 @@ class EdgeListTest {
     }
 
     @Test
+    void aMembersSamplesAreNotLeftOutBesideItsBundlesOwn() {
+      run(
+          "1 100",
+          1,
+          4,
+          ms -> {
+            agent.sample(100, 100, 9, 5);
+            agent.sample(1, ms < 12_000 ? 1 : 100, 9, 5);
+          });
+
+      if (!missing(4).contains(3L)) {
+        assertThat(packetsIn(3)).isEqualTo(packetsIn(1));
+      }
+    }
+
+    @Test
     void countersVouchForAnIdlePortAndTheCoreMayLeaveAtTheEdge() {
       run(
           "1 3",
