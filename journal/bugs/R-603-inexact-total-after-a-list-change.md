@@ -16,7 +16,7 @@ None. No exact total exists, and the alternative is to lose the report, as befor
 
 ## Test
 
-There is no marked test yet.
+`OutdatedReportsTest.aTotalOfExactInputIsExact` is marked as expected to fail.
 
 ## Cost
 

@@ -175,6 +175,21 @@ class OutdatedReportsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "R-603: a total by an older list is only an estimate",
+      withExceptions = AssertionError.class)
+  void aTotalOfExactInputIsExact() {
+    sendAtRandom();
+    Plan old =
+        withLists(
+            planOf(OF_LISTS[3]),
+            version(1, 0, Map.of(block(false, 1), "zenith", block(false, 2), "acme")));
+    Plan now = begun(old, version(2, EPOCH, Map.of(block(false, 1), "zenith")));
+
+    assertThat(run(now, old, 1).getLast().sampled()).isEqualTo(DeviceSet.EMPTY);
+  }
+
+  @Test
   void aListWhoseAddressesKeepTheirLabelsCostsNothing() {
     sendAtRandom();
     Map<Prefix, String> entries = randomEntries();
