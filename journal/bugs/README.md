@@ -264,6 +264,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-304](A-304-key-history-while-a-window-fills.md). `query history --key` showed 40 Gbps as 675 Mbps while a window filled
 - [A-305](A-305-key-of-two-labels.md). A key of two labels, copied from a table, was shown as never listed
 - [A-306](A-306-combining-accents-split-a-label.md). Composed and combining accents split a customer
+- [A-501](A-501-second-switch-fails.md). A route went in mid-flood when a second switch failed
+- [A-502](A-502-share-without-a-live-router.md). A share fired for a bystander while a live router was missing from its query
 - [C-101](C-101-edit-undoes-a-colleagues.md). The console's edit undid a colleague's
 - [C-102](C-102-follow-ups-cancelled-without-warning.md). Cancelling follow-ups removed their rules without a word
 - [C-103](C-103-renamed-follow-up-is-lost.md). A renamed follow-up stood on, and was shown as not running
@@ -291,6 +293,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [H-108](H-108-list-readers-hold-up-answers.md). Readers of a large list hold up reads of answers
 - [H-109](H-109-large-list-cannot-change.md). A list within the limits cannot be changed
 - [H-110](H-110-batch-attempts-not-audited.md). A batch's attempts past a quota are not audited
+- [H-501](H-501-buffers-of-ended-counts.md). The heap grew while distinct counts came and went
 - [I-101](I-101-a-zero-erases-a-hash.md). A flood on one address was miscounted
 - [I-102](I-102-both-timeouts.md). A flow that was held for both timeouts was left out
 - [I-103](I-103-export-queue.md). A flow in a growing export queue was left out
@@ -317,6 +320,15 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-306](I-306-one-unscaled-record.md). One unscaled record hid that all others were scaled
 - [I-307](I-307-slow-batches.md). sFlow in batches of over 1.25 s was counted in the wrong epoch
 - [I-308](I-308-writer-without-an-end.md). A pipe's next writer ended the switch if no end was read between
+- [I-601](I-601-amplified-replies.md). Amplified replies passed for forwarded counts
+- [I-602](I-602-paced-batches.md). An sFlow batch that took over 100 ms to send counted when it arrived
+- [I-603](I-603-first-batch-behind-counters.md). A counter datagram made a flood's first batch count in the wrong epoch
+- [I-604](I-604-port-joins-a-busy-bundle.md). A port that joined a busy bundle was left out
+- [I-605](I-605-end-reason-ignored.md). One record made two long timeouts trusted for good
+- [I-606](I-606-interval-and-space.md). A sampler that states only an interval and a space is taken to be random
+- [I-607](I-607-cards-with-two-rates.md). Line cards with different rates were `missing`, and no line helped
+- [I-608](I-608-router-taken-for-a-probe.md). One sample from a router to itself made it a probe
+- [I-609](I-609-arrival-without-a-long-flow.md). Routers that are stamped by arrival were `missing` without a long flow
 - [K-22](K-22-two-voters-lose-queries.md). Two voters lose acknowledged queries
 - [K-23](K-23-fast-voters-publish-the-future.md). Fast voters publish future epochs
 - [K-24](K-24-late-change-of-rate.md). A late change of rate scaled a long flow wrongly
@@ -372,6 +384,12 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-112](L-112-late-retry-of-a-cancel.md). A late retry of a cancel got 200 with `q-0`
 - [L-113](L-113-nothing-committed-while-ready.md). The log committed nothing for 15 s while a majority was ready
 - [L-310](L-310-bad-bit-in-the-revocations.md). One bad bit in the file `revoked` revoked another serial number
+- [L-601](L-601-late-switches-are-ignored.md). Switches that booted after a roll call did not stop an old log
+- [L-602](L-602-tokens-wait-for-the-switches.md). After a power cut, a minority of the switches gets no answers
+- [L-603](L-603-retired-switch-still-awaited.md). A retired switch was still awaited after a power cut
+- [L-604](L-604-corrected-voters-lack-proof.md). Voters whose slow clocks were put right lacked a proof of the time
+- [L-606](L-606-fast-voters-at-an-upgrade.md). Fast voters published the future just after an upgrade
+- [L-607](L-607-moving-switch-counts-twice.md). A fast switch that changed homes counted as two
 - [O-101](O-101-forced-start-from-an-older-log.md). A forced start by the runbook drops queries that a surviving disk holds
 - [O-103](O-103-dead-name-server-freezes-switches.md). A dead name server freezes switches
 - [O-104](O-104-second-upgrade-reuses-the-id.md). Upgrading again after going back keeps the cluster's id
@@ -391,6 +409,11 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-302](O-302-lost-epochs-resolve-a-window.md). After a forced start, a windowed query resolved a steady flood's alert
 - [O-303](O-303-going-back-reuses-ids.md). Going back to copied data directories hung, or reused ids
 - [O-310](O-310-restore-drops-withdrawals.md). A restore dropped the withdrawals of routes
+- [O-501](O-501-damaged-disk-knows-better.md). A roll call went on from an old log, though a damaged disk knew of more
+- [O-502](O-502-list-uploads-take-every-thread.md). Uploads of large lists held every thread of the API
+- [O-503](O-503-incident-narrows.md). An incident stated a peak that its target never had
+- [O-504](O-504-going-back-further-reuses-ids.md). Going back to `d24b93b8` reused ids and changed answers
+- [O-505](O-505-cancels-wait-behind-explains.md). Cancels waited behind others' explains
 - [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
 - [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute
@@ -403,6 +426,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-305](PF-305-duplicate-that-pauses.md). When the busy one of a switch's two processes paused, the idle one counted at once
 - [PF-306](PF-306-overlapping-retry-audited-twice.md). A retry that overlapped its first attempt was audited as a second submission
 - [PF-307](PF-307-short-leader-beside-one-voter.md). A leader that is short of room keeps the lead while a voter is away
+- [PF-501](PF-501-duplicate-at-two-homes.md). One cut link let a duplicate switch count again
+- [PF-502](PF-502-filtered-envelopes-miss-a-new-flood.md). Filtered queries on a new flood got envelopes below its traffic
+- [PF-503](PF-503-batch-runs-out-of-keys.md). A batch saved queries and replied only 429
+- [PF-504](PF-504-restart-after-an-overlap.md). A switch that had once run twice was late after its next restart
 - [R-101](R-101-two-processes-of-one-switch.md). Two processes of one switch gave `ok` answers without its traffic
 - [R-102](R-102-rows-crowd-out-reports.md). In an outage, the last coordinator stopped storing reports with most of its memory free
 - [R-103](R-103-backlog-outlasts-the-window.md). After a long outage, epochs were closed while their backlog was still coming
@@ -412,6 +439,11 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-107](R-107-restart-in-an-outage.md). A switch that restarted in an outage measured nothing until it ended
 - [R-108](R-108-two-spellings-of-an-address.md). A switch that spelled its coordinator's address differently reconnected for ever
 - [R-310](R-310-change-of-cluster-makes-a-rival.md). After a forced start or a restore, switches were taken for their own duplicates
+- [R-501](R-501-cut-during-an-outage.md). A switch that is cut off during an outage loses its first epochs
+- [R-601](R-601-window-takes-every-outdated-report.md). A window took an outdated report that degraded its first answers
+- [R-602](R-602-outdated-report-beside-a-left-out-router.md). Beside a left-out router, an outdated report never reached a revision
+- [R-603](R-603-inexact-total-after-a-list-change.md). A revision's total can be inexact on exact input
+- [R-610](R-610-first-plan-without-its-lists.md). A switch that got its first plan late did not wait for its lists
 - [S-101](S-101-flood-takes-its-switch-out.md). A flood took the flooded switch out of every first answer
 - [S-102](S-102-small-packets-inside-envelopes.md). A flood of small packets overloads a switch inside every envelope
 - [S-103](S-103-idle-network-admits-too-strict-a-count.md). An idle network admitted a distinct count that could not be met
@@ -425,6 +457,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [S-205](S-205-template-for-each-protocol.md). A template for each protocol made a sampling router `missing`
 - [T-401](T-401-cancel-with-a-site-down.md). With a coordinator and a switch down, a cancelled query's alerts keep firing
 - [T-402](T-402-window-backlog-delays-revisions.md). After a long cut, a window's newest epochs are revised late
+- [T-701](T-701-lagging-follower-taken-for-an-old-log.md). A follower that lagged could take its log for an old one
+- [T-703](T-703-expired-token-works-again.md). An expired token worked again beside slow voters
 - [W-201](W-201-old-switch-ignores-new-filters.md). Amid an upgrade, old switches ignored new filters, and answers were `ok` and wrong
 - [W-202](W-202-mixed-coordinators-lose-distinct-counts.md). Amid an upgrade, distinct counts had no keys and no bound
 - [W-203](W-203-old-switch-gets-an-empty-plan.md). Amid an upgrade, an old switch measured nothing and still contributed
