@@ -44,4 +44,4 @@ A switch also stays missing if its version of a list is older than the 16, or th
 
 Whoever reads a switch's plan once, and is never revoked, knows the secrets for up to two days. Superseded lists add up to 6 MB to the state.
 The latest revision of such an epoch can be `degraded` where the one before was `ok`.
-If it is of a share of matching traffic, and the list changed what matches, no exact `total` exists. It names the switch in `sampled`, as for lost packets (R-603).
+If it is of a share of matching traffic, and the list changed what matches, no exact `total` exists, so [the switch stays missing](R-603-inexact-total-after-a-list-change.md).

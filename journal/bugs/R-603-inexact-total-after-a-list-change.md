@@ -1,6 +1,6 @@
 # R-603. A revision's total can be inexact on exact input
 
-**Open.** If a switch missed a change of a list that the filter names, an `ok` revision's `total` is an estimate, and that switch is named in `sampled`.
+**Fixed.**
 
 ## How it showed
 
@@ -12,12 +12,16 @@ Found by a model that tested the report path and had not written it. A quiet swi
 
 ## Fix
 
-None. No exact total exists, and the alternative is to lose the report, as before.
+`ReportFit` asks whether the same addresses match by both versions. If they do, the total is exact, though labels have moved. The switch then counts, and is no longer named in `sampled`.
+
+If they do not, the list's change is a new filter for that share, and the switch is `missing` from it, as before PF-18's fix. Two traces that differ only in how a few unsampled bytes are divided between a removed address and a kept one give the same report, and different totals.
+A switch that was idle still counts. So does one that samples, whose total is an estimate anyway.
 
 ## Test
 
-`OutdatedReportsTest.aTotalOfExactInputIsExact` is marked as expected to fail.
+`OutdatedReportsTest.aTotalOfExactInputIsExact` was marked as expected to fail, and passes. `addressesThatOnlyChangeLabelsLeaveItExactWithEverySwitch` has the other case.
+`everyAnswerIsTrueOfTheNewListWhateverChanged` now asks for exact totals, and for every switch wherever one exists.
 
 ## Cost
 
-None.
+A share `OF MATCHED` lacks a switch that was cut off while addresses joined or left its list. Other queries of that list still get it.

@@ -43,9 +43,6 @@ final class CountedLosses {
     this.outdated = outdated;
     listsMatter = outdated.missed(List.of()) + outdated.misplaced(List.of()) > 0;
     withLosses.forEach(each -> add(each.device(), each.seal().loss()));
-    if (listsMatter && query.threshold().basis() == Threshold.Basis.MATCHED) {
-      inexactTotals.or(outdated.devices().toBitSet());
-    }
   }
 
   private void add(int device, InputLoss loss) {

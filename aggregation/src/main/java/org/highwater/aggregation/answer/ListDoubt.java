@@ -50,6 +50,20 @@ public record ListDoubt(
         key -> losses.stream().anyMatch(each -> each.test(key)));
   }
 
+  /** Whether some address passes the filter by only one of the versions. */
+  static boolean changesWhatMatches(Filter filter, ListReading reading) {
+    for (ListCondition condition : filter.listsRead()) {
+      ListReading.Older older = reading.older().get(condition.list());
+      Predicate<String> passes = label -> passes(filter, condition.part(), label);
+      if (older != null
+          && older.change().moves().stream()
+              .anyMatch(move -> passes.test(move.from()) != passes.test(move.to()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** For each way in which keys have gained addresses, or lost them, the keys that it affects. */
   private static List<Predicate<List<Object>>> changes(
       Measurement measurement, ListReading reading, boolean gains) {

@@ -18,6 +18,7 @@ import org.highwater.core.plan.ListReading;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.wire.frame.EpochTrailer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class ReportFit {
   /** By the ids in a seal, which nearly all switches share. */
   private final Map<List<Long>, Fit> fitsOfLists = new HashMap<>();
 
+  private final Map<List<Long>, Boolean> matchesDiffer = new HashMap<>();
   private @Nullable List<PlannedQuery> versions;
 
   public ReportFit(PlannedQuery planned, Plan plan, long epoch) {
@@ -65,7 +67,7 @@ public final class ReportFit {
 
   Fit of(Contributor from) {
     EpochTrailer seal = from.seal();
-    if (seal.planBaseVersion() != plan.baseVersion() || !inputServes(from)) {
+    if (seal.planBaseVersion() != plan.baseVersion() || !inputServes(from) || spoilsTotal(from)) {
       return Fit.UNUSABLE;
     }
     if (lacksEdit(seal)) {
@@ -89,6 +91,25 @@ public final class ReportFit {
     return (seal.samplingRate() == 1 || !needsEveryPacket)
         && (unknown == UnknownFields.NONE
             || (unknown & UnknownFields.readBy(query, from.device())) == 0);
+  }
+
+  /**
+   * A total of exact input must be exact, and nothing shows how much of the switch's traffic
+   * matches by only one of two versions of a list.
+   */
+  private boolean spoilsTotal(Contributor from) {
+    EpochTrailer seal = from.seal();
+    return query.threshold().basis() == Threshold.Basis.MATCHED
+        && query.filter().includesDevice(from.device())
+        && seal.packets() > 0
+        && !seal.sampling().isSampled()
+        && matchesDiffer.computeIfAbsent(seal.lists(), this::changesWhatMatches);
+  }
+
+  private boolean changesWhatMatches(List<Long> listIds) {
+    return readingOf(listIds)
+        .filter(reading -> ListDoubt.changesWhatMatches(planned.measurement().filter(), reading))
+        .isPresent();
   }
 
   private boolean lacksEdit(EpochTrailer seal) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -174,19 +175,37 @@ class OutdatedReportsTest {
             });
   }
 
+  /** The other query shows that the switch is lost only where no exact total exists. */
   @Test
-  @ExpectedToFail(
-      value = "R-603: a total by an older list is only an estimate",
-      withExceptions = AssertionError.class)
   void aTotalOfExactInputIsExact() {
     sendAtRandom();
     Plan old =
         withLists(
-            planOf(OF_LISTS[3]),
+            planOf(OF_LISTS[3], OF_LISTS[4]),
             version(1, 0, Map.of(block(false, 1), "zenith", block(false, 2), "acme")));
     Plan now = begun(old, version(2, EPOCH, Map.of(block(false, 1), "zenith")));
 
-    assertThat(run(now, old, 1).getLast().sampled()).isEqualTo(DeviceSet.EMPTY);
+    List<Answer> answers = run(now, old, 1);
+    assertThat(answers).extracting(Answer::sampled).containsOnly(DeviceSet.EMPTY);
+    assertThat(answers)
+        .filteredOn(each -> each.contributors().equals(ALL))
+        .extracting(Answer::query)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void addressesThatOnlyChangeLabelsLeaveItExactWithEverySwitch() {
+    sendAtRandom();
+    Plan old =
+        withLists(
+            planOf("SELECT src_ip@names HAVING SUM(bytes) > 5% OF MATCHED WITHIN 10%"),
+            version(1, 0, Map.of(block(false, 1), "zenith", block(false, 2), "acme")));
+    Plan now =
+        begun(old, version(2, EPOCH, Map.of(block(false, 1), "zenith", block(false, 2), "zenith")));
+
+    Answer revision = run(now, old, 1).getLast();
+    assertThat(revision.contributors()).isEqualTo(ALL);
+    assertThat(revision.sampled()).isEqualTo(DeviceSet.EMPTY);
   }
 
   @Test
@@ -219,9 +238,17 @@ class OutdatedReportsTest {
       Plan old = withLists(planOf(OF_LISTS), version(1, 0, before));
 
       assertThat(run(begun(old, version(2, EPOCH, after)), old, 1))
+          .allMatch(each -> each.sampled().isEmpty())
           .filteredOn(each -> each.contributors().equals(ALL))
-          .hasSize(OF_LISTS.length);
+          .hasSize(OF_LISTS.length - (listedBlocks(before).equals(listedBlocks(after)) ? 0 : 1));
     }
+  }
+
+  /** The wide entry covers the first four. */
+  private static Set<Prefix> listedBlocks(Map<Prefix, String> entries) {
+    Set<Prefix> blocks = new HashSet<>(entries.keySet());
+    IntStream.range(0, 4).forEach(number -> blocks.add(block(false, number)));
+    return blocks;
   }
 
   /** Two versions are pending, and the log has begun none, the first or both. */
