@@ -1,6 +1,6 @@
 # I-27. A frame that was cut before its ports was counted with ports of 0
 
-**Open.** Ports that an exporter other than softflowd or pmacct gives to later fragments, or leaves at 0, are believed.
+**Open.** Ports that an exporter other than pmacct gives to later fragments, or leaves at 0 in UDP over IPv4, are believed.
 
 ## How it showed
 
@@ -61,6 +61,12 @@ That a count cannot be known does not make it exact. Ports that a known exporter
 It is now known by its templates, so its ports of 0 are in the bound. So are those of TCP from a probe over NetFlow v5, where a real softflowd gave up behind a tag and IPv4 options.
 The switch counts the later fragments at a local pmacct's card ([I-18](I-18-losses-inside-an-exporter.md)). They are in the bound as packets that may be absent, or under any port (`UnknownFields.GUESSED`). A remote pmacct needs `frames_are_plain: true`.
 `ProbeExportsTest` and `CountedLossTest.portsThatWereMadeUpMayOverstateAnyKey` show it. With a real pmacct and a flood of fragments, all six answers by port were degraded and right.
+
+## Any exporter
+
+Ports of 0 are now in the bound at every exporter, for TCP and for IPv6. TCP is seldom in fragments, and any parser has a longest chain of IPv6 headers. That replaces the rules for softflowd's templates and NetFlow v5.
+A TCP flow of several packets whose flags are 0 no longer passes for one that had none. `FlowFieldsTest.fieldsThatAProbeDidNotReachAreUnknownButRefuseNoQuery` and `flagsThatAreLeftAtZeroAreUnknownToo` fail without these.
+The cost is that a flood of IPv6 or TCP fragments widens the bounds of queries on ports at a sound router too.
 
 ## Why no more is possible
 

@@ -1,6 +1,6 @@
 # I-32. An unsampled monitor's flows took another monitor's sampling rate
 
-**Open.** An unsampled monitor's flows are multiplied by another monitor's rate if their records name no sampler, and are alike in template, family, direction and input interface.
+**Open.** If an exporter states a sampler for the whole device and does not use it, and its records name no interface and are all alike, they are multiplied by that rate.
 
 ## How it showed
 
@@ -55,6 +55,12 @@ That a count cannot be known does not make it exact. Several templates for one p
 A monitor is attached to one interface, for one family and direction. So records that name no sampler, and differ in any of those, need `sampling_rate`, or the `all_monitors_sample: true` that `source check` prints. The check also covers samplers that are described in another domain, which it had missed.
 `MiscountingExportersTest.monitorsOfSeveralPortsShareAnUnnamedSamplerOnlyByPromise` fails without it. On real processes that case is `missing`, and right with the line.
 
+## Records that are all alike
+
+A second reader pointed out that the risk shows in any sampler that no record names. Likeness proves nothing, since the sampled port may be idle. So the line is now needed whenever the records name an interface, or the options are not about the whole device.
+`anUnsampledMonitorIsNeverScaled` and `norIsItWhileTheSampledPortIsIdle` fail without that. The cost is one line for a router with a single monitored port.
+
 ## What remains
 
-What remains is one sampler in the options, and records that nothing sets apart. That is exactly the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting. A record of 1,000 packets stands for 100,000 there, and for 1,000 here. Demanding the line of both would close this bug and open that one. `anUnsampledMonitorIsNeverScaled` is marked.
+The exporter itself says that the sampler is the whole device's, and its records have no interface, one family, one direction and one template for a protocol. Those are the bytes of the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting.
+A record of 1,001 packets stands for 100,100 there, and for 1,001 here, so no `ok` answer fits both. `aMeterWithoutPortsMayStateOneSamplerForTheWholeDevice` and the marked `itsFlowsAreNotScaledIfItDoesNotUseThatSampler` play the same exports.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongFunction;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +16,12 @@ class DeclaredLossesTest extends ScriptedRouter {
   private static final String DECLARED = "exporter_declared_losses";
 
   private int statisticsDomain = 1;
+  private final KnownStreams saved = new KnownStreams();
+
+  @Override
+  void start() {
+    start(saved);
+  }
 
   private void stateEvery(int seconds, LongFunction<Fields> totalsAt) {
     run(
@@ -125,6 +132,47 @@ class DeclaredLossesTest extends ScriptedRouter {
 
     for (int epoch = 1; epoch < 35; epoch++) {
       assertThat(counted(epoch, VICTIM)).isEqualTo(500);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTemplateOfTotalsShowsThatAStatementIsNeeded(boolean comesInTime) {
+    run(
+        120,
+        ms -> {
+          if (ms == 50) {
+            send(ms, Ipfix.message(2, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
+          } else if (ms == 60_050 && comesInTime) {
+            export(2, OPTIONS, total(164, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+
+    if (comesInTime) {
+      assertThat(counted(4, VICTIM)).isEqualTo(500);
+    } else {
+      assertMissing(4, "exporter_losses_unconfirmed");
+    }
+  }
+
+  /** The totals are stated at 0, 80 and 160 s, and not at all after the restart. */
+  @ParameterizedTest
+  @CsvSource({"false, 0, 0, false", "true, 0, 0, true", "true, 7, 9, false", "true, 7, 0, true"})
+  void aRestartForgetsNeitherTheTotalsNorALossThatTheyStillShow(
+      boolean hasLine, int second, int third, boolean contributes) {
+    if (hasLine) {
+      facts.add(StatedFact.LOSES_NOTHING);
+    }
+    stateEvery(80, ms -> total(164, ms < 80_000 ? 0 : ms < 160_000 ? second : third));
+
+    for (int restarts = 0; restarts < 2; restarts++) {
+      run(120, ms -> export(1, FLOWS, flow(VICTIM, 10)));
+      if (contributes) {
+        assertThat(counted(4, VICTIM)).isEqualTo(500);
+      } else {
+        assertMissing(4, "exporter_losses_unconfirmed");
+      }
     }
   }
 }

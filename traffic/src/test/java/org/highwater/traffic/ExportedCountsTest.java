@@ -143,8 +143,12 @@ class ExportedCountsTest extends DrivenCollector {
   /** Interface 0 is none. */
   @ParameterizedTest
   @CsvSource({"48, 1, 10, 2", "10, 0, 10, 2", "10, 1, 10, 0", "10, 1, 210, 0"})
-  void theOnlyRateAppliesIfNothingSpeaksAgainstIt(int scope, int of, int element, int value) {
+  void theOnlyRateAppliesIfAllMonitorsAreStatedToSample(int scope, int of, int element, int value) {
     samplingRate = 0;
+    exportEverySecond(2, ms -> join(rate(scope, of, 100), packet(256, ms, 100, element, value)));
+    assertThat(counters.snapshot()).containsKey("records_without_sampler");
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     exportEverySecond(2, ms -> join(rate(scope, of, 100), packet(256, ms, 100, element, value)));
     assertCounted(500);
   }

@@ -17,14 +17,16 @@ class FlowFieldsTest extends DrivenCollector {
   /** The number of an element that is not read. */
   private static final int PADDING = 210;
 
-  /** Sends a flow from 9 to 11 s with the flags 0x12, by a template that lacks one element. */
+  private int flags = 0x12;
+
+  /** Sends a flow from 9 to 11 s, by a template that lacks one element. */
   private void export(int proto, int packets, int absent) {
     long[] fields = {153, 8, 161, 2, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4, 7, 2, 11, 2, 6, 1};
     for (int at = 0; at < fields.length; at += 2) {
       fields[at] = fields[at] == absent ? PADDING : fields[at];
     }
     Octets flow = big().ints(8, 11_000).ints(2, 2_000).ints(4, 1, 2).ints(1, proto);
-    flow.ints(4, packets, 400).ints(2, 8, 2_048).ints(1, 0x12);
+    flow.ints(4, packets, 400).ints(2, 8, 2_048).ints(1, flags);
     start();
     send(11_000, message(1, 0, template(256, fields), set(256, flow.bytes())));
     runUntil(13_000);
@@ -53,6 +55,13 @@ class FlowFieldsTest extends DrivenCollector {
     assertThat(collector.lackingFields()).isZero();
   }
 
+  @Test
+  void flagsThatAreLeftAtZeroAreUnknownToo() {
+    flags = 0;
+    export(6, 10, 0);
+    assertThat(collector.unknownFields(1)).isEqualTo(UnknownFields.TCP_FLAGS);
+  }
+
   @ParameterizedTest
   @CsvSource({"1, 0, 0", "58, 0, 0", "50, 0, 0", "6, 8, 2048", "17, 8, 2048", "132, 8, 2048"})
   void onlyTcpUdpAndSctpHavePorts(int proto, int srcPort, int dstPort) {
@@ -79,7 +88,8 @@ class FlowFieldsTest extends DrivenCollector {
     "true, 43, 0, tcp_flags or src_port or dst_port or proto",
     "true, 44, 0, tcp_flags or src_port or dst_port or proto",
     "false, 132, 0, src_port or dst_port",
-    "true, 17, 0, ''",
+    "true, 17, 0, src_port or dst_port",
+    "false, 6, 0, tcp_flags or src_port or dst_port",
     "true, 58, 0, ''",
     "false, 132, 2905, ''",
     "false, 17, 0, ''",
@@ -112,11 +122,10 @@ class FlowFieldsTest extends DrivenCollector {
     "2048, 4, 136, 0, src_port or dst_port",
     "2048, 8, 136, 0, src_port or dst_port",
     "2048, 8, 136, 53, ''",
-    "2048, 8, 210, 0, ''",
-    "256, 8, 136, 0, ''"
+    "2048, 8, 210, 0, src_port or dst_port",
+    "256, 8, 136, 0, src_port or dst_port"
   })
-  void overNetflowSoftflowdIsKnownByItsTemplate(
-      int id, int timeBytes, int tenth, int dstPort, String unknown) {
+  void soIsAnyExportersOverNetflow(int id, int timeBytes, int tenth, int dstPort, String unknown) {
     byte[] fields =
         Octets.join(
             Ipfix.shorts(id, 16, 27, 16, 28, 16),

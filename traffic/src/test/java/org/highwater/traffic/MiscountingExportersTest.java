@@ -112,9 +112,6 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-32: an unsampled monitor takes another's rate if records name no port or sampler",
-      withExceptions = AssertionError.class)
   void anUnsampledMonitorIsNeverScaled() {
     samplingRate = 0;
     run(
@@ -124,6 +121,41 @@ class MiscountingExportersTest extends ScriptedRouter {
           export(1, FLOWS, flow(VICTIM, 1_000));
         });
     assertPackets(50_000);
+  }
+
+  private void describeASamplerOfTheWholeDevice(int input) {
+    samplingRate = 0;
+    run(
+        30,
+        ms -> {
+          export(1, OPTIONS, about(130, 1).with(48, 1).with(50, 100));
+          export(1, FLOWS, flow(VICTIM, 1_001).with(10, input));
+        });
+  }
+
+  @Test
+  void norIsItWhileTheSampledPortIsIdle() {
+    describeASamplerOfTheWholeDevice(2);
+    assertMissing(EPOCH, "records_without_sampler");
+
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    describeASamplerOfTheWholeDevice(2);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(5_005_000);
+  }
+
+  @Test
+  void aMeterWithoutPortsMayStateOneSamplerForTheWholeDevice() {
+    describeASamplerOfTheWholeDevice(0);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(5_005_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-32: a sampler that is stated for a whole device without ports is believed",
+      withExceptions = AssertionError.class)
+  void itsFlowsAreNotScaledIfItDoesNotUseThatSampler() {
+    describeASamplerOfTheWholeDevice(0);
+    assertPackets(50_050);
   }
 
   /** The options are in the flows' domain, or in one of their own. */
@@ -168,12 +200,14 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-606: a sampler that states only an interval and a space is taken to be random",
-      withExceptions = AssertionError.class)
   void norDoesOneThatNamesNoAlgorithm() {
     sampleOneInTwo(304, ms -> 0);
     assertThat(collector.isComplete(EPOCH)).isFalse();
+    assertThat(collector.problem(EPOCH)).contains(StatedFact.TRAFFIC_IS_APERIODIC.line());
+
+    facts.add(StatedFact.TRAFFIC_IS_APERIODIC);
+    sampleOneInTwo(304, ms -> 0);
+    assertThat(counted(EPOCH, OTHER)).isEqualTo(100_000);
   }
 
   @Test

@@ -229,8 +229,8 @@ class MisleadingRecordsTest extends ScriptedRouter {
         90,
         ms -> {
           if (ms % 10_000 == 50) {
-            export(
-                1, OPTIONS, ms < 30_000 ? about(48, 1).with(50, 100) : about(48, 2).with(50, 200));
+            long sampler = ms < 30_000 ? 1 : 2;
+            export(1, OPTIONS, about(130, 1).with(48, sampler).with(50, 100 * sampler));
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
@@ -288,7 +288,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
     run(
         30,
         ms -> {
-          export(1, OPTIONS, about(48, 1).with(50, 100));
+          export(1, OPTIONS, about(130, 1).with(48, 1).with(50, 100));
           export(1, FLOWS, flow(VICTIM, 1).with(7, 53).with(11, 53));
           Fields icmp = new Fields().with(8, OTHER).with(12, VICTIM).with(4, 1).with(32, 0x800);
           export(1, FLOWS + 1, icmp.with(2, 1).with(1, 84).from(ms, ms));

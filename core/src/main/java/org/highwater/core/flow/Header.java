@@ -25,7 +25,7 @@ public final class Header {
 
   public static final int SCTP = 132;
 
-  private static final int UDP = 17;
+  public static final int UDP = 17;
 
   private Header() {}
 

@@ -73,7 +73,7 @@ public final class Collector {
     exporters = new Exporters(router);
     known.get().entrySet().stream()
         .filter(each -> allows(each.getKey().sender()))
-        .forEach(each -> exporters.remember(each.getKey(), each.getValue()));
+        .forEach(each -> exporters.remember(each.getKey(), each.getValue(), startMs));
     drainedMs = startMs;
   }
 
@@ -161,7 +161,7 @@ public final class Collector {
     }
     if (changed || !Arrays.equals(preamble, exporter.stream.preamble())) {
       exporter.preamble = HexFormat.of().formatHex(exporter.stream.preamble());
-      known.set(exporters.allAwaited());
+      known.set(exporters.allAwaited(nowMs));
     }
     if (exporter.carriesTraffic) {
       exporter.intake.end();
@@ -206,6 +206,10 @@ public final class Collector {
   /** Says that every datagram that arrived before this time has been accepted. */
   public synchronized void drained(long untilMs) {
     checkOwnClock(untilMs);
+    if (Epochs.at(untilMs) != Epochs.at(drainedMs)
+        && !exporters.allAwaited(untilMs).equals(known.get())) {
+      known.set(exporters.allAwaited(untilMs));
+    }
     drainedMs = untilMs;
     epochs.dropUnread(untilMs);
     router.delay.relax(untilMs, exporters::longestHoldMs);
@@ -219,7 +223,7 @@ public final class Collector {
   private boolean judgeFirstEpoch() {
     long epoch = epochs.first();
     if (exporters.retireReplaced(Epochs.startMs(epoch))) {
-      known.set(exporters.allAwaited());
+      known.set(exporters.allAwaited(drainedMs));
     }
     Counter gap = epochs.losses().gap(epoch);
     if (gap == null && Epochs.startMs(epoch) <= router.holdsTooLongUntilMs) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * bytes, and a total whose start was not seen, spoil those epochs instead.
  *
  * <p>An epoch needs a statement that covers it. Where that cannot come in time, the operator may
- * state {@link StatedFact#LOSES_NOTHING}, which holds until a total rises.
+ * state {@link StatedFact#LOSES_NOTHING}, which holds until a total rises. A restart of the switch
+ * forgets neither that the router has totals, nor that they have risen.
  */
 final class DeclaredLosses {
   /** Chosen, not measured: more processes than one router has. */
@@ -34,6 +35,10 @@ final class DeclaredLosses {
 
   /** Chosen, not measured: a process that has missed so many statements has ended. */
   private static final int MISSED_STATEMENTS = 10;
+
+  // The memos, which are shorter than any stream's preamble.
+  private static final String HAS_TOTALS = "01";
+  private static final String HAS_LOST = "02";
 
   private static final int SHORTEST_PACKET_BYTES = 20;
 
@@ -52,11 +57,48 @@ final class DeclaredLosses {
 
   private final Router router;
   private final Map<Scope, Statement> byScope = new HashMap<>();
-  private boolean losesNothing;
+  private boolean hasLost;
+
+  /** The router has totals, and its first statement is awaited until this time. */
+  private long expectedUntilMs = Long.MIN_VALUE;
 
   DeclaredLosses(Router router) {
     this.router = router;
-    losesNothing = router.settings.states(StatedFact.LOSES_NOTHING);
+  }
+
+  /** The router has totals, though it may not have stated them yet. */
+  void expect(long nowMs) {
+    if (expectedUntilMs == Long.MIN_VALUE) {
+      expectedUntilMs = nowMs + FORGOTTEN_AFTER_MS;
+    }
+  }
+
+  private boolean awaitsFirst(long nowMs) {
+    return byScope.isEmpty() && nowMs < expectedUntilMs;
+  }
+
+  /** What the switch's next run must know, in hex; empty if nothing. */
+  String memo(long nowMs) {
+    List<LossTotals> present =
+        byScope.values().stream()
+            .filter(each -> nowMs < endedByMs(each))
+            .map(Statement::totals)
+            .toList();
+    if (present.isEmpty() && !awaitsFirst(nowMs)) {
+      return "";
+    }
+    boolean cleared = !present.isEmpty() && present.stream().allMatch(LossTotals::areZero);
+    return hasLost && !cleared ? HAS_LOST : HAS_TOTALS;
+  }
+
+  /** Takes an earlier run's {@link #memo}. False if the text is none. */
+  boolean recall(String saved, long nowMs) {
+    boolean isMemo = saved.equals(HAS_TOTALS) || saved.equals(HAS_LOST);
+    if (isMemo) {
+      expect(nowMs);
+      hasLost |= saved.equals(HAS_LOST);
+    }
+    return isMemo;
   }
 
   /** Takes totals that were read between these two times. */
@@ -67,7 +109,7 @@ final class DeclaredLosses {
     boolean rising = last != null && !totals.equals(last.totals());
     if (last != null && rising) {
       account(id, last, totals, arrivedMs);
-    } else if (last == null && (totals.packets() | totals.bytes() | totals.records()) != 0) {
+    } else if (last == null && !totals.areZero()) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
     }
     if (last != null && arrivedMs - last.arrivedMs() >= JITTER_MS) {
@@ -96,7 +138,7 @@ final class DeclaredLosses {
   private void account(StreamId id, Statement last, LossTotals totals, long nowMs) {
     long packets = totals.packets() - last.totals().packets();
     long bytes = totals.bytes() - last.totals().bytes();
-    losesNothing &= packets <= 0 && bytes <= 0 && totals.records() <= last.totals().records();
+    hasLost |= packets > 0 || bytes > 0 || totals.records() > last.totals().records();
     if (packets < 0 || bytes < 0 || (packets | bytes) == 0 || packets > Integer.MAX_VALUE) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, nowMs);
       return;
@@ -126,7 +168,8 @@ final class DeclaredLosses {
           "the router",
           Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()));
     }
-    if (awaited.isEmpty() || losesNothing) {
+    boolean losesNothing = router.settings.states(StatedFact.LOSES_NOTHING) && !hasLost;
+    if (losesNothing || (awaited.isEmpty() && !awaitsFirst(drainedMs))) {
       return null;
     }
     long latestMs = Epochs.closeMs(router.epochs.first()) + ExportDelay.LONGEST_WAIT_MS;

@@ -83,12 +83,12 @@ final class Exporters {
   }
 
   /** Waits for a stream that carried traffic before the switch started. */
-  void remember(StreamId id, String preamble) {
+  void remember(StreamId id, String saved, long nowMs) {
     if (byId.size() < MAX_STREAMS) {
       Exporter exporter = newExporter(id);
       exporter.carriesTraffic = true;
       exporter.remembered = true;
-      exporter.preamble = preamble;
+      exporter.preamble = router.declaredLosses.recall(saved, nowMs) ? "" : saved;
       byId.put(id, exporter);
     }
   }
@@ -104,11 +104,13 @@ final class Exporters {
     return new Exporter(id, stream, intake);
   }
 
-  /** The streams that are waited for, with their preambles. */
-  Map<StreamId, String> allAwaited() {
-    return byId.values().stream()
-        .filter(Exporter::isAwaited)
-        .collect(Collectors.toMap(each -> each.id, each -> each.preamble));
+  /** The streams that are waited for, each with its preamble or else the memo of losses. */
+  Map<StreamId, String> allAwaited(long nowMs) {
+    String memo = router.declaredLosses.memo(nowMs);
+    return awaited()
+        .collect(
+            Collectors.toMap(
+                each -> each.id, each -> each.preamble.isEmpty() ? memo : each.preamble));
   }
 
   /** Null if it is new and there is no room for it. */

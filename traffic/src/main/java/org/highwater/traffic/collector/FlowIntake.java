@@ -610,6 +610,11 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
+  public void announcedLossTotals() {
+    router.declaredLosses.expect(arrival.latestMs());
+  }
+
+  @Override
   public void declared(LossTotals totals) {
     boolean timed = !settings.stampByArrival() && exportMs != 0;
     long sentMs = timed ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();

@@ -49,6 +49,9 @@ public interface ExportSink {
     return false;
   }
 
+  /** The exporter has a template for totals of losses, whose records may come much later. */
+  default void announcedLossTotals() {}
+
   /** The exporter states how much it has lost since it started. */
   default void declared(LossTotals totals) {}
 

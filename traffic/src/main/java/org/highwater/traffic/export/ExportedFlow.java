@@ -11,7 +11,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param startStamp the same in any two records that state the same start
  * @param endReason flowEndReason (element 136), or 0 if it is not stated
  * @param absentFields the {@link UnknownFields} that the record has no place for
- * @param mayBeFragment whether TCP or UDP without ports may be a flow of later fragments
+ * @param mayBeFragment whether UDP without ports may be a flow of later fragments
  * @param inWholeSeconds whether its start or end is cut to seconds
  * @param hasShortByteCount whether its count of bytes has only 32 bits
  */

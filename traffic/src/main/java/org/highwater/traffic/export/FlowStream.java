@@ -214,12 +214,19 @@ final class FlowStream implements ExportStream {
         readRecords(id, datagram, body, setEnd, sink);
       } else if (netflow && id <= 1) {
         templates.readNetflow(id == 1, datagram, body, setEnd);
-        rates.learn(templates);
+        learnTemplates(sink);
       } else if (!netflow && (id == 2 || id == 3)) {
         definitions += templates.readIpfix(id == 3, datagram, body, setEnd);
-        rates.learn(templates);
+        learnTemplates(sink);
       }
       at = setEnd;
+    }
+  }
+
+  private void learnTemplates(ExportSink sink) {
+    rates.learn(templates);
+    if (templates.any(LossTotals::areIn)) {
+      sink.announcedLossTotals();
     }
   }
 
@@ -442,10 +449,6 @@ final class FlowStream implements ExportStream {
             sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
-    // softflowd gives IPv6's later fragments the protocol 0, and pmacct the first one's ports.
-    boolean hadPorts =
-        template.isPmaccts()
-            || ((isSoftflowd || template.isSoftflowds()) && Header.isV6(one.header[0]));
     return new ExportedFlow(
         id,
         durationMs,
@@ -453,7 +456,8 @@ final class FlowStream implements ExportStream {
         start,
         (int) template.value(Element.END_REASON, bytes, at),
         template.absentFields(reverse),
-        !hadPorts,
+        // pmacct gives later fragments the first one's ports.
+        !template.isPmaccts(),
         FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
         template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
   }

@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds that a stream's records may come from several monitors. A monitor is attached to one
- * interface, for one family and direction, with or without a sampler. It chooses a template by the
- * kind of packet, so two that take turns for one protocol are two monitors as well. A template that
- * only replaces another is not.
+ * interface, for one family and direction, with or without a sampler. So a router that names any
+ * interface may have others, whose monitors are idle. A monitor chooses a template by the kind of
+ * packet, so two that take turns for one protocol are two monitors as well. A template that only
+ * replaces another is not.
  */
 final class MonitorDetector {
   /** Chosen, not measured: more than one monitor is given in turn while a switch runs. */
@@ -23,21 +24,14 @@ final class MonitorDetector {
   private final Map<Integer, Use> byKind = new HashMap<>();
   private @Nullable Attachment attachment;
 
-  /** The last input interface that a record has named, or 0. */
-  private long input;
-
   private boolean several;
 
   /** Takes a record, and says whether the records so far may be of several monitors. */
   boolean observe(int templateId, Template template, byte[] bytes, int at) {
     Attachment own =
         new Attachment(template.hasV6(), template.value(Element.DIRECTION, bytes, at) != 0);
-    long ownInput = template.input(bytes, at);
-    several |=
-        (attachment != null && !attachment.equals(own))
-            || (input != 0 && ownInput != 0 && input != ownInput);
+    several |= (attachment != null && !attachment.equals(own)) || template.input(bytes, at) != 0;
     attachment = own;
-    input = ownInput == 0 ? input : ownInput;
 
     int kind = (int) (template.value(Element.PROTO, bytes, at) & 0xff);
     Use last = byKind.get(kind);

@@ -153,8 +153,7 @@ final class NetflowV5Stream implements ExportStream {
               first,
               /* endReason= */ 0,
               UnknownFields.NONE,
-              // softflowd then captures too little for TCP behind IP options.
-              /* mayBeFragment= */ routes || proto != Header.TCP,
+              /* mayBeFragment= */ true,
               resolution.isWholeSeconds(),
               /* hasShortByteCount= */ true),
           place);

@@ -193,10 +193,16 @@ final class SamplingRates {
     return !router.periodicSamplers.isEmpty() || saysPeriodic(template, bytes, at);
   }
 
+  /** An interval and a space define such a sampler (RFC 5477), unless another kind is named. */
   private static boolean saysPeriodic(Template template, byte[] bytes, int at) {
-    return template.value(Element.SELECTOR_ALGORITHM, bytes, at) == PERIODIC
-        || template.value(Element.SAMPLING_ALGORITHM, bytes, at) == PERIODIC
-        || template.value(Element.SAMPLER_MODE, bytes, at) == PERIODIC;
+    long selector = template.value(Element.SELECTOR_ALGORITHM, bytes, at);
+    long algorithm = template.value(Element.SAMPLING_ALGORITHM, bytes, at);
+    long mode = template.value(Element.SAMPLER_MODE, bytes, at);
+    if ((selector | algorithm | mode) == 0) {
+      return template.value(Element.PACKET_INTERVAL, bytes, at) != 0
+          && template.value(Element.PACKET_SPACE, bytes, at) != 0;
+    }
+    return selector == PERIODIC || algorithm == PERIODIC || mode == PERIODIC;
   }
 
   /**
@@ -247,17 +253,27 @@ final class SamplingRates {
     }
     assumedAllMonitorsSample =
         unanimous.equals(found)
-            && needsPromise(found.rate, templateId, template, bytes, at, promisedRate);
+            && needsPromise(this, templateId, template, bytes, at, promisedRate);
     return fallBackOn(found, nowMs);
   }
 
-  /** Whether a record that names no sampler may be of a monitor that lacks the samplers' rate. */
+  /**
+   * Whether a record that names no sampler may be of a monitor that lacks the rate of the owner's
+   * samplers. Only options about the whole device deny that, and records can refute them.
+   */
   private boolean needsPromise(
-      int rate, int templateId, Template template, byte[] bytes, int at, int promisedRate) {
+      SamplingRates owner,
+      int templateId,
+      Template template,
+      byte[] bytes,
+      int at,
+      int promisedRate) {
+    int rate = owner.unanimous.rate;
+    boolean statedForAll = owner.describesDevice || template.isPmaccts();
     return rate > 1
         && rate != promisedRate
         && !template.isSoftflowds()
-        && monitors.observe(templateId, template, bytes, at);
+        && (!statedForAll || monitors.observe(templateId, template, bytes, at));
   }
 
   /** Whether the last record's rate holds only if no monitor is unsampled. */
@@ -305,7 +321,7 @@ final class SamplingRates {
       if (found != null && mayTake(found, other)) {
         assumedAllMonitorsSample |=
             other.unanimous.equals(found)
-                && needsPromise(found.rate, templateId, template, bytes, at, promisedRate);
+                && needsPromise(other, templateId, template, bytes, at, promisedRate);
         int offered = fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }

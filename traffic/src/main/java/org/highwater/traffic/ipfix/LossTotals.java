@@ -26,14 +26,25 @@ import org.highwater.core.flow.Hashing;
  */
 public record LossTotals(
     int template, long scope, boolean ofCachedFlows, long packets, long bytes, long records) {
+  private static final List<Element> IGNORED =
+      List.of(IGNORED_PACKETS, IGNORED_FRAMES, IGNORED_BYTES, IGNORED_FRAME_BYTES);
+  private static final List<Element> UNSENT =
+      List.of(UNSENT_PACKETS, UNSENT_BYTES, UNSENT_FRAME_BYTES, UNSENT_FLOWS);
+
+  /** Whether a template's records state any. */
+  public static boolean areIn(Template template) {
+    return template.isOptions()
+        && Stream.of(IGNORED, UNSENT, List.of(IGNORED_RECORDS))
+            .flatMap(List::stream)
+            .anyMatch(template::has);
+  }
 
   /** The totals that the options record last located states, each with a scope of its own. */
   public static List<LossTotals> in(Template options, byte[] bytes, int at) {
     List<LossTotals> totals = new ArrayList<>();
     long scope = Hashing.chain(options.scope(bytes, at), options.id);
     ToLongFunction<Element> value = element -> options.value(element, bytes, at) & Long.MAX_VALUE;
-    if (Stream.of(IGNORED_PACKETS, IGNORED_FRAMES, IGNORED_BYTES, IGNORED_FRAME_BYTES)
-        .anyMatch(options::has)) {
+    if (IGNORED.stream().anyMatch(options::has)) {
       totals.add(
           new LossTotals(
               options.id,
@@ -43,8 +54,7 @@ public record LossTotals(
               Math.max(value.applyAsLong(IGNORED_BYTES), value.applyAsLong(IGNORED_FRAME_BYTES)),
               0));
     }
-    if (Stream.of(UNSENT_PACKETS, UNSENT_BYTES, UNSENT_FRAME_BYTES, UNSENT_FLOWS)
-        .anyMatch(options::has)) {
+    if (UNSENT.stream().anyMatch(options::has)) {
       totals.add(
           new LossTotals(
               options.id,
@@ -59,5 +69,9 @@ public record LossTotals(
           new LossTotals(options.id, scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
     }
     return totals;
+  }
+
+  public boolean areZero() {
+    return (packets | bytes | records) == 0;
   }
 }

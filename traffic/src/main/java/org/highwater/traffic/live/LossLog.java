@@ -94,7 +94,7 @@ public final class LossLog {
               + add(StatedFact.FRAMES_ARE_PLAIN)
               + ". Otherwise run the switch on its host, with CAP_NET_RAW";
       case RECORDS_WITHOUT_SAMPLER ->
-          "records of several monitors name no sampler, so some may be unsampled. Export the sampler's id, or if every monitor has one, "
+          "records name no sampler, so their monitor may be unsampled. Export the sampler's id, or if every monitor has one, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);
       case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
       case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
@@ -143,7 +143,7 @@ public final class LossLog {
       case EXPORTER_LOSSES_UNCONFIRMED ->
           "it states its losses too seldom to wait for. Have it repeat its statistics every 10 s, or if it has room for any flood, "
               + add(StatedFact.LOSES_NOTHING)
-              + ". A loss voids that line until the switch restarts";
+              + ". A loss voids that line until its totals are cleared and the switch restarts";
       case EXPORTER_WITHOUT_IPV6 ->
           "NetFlow v5 cannot carry IPv6. Export v9 or IPFIX, or if no IPv6 enters at this router,"
               + " add 'families: [ipv4]' to its source";

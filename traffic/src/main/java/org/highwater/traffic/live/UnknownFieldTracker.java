@@ -59,7 +59,8 @@ public final class UnknownFieldTracker {
       Entry entry = entry(epoch);
       // An exporter that joins packets of any protocol will do so with those of TCP.
       entry.lacking |= unknown | (aggregated ? UnknownFields.TCP_FLAGS : UnknownFields.NONE);
-      boolean mixed = aggregated && Header.tcpFlags(header) != 0;
+      // Some exporters leave the flags at 0.
+      boolean mixed = aggregated && Header.proto(header) == Header.TCP;
       entry.unknown |= unknown | (mixed ? UnknownFields.TCP_FLAGS : UnknownFields.NONE);
     }
   }
@@ -74,8 +75,9 @@ public final class UnknownFieldTracker {
     if (Header.isV6(header) && EXTENSION_HEADERS.contains(proto)) {
       return UnknownFields.ALL;
     }
-    if (noPorts && Header.hasPorts(proto) && (!mayBeFragment || proto == Header.SCTP)) {
-      // Later fragments of TCP and UDP are common, and rightly have no ports.
+    // Later fragments of UDP over IPv4 are common, and no chain of headers can hide its ports.
+    boolean isFragment = mayBeFragment && proto == Header.UDP && !Header.isV6(header);
+    if (noPorts && Header.hasPorts(proto) && !isFragment) {
       return UnknownFields.presentIn(header) & ~UnknownFields.PROTO;
     }
     return UnknownFields.NONE;

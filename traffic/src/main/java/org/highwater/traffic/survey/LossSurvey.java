@@ -21,7 +21,12 @@ final class LossSurvey {
   private long ofPacketsMs;
   private long ofFlowsMs;
 
+  private boolean announced;
   private boolean rose;
+
+  void announce() {
+    announced = true;
+  }
 
   /** Comes before the statements of each datagram. */
   void heard(long nowMs) {
@@ -48,7 +53,8 @@ final class LossSurvey {
 
   /** Whether an epoch cannot wait for the statement that covers it, if flows are held so long. */
   boolean areStatedSeldom(long holdMs) {
-    return Math.max(ofPacketsMs, ofFlowsMs == 0 ? 0 : ofFlowsMs + holdMs)
-        > CollectorSettings.MAX_DELAY_MS;
+    return (announced && latest.isEmpty())
+        || Math.max(ofPacketsMs, ofFlowsMs == 0 ? 0 : ofFlowsMs + holdMs)
+            > CollectorSettings.MAX_DELAY_MS;
   }
 }

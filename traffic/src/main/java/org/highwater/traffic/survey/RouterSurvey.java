@@ -250,6 +250,11 @@ final class RouterSurvey {
     }
 
     @Override
+    public void announcedLossTotals() {
+      losses.announce();
+    }
+
+    @Override
     public void declared(LossTotals totals) {
       losses.take(id, totals, nowMs);
     }
