@@ -2,14 +2,16 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a router holds its flows comes from its statements, and never from its traffic. */
 class HeldFlowsTest extends ScriptedRouter {
@@ -113,9 +115,6 @@ class HeldFlowsTest extends ScriptedRouter {
 
   /** One burst of 5 s is exported as the next begins, just as an active timeout would export it. */
   @Test
-  @ExpectedToFail(
-      value = "I-301: a record that only seems to be cut while idle is believed",
-      withExceptions = AssertionError.class)
   void aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows() {
     waitAsNeeded(0);
     run(
@@ -136,14 +135,20 @@ class HeldFlowsTest extends ScriptedRouter {
   void anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo(int idleMs, boolean cuts, boolean complete) {
     waitAsNeeded(60_000);
     run(
-        170,
+        200,
         ms -> {
           int lengthMs = cuts && ms % 1_000 == 50 ? 25_000 : 1_000;
           long startMs = Math.max(1, ms - Math.min(60_000, lengthMs + idleMs));
-          export(1, FLOWS, packets(OTHER, 2).from(startMs, Math.min(ms, startMs + lengthMs - 7)));
+          export(
+              1,
+              FLOWS,
+              packets(OTHER, 2)
+                  .from(startMs, Math.min(ms, startMs + lengthMs - 7))
+                  .with(7, ms / 100));
         });
 
-    assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete);
+    assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete && !cuts);
+    assertThat(collector.isComplete(20)).as(collector.problem(20)).isEqualTo(complete);
   }
 
   @Test
@@ -239,17 +244,87 @@ class HeldFlowsTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"1, false", "5, false", "2, true"})
   void onlyTheActiveTimeoutsOwnRecordShowsThatItCutsIdleFlows(int endReason, boolean complete) {
+    exportAnIdleFlowAtTheActiveTimeout(endReason, ms -> {});
+
+    assertThat(collector.isComplete(14)).isFalse();
+    assertThat(collector.isComplete(20)).isEqualTo(complete);
+  }
+
+  /** At 62 s, so that the packet which may have ended it has been exported by 184 s. */
+  private void exportAnIdleFlowAtTheActiveTimeout(int endReason, LongConsumer more) {
     waitAsNeeded(0);
     run(
-        170,
+        300,
         ms -> {
           if (ms % 10_000 == 50) {
             export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
           }
-          Fields record = ms == 62_050 ? packets(OTHER, 9).from(2_000, 7_007) : flow(OTHER, 1);
+          Fields record = ms == 62_050 ? packets(VICTIM, 9).from(2_000, 7_007) : flow(OTHER, 1);
           export(1, FLOWS, record.with(136, endReason));
+          more.accept(ms);
+        });
+  }
+
+  private enum Successor {
+    NONE,
+    EXPORTED,
+    LOST
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void itShowsNothingIfAPacketMayHaveEndedIt(Successor successor) {
+    exportAnIdleFlowAtTheActiveTimeout(
+        2,
+        ms -> {
+          if (ms == 127_050 && successor != Successor.NONE) {
+            byte[] datagram =
+                datagram(1, FLOWS, packets(VICTIM, 9).from(62_040, 67_000).with(136, 1));
+            if (successor == Successor.EXPORTED) {
+              send(ms, datagram);
+            }
+          }
         });
 
-    assertThat(collector.isComplete(14)).isEqualTo(complete);
+    assertThat(collector.isComplete(35)).isEqualTo(successor == Successor.NONE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"55500, false", "60000, true"})
+  void withoutAReasonAnotherFlowMustHaveIdledForLonger(int idleMs, boolean complete) {
+    exportAnIdleFlowAtTheActiveTimeout(
+        0,
+        ms -> {
+          if (ms == 90_050) {
+            export(1, FLOWS, packets(OTHER, 1).from(ms - idleMs, ms - idleMs));
+          }
+        });
+
+    assertThat(collector.isComplete(20)).isEqualTo(complete);
+  }
+
+  /** It is silent from 20 to 30 s. Its meter begins at 36 s, and holds each flow for 30 s. */
+  @Test
+  void aRouterThatRestartsOnAnotherPortCountsFromTheStartOfItsFirstFlow() {
+    waitAsNeeded(0);
+    streams = 1;
+    run(
+        140,
+        ms -> {
+          router = ms < 20_000 ? ROUTER : new InetSocketAddress(ROUTER.getAddress(), 1);
+          if (ms % 10_000 == 50 && ms != 20_050) {
+            export(1, OPTIONS, about(149, 1).with(36, 30).with(37, 30));
+          }
+          if (ms < 20_000) {
+            export(1, FLOWS, flow(OTHER, 1));
+          } else if (ms > 66_000) {
+            export(1, FLOWS, packets(VICTIM, 1).from(ms - 30_000, ms - 30_000));
+          }
+        });
+
+    for (int epoch = 4; epoch <= 7; epoch++) {
+      assertThat(collector.isComplete(epoch)).isFalse();
+    }
+    assertThat(counted(8, VICTIM)).isEqualTo(50);
   }
 }

@@ -63,7 +63,7 @@ public final class ActiveTimeoutDetector {
   }
 
   /** A TCP flow without any flag comes from an exporter that would not show its end either. */
-  private static boolean mayHaveEnded(long header, int endReason) {
+  static boolean mayHaveEnded(long header, int endReason) {
     int flags = Header.tcpFlags(header);
     return endReason > ACTIVE_TIMEOUT
         || (endReason != ACTIVE_TIMEOUT

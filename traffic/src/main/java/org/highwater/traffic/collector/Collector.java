@@ -152,8 +152,7 @@ public final class Collector {
       exporters.carriedTraffic(exporter, nowMs);
     }
     if (exporter.heardTraffic && !exporter.carriesTraffic) {
-      exporters.arrive(exporter);
-      router.lose(Counter.EXPORTER_ARRIVALS, exporter.id, nowMs);
+      exporters.arrive(exporter, nowMs);
       changed = true;
     }
     if (changed || moved) {

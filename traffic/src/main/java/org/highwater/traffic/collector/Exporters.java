@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.flow.RecordBatch;
+import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.export.ExportStream;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
@@ -53,6 +54,8 @@ final class Exporters {
     // The same count at its last traffic, and when that was read.
     private long lastTrafficDatagram;
     private long lastTrafficMs = Long.MIN_VALUE;
+
+    private long firstHeardMs;
 
     /** Of its last datagram. */
     @Nullable InetSocketAddress sentFrom;
@@ -129,6 +132,7 @@ final class Exporters {
     }
     if (exporter == null && (byId.size() < MAX_STREAMS || evictGone(nowMs))) {
       exporter = newExporter(id);
+      exporter.firstHeardMs = nowMs;
       byId.put(id, exporter);
     }
     if (exporter != null) {
@@ -182,8 +186,17 @@ final class Exporters {
     return stated > 0 && places >= stated && siblings < stated;
   }
 
-  /** Waits from now on for a stream that has begun to carry traffic. */
-  void arrive(Exporter stream) {
+  /**
+   * Waits from now on for a stream that has begun to carry traffic. Its first flows may be a
+   * timeout old. Nothing since their start is lost if it was heard then, and any stream that it
+   * replaces has not been since.
+   */
+  void arrive(Exporter stream, long nowMs) {
+    long wholeFromMs =
+        awaited()
+            .mapToLong(each -> each.intake.latestArrivalMs())
+            .reduce(Math.max(stream.firstHeardMs, stream.intake.meteringSinceMs()), Math::max);
+    router.loseUntil(Math.min(wholeFromMs, nowMs), Counter.EXPORTER_ARRIVALS, stream.id, nowMs);
     stream.carriesTraffic = true;
     stream.firstDatagram = datagrams;
     supersedeOne(stream);

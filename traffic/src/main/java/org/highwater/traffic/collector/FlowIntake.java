@@ -147,6 +147,9 @@ final class FlowIntake extends StreamIntake {
       // An overdue record may be one of many, so its epoch waits for a datagram without one.
       passedMs = Math.min(sentMs, oldestStartMs + router.delay.ms());
     }
+    if (unplaced.isEmpty()) {
+      timeouts.passed(passedMs);
+    }
   }
 
   private void mistimed(Counter why) {
@@ -225,6 +228,11 @@ final class FlowIntake extends StreamIntake {
         && (mayHoldFlows
             || drainedMs
                 < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs()));
+  }
+
+  @Override
+  long meteringSinceMs() {
+    return oldestStartMs;
   }
 
   @Override
@@ -353,7 +361,7 @@ final class FlowIntake extends StreamIntake {
         && clockIsSound()
         && router.repeatedStarts == null) {
       // The same monitor holds the edge's flows for as long.
-      timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+      timeouts.checkAge(one, startMs, endMs, flow, arrival);
     } else {
       timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
     }
@@ -419,7 +427,7 @@ final class FlowIntake extends StreamIntake {
     if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
-    timeouts.checkAge(one, startMs, endMs, flow.endReason(), arrival);
+    timeouts.checkAge(one, startMs, endMs, flow, arrival);
     sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);

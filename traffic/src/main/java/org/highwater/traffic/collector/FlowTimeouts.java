@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import java.util.Locale;
+import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -8,6 +9,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.StreamId;
+import org.highwater.traffic.live.IdleCuts;
 import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.traffic.live.RecentMaximum;
 import org.jspecify.annotations.Nullable;
@@ -52,8 +54,7 @@ final class FlowTimeouts {
   /** How long its recent records had been idle when they came. */
   private final RecentMaximum idledMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
 
-  /** When it last exported a flow at the active timeout, long after its last packet. */
-  private long cutIdleFlowMs = Long.MIN_VALUE;
+  private final IdleCuts cuts = new IdleCuts();
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -90,7 +91,7 @@ final class FlowTimeouts {
         : Math.max(CollectorSettings.USUAL_TIMEOUT_MS, activeMs());
   }
 
-  private void checkIdleTime(long startMs, long endMs, int endReason, long nowMs, boolean heldUp) {
+  private void checkIdleTime(long startMs, long endMs, long nowMs, boolean heldUp) {
     // Some exporters keep every flow until the active timeout.
     long eitherMs = Math.max(idleHoldMs(), CollectorSettings.holdMs(activeMs()));
     queuedMs.add(Math.max(0, nowMs - endMs - eitherMs), nowMs);
@@ -101,11 +102,35 @@ final class FlowTimeouts {
       heldForBothMs = nowMs;
     } else if (!heldUp) {
       idledMs.add(nowMs - endMs, nowMs);
-      if ((endReason == 0 || endReason == ACTIVE_TIMEOUT)
-          && wasCutWhileIdle(nowMs - startMs, nowMs - endMs)) {
-        cutIdleFlowMs = nowMs;
-      }
     }
+  }
+
+  /**
+   * @param ageMs 0 if a hold-up may explain it
+   */
+  private void lookForCut(RecordBatch one, ExportedFlow flow, long ageMs, long idleMs, long nowMs) {
+    int reason = flow.endReason();
+    boolean seemsCut =
+        timeoutsAddUp()
+            && reason != IDLE_TIMEOUT
+            && !ActiveTimeoutDetector.mayHaveEnded(one.header[0], reason)
+            && wasCutWhileIdle(ageMs, idleMs);
+    if (!seemsCut && cuts.isEmpty()) {
+      return;
+    }
+    long key = ActiveTimeoutDetector.fingerprint(one);
+    int kind = flow.template() << Byte.SIZE | Header.proto(one.header[0]);
+    cuts.saw(key, kind, idleMs);
+    if (seemsCut) {
+      long neededMs = reason == ACTIVE_TIMEOUT ? 0 : idleMs + CollectorSettings.EXPIRY_SCAN_MS;
+      cuts.suspect(key, new IdleCuts.Cut(kind, nowMs, neededMs), idleMs);
+    }
+  }
+
+  /** Says that {@link #checkAge} has had every flow that the stream had sent by this time. */
+  void passed(long passedMs) {
+    long idleMs = Math.max(statedIdleMs, idledMs.get());
+    cuts.passed(passedMs, router.lostMs, activeMs() + idleMs + CollectorSettings.EXPIRY_SCAN_MS);
   }
 
   /** The idle timeout as the options state it, or else the least that its records show. */
@@ -125,16 +150,20 @@ final class FlowTimeouts {
             < (statedIdleMs > 0 ? statedIdleMs - Collector.MAX_SKEW_MS : idledMs.get() * 4 / 5);
   }
 
+  private boolean timeoutsAddUp() {
+    return activeMs() + knownIdleMs() > CollectorSettings.MAX_DELAY_MS;
+  }
+
   /** Null unless it may hold a flow for both timeouts in turn, and so outlast the longest wait. */
   @Nullable Doubt holdsTooLong(long nowMs) {
     if (heldForBothMs > nowMs - ExportDelay.RAISED_MS) {
       return new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0);
     }
-    boolean cuts =
-        cutIdleFlowMs > nowMs - ExportDelay.RAISED_MS
+    boolean cutsIdleFlows =
+        cuts.provenMs() > nowMs - ExportDelay.RAISED_MS
             || settings.states(StatedFact.CUTS_IDLE_FLOWS)
             || router.delay.isFixed();
-    return cuts || activeMs() + knownIdleMs() <= CollectorSettings.MAX_DELAY_MS
+    return cutsIdleFlows || !timeoutsAddUp()
         ? null
         : new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, ExportDelay.LONGEST_WAIT_MS);
   }
@@ -197,18 +226,19 @@ final class FlowTimeouts {
   }
 
   /** Takes what the record shows of how long its exporter holds traffic. */
-  void checkAge(RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
+  void checkAge(RecordBatch one, long startMs, long endMs, ExportedFlow flow, Arrival arrival) {
     ExportDelay delay = router.delay;
     long ageMs = arrival.earliestMs() - startMs;
     boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
     boolean heldUp = stalls.heldUp(startMs, ageMs, delay.ms());
-    boolean showsTimeout = lookForTimeout(one, startMs, endMs, endReason, arrival);
+    boolean showsTimeout = lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
     if (!heldUp && stalls.wasAudibleSince(startMs)) {
       alwaysWaitFor(ageMs);
     } else if (heldUp ? stalls.isHabit() : !showsTimeout) {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
-    checkIdleTime(startMs, endMs, endReason, arrival.earliestMs(), heldUp);
+    checkIdleTime(startMs, endMs, arrival.earliestMs(), heldUp);
+    lookForCut(one, flow, heldUp ? 0 : ageMs, arrival.earliestMs() - endMs, arrival.latestMs());
     boolean finalized = Epochs.at(startMs) < epochs.first();
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());

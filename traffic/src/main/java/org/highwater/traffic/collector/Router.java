@@ -38,6 +38,9 @@ final class Router {
   /** A late record has shown that flows of any epoch up to this time may come too late. */
   long holdsTooLongUntilMs = Long.MIN_VALUE;
 
+  /** When a record may last have been lost. */
+  long lostMs = Long.MIN_VALUE;
+
   /** Whether any record from an edge interface has been counted. */
   boolean countedAny;
 
@@ -85,12 +88,18 @@ final class Router {
 
   /** An unknown amount was lost, which could have belonged to any epoch that is still open. */
   void lose(Counter why, Object about, long nowMs) {
+    loseUntil(nowMs, why, about, nowMs);
+  }
+
+  /** The same, of traffic up to an earlier time. */
+  void loseUntil(long untilMs, Counter why, Object about, long nowMs) {
     note(why, about, nowMs);
+    lostMs = Math.max(lostMs, untilMs);
     if (repeatedStarts != null && why != Counter.RECORDS_WITHOUT_START) {
       repeatedStarts.missed(nowMs);
     }
     epochs.markIncompleteUntil(
-        nowMs + (settings.stampByArrival() ? 0 : Collector.MAX_SKEW_MS), why);
+        untilMs + (settings.stampByArrival() ? 0 : Collector.MAX_SKEW_MS), why);
   }
 
   /** Those of the device at this address, by which its ports are numbered. */

@@ -72,6 +72,11 @@ abstract class StreamIntake implements ExportSink {
     return false;
   }
 
+  /** The last datagram shows that its meter was at work by this time. */
+  long meteringSinceMs() {
+    return arrival.latestMs();
+  }
+
   /** The longest that the stream is known to hold traffic, of the times that can be waited for. */
   long longestHoldMs() {
     return 0;
