@@ -33,6 +33,7 @@ Only the unsampled two thirds were judged. The last 7 were not traced: the 250 m
 ## Why no more is possible
 
 If every export is 900 ms late, a router that booted 900 ms later and is prompt sends the same bytes at the same times. That is the contract's "delayed by a constant that nothing shows".
+`stamp_by_arrival` says that the router's clock is unusable, and nothing about a delay, so no setting shows this risk either.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Some packets that a card merged to 1,500 bytes or less count as one behind a remote tcpdump.
+**Open.** Behind a remote tcpdump, packets that a card merged to 1,500 bytes or less count as one if they are UDP, or if their checksum does not show the merge.
 
 ## How it showed
 
@@ -53,4 +53,14 @@ Three more signs are now used:
 
 A remote probe is `missing` until `frames_are_plain: true` states that its card merges nothing (`twoSmallMergedPacketsAreNotCountedAsOne`).
 
-That leaves, in a pipe, IPv6 and a merged packet that no other follows, on a link where no merge passes 1,500 bytes. Their records are those of longer packets.
+The checksum alone now puts IPv6, and a packet that no other follows, in the bound with a segment for each byte (`soAreThoseOfAConnectionsLastPacket`, `soAreThoseOverIpv6UnlessTheCardIsVirtual`). A successor with a whole checksum counts the segments too, where it was overlooked.
+A virtual card that has shown no unmerged packet with that checksum needs `frames_are_plain`, or its bounds are wide.
+
+## What remains
+
+- A card that merges in hardware may write a whole checksum. Its record is that of one longer packet. `soAreThoseThatACardMergedAndGaveAWholeChecksum` is marked.
+- A virtual card leaves the partial checksum in all packets, so only IPv4's ids show a merge.
+- One sound packet in 65,536 has that checksum by chance. Doubting each would put about 2% of a sound link's full packets in the bound, so one is believed if 256 others have passed since the last.
+- UDP is not followed. Linux merges it only on request, and it has no bare acknowledgements by which to know a virtual card.
+
+The guide's `ethtool` command and `highwater capture` each prevent all of these.

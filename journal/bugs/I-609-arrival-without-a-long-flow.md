@@ -1,6 +1,6 @@
 # I-609. Routers that are stamped by arrival were `missing` without a long flow
 
-**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until its active timeout is stated and a flow has lasted that long.
+**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until its active timeout is stated and a flow has lasted about that long.
 
 ## How it showed
 
@@ -13,12 +13,13 @@ The fix of [I-109](I-109-stamped-by-arrival.md) took a clock that was not placed
 ## Fix
 
 A clock that is placed within a second, as headers always do, now counts, with that second in the bound (`CoarseSpread`). Of 8,400 epochs of random routers with only uptimes, those `missing` for this reason fell from 269 to 16, and 533 are degraded.
+That limit is now 2.25 s, which covers scans a second apart, and the bound has only the doubt that there is.
 
 Uptimes of flows that all wait out the idle timeout are those of flows that are exported at once, as at the end of TCP. Using flowEndReason to tell them apart was not tried.
 
 ## Test
 
-`MiscountingExportersTest.flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`. `uptimesOfFlowsThatAllEndIdleArePlacedToo` is marked. So are two tests without a stated timeout, which passed before I-109 was fixed.
+`MiscountingExportersTest.flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem`. `uptimesOfFlowsThatAllEndIdleArePlacedToo` is marked. So is `RecordsOwnTimesTest.soDoesOneWithUptimesAndNoStatedTimeout`, which passed before I-109 was fixed. `withoutAStatedTimeoutItIsMissingOrRight` holds the same exports to no wrong answer.
 
 ## Cost
 

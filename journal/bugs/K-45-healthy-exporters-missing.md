@@ -1,6 +1,6 @@
 # K-45. Some healthy exporters are always missing
 
-**Open.** An exporter that samples whole flows, or needs `stamp_by_arrival` and has times in whole seconds, stays `missing`, and one with a timeout of 60 s and options once a minute needs the `sampling_rate` that `source check` prints.
+**Open.** An exporter that samples whole flows stays `missing`, and one with a timeout of 60 s and options once a minute needs the `sampling_rate` that `source check` prints.
 
 ## How it showed
 
@@ -15,7 +15,9 @@ Each looks like a fault.
 Records of ARP are skipped. `FlowSequence` knows exporters that count their templates, and tells probes with one source id apart once any recent number has come twice.
 
 With times in whole seconds, each epoch counts the least that it can have of a flow, and bounds the rest (`CoarseSpread`). 200 random routers with such times were played in virtual time. The unsampled ones contributed to no epoch before, and now to 1,109, none of them wrong.
-The bound was 18% of their traffic, so 1,098 of those were degraded at a threshold of two fifths of one flood. By arrival the seconds cannot even be placed, and that was not attempted.
+The bound was 18% of their traffic, so 1,098 of those were degraded at a threshold of two fifths of one flood.
+
+By arrival, the doubt about the clock is added to that second. Twelve random routers with only such uptimes had failed to contribute, and are now within their bounds in all 288 epochs (`WholeSecondsByArrivalTest`). The bound is 29% of the traffic with scans every 100 ms, and 53% with one a second.
 
 The test found a wrong answer too: a sparse stream whose seconds begin off the true ones was never found to be coarse. Five lengths of flow in whole seconds now show it.
 

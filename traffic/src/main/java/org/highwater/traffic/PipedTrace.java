@@ -16,6 +16,7 @@ import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.ReadBuffer;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.decode.StreamDecoder;
 import org.highwater.traffic.live.CaptureLosses;
 import org.highwater.traffic.packet.CapturedFrame;
@@ -65,8 +66,6 @@ final class PipedTrace implements RecordSource {
 
     int frames;
 
-    final SmallMerges merges = new SmallMerges();
-
     /** The time of the last frame that gave no record. */
     long skippedMs;
 
@@ -85,6 +84,7 @@ final class PipedTrace implements RecordSource {
 
   private final CaptureLosses losses;
   private final OffloadGuard offload;
+  private final SmallMerges merges = new SmallMerges();
   private final Disorder disorder = new Disorder(SETTLE_MS);
 
   private @Nullable PipeInput input;
@@ -245,7 +245,17 @@ final class PipedTrace implements RecordSource {
     sealedEpoch = epoch;
     losses.sealing(epoch);
     boolean complete = epoch > firstEpoch && epoch < lastEpoch && !losses.hasGap(epoch);
-    return new InputQuality(complete, InputSampling.NONE).plus(losses.lossIn(epoch));
+    return new InputQuality(complete, InputSampling.NONE)
+        .plus(losses.lossIn(epoch).plus(uncountedMerges(epoch)));
+  }
+
+  private InputLoss uncountedMerges(long epoch) {
+    InputLoss hidden = merges.uncounted(epoch);
+    if (hidden.isNone() || options.exports().facts().contains(StatedFact.FRAMES_ARE_PLAIN)) {
+      return InputLoss.NONE;
+    }
+    losses.note(Counter.CARD_MERGES);
+    return hidden;
   }
 
   @Override
@@ -330,10 +340,12 @@ final class PipedTrace implements RecordSource {
       // packets.
       boolean mayBeJumbo = options.exports().maxPacketBytes() > 0 || ownCapture;
       checkLength(frame, timeMs, decoded.batch, mayBeJumbo);
-    } else if (options.shiftMs() == 0 && !ownCapture) {
+    } else if (options.shiftMs() == 0
+        && !ownCapture
+        && !decoded.batch.isFromLoopback(decoded.batch.size - 1)) {
       SmallMerges.Merge merge =
-          decoded.merges.follow(frame.bytes(), frame.plainIpAt(), frame.end(), timeMs);
-      if (merge != null && !decoded.batch.isFromLoopback(decoded.batch.size - 1)) {
+          merges.follow(frame.bytes(), frame.plainIpAt(), frame.end(), timeMs);
+      if (merge != null) {
         bound(merge);
       }
     }
@@ -536,7 +548,7 @@ final class PipedTrace implements RecordSource {
       case FRAMES_AMBIGUOUS ->
           "some frames can be read as two different packets, so bounds widen by those";
       case RECORDS_OVERSIZED, CARD_MERGES ->
-          "the writer's card merges packets; write the pipe with 'highwater capture', or run 'ethtool -K CARD gro off lro off' there and restart this switch. If its packets really are so long, add 'max_packet_bytes: 9216' or its MTU";
+          "the writer's card merges packets; write the pipe with 'highwater capture', or run 'ethtool -K CARD gro off lro off' there and restart this switch. If its packets really are so long, add 'max_packet_bytes: 9216' or its MTU. If it is virtual and merges nothing, add 'frames_are_plain: true'";
       case CAPTURE_DROPS -> "the capture says that it dropped packets; raise its buffer's size";
       case CARD_DROPS -> "the network card dropped packets; enlarge its ring with ethtool -G";
       case FRAMES_DAMAGED -> "frames are cut short within their headers; capture 160 bytes of each";

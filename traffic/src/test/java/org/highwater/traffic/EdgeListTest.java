@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
@@ -10,6 +11,7 @@ import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -214,6 +216,40 @@ class EdgeListTest {
       if (!missing(4).contains(3L)) {
         assertThat(packetsIn(3)).isEqualTo(packetsIn(1));
       }
+    }
+
+    /** The flood is discarded, or goes to a busy edge port, an idle one, or an unknown one. */
+    @ParameterizedTest
+    @CsvSource({"0x40000102, 1", "2, 1", "3, 9", "0, 9"})
+    void norAreTheyWhateverTheirOutput(int output, int samples) {
+      run(
+          "1 2 3 100",
+          1,
+          4,
+          ms -> {
+            agent.sample(100, 100, 9, 1);
+            agent.sample(2, 2, 9, 1);
+            agent.sample(1, ms < 12_000 ? 1 : 100, output, samples);
+          });
+
+      assertThat(missing(4)).contains(3L).doesNotContain(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aPortMaySampleAllThatLeavesItWithoutNamingItself(int output) {
+      SplittableRandom random = new SplittableRandom(1);
+      run(
+          "1 3 100",
+          1,
+          20,
+          ms -> {
+            agent.sample(1, 1, 9, 1);
+            agent.sample(100, 100, 9, random.nextInt(1, 9));
+            agent.sample(1, 100, output, random.nextInt(1, 9));
+          });
+
+      assertThat(missing(20)).isEmpty();
     }
 
     @Test

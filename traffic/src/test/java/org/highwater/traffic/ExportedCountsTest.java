@@ -198,8 +198,12 @@ class ExportedCountsTest extends DrivenCollector {
     start();
     for (int second = 1; second <= 30; second++) {
       long ms = second * 1_000L;
-      Octets datagram = big().ints(2, 5, 1).ints(4, ms, second, 0, second, 0);
-      datagram.ints(4, 1, 2, 3).ints(2, interfaceAt.applyAsInt(second), 0).ints(4, 1, 100, ms, ms);
+      long uptimeMs = ms + 337;
+      Octets datagram = big().ints(2, 5, 1).ints(4, uptimeMs, second, 0, second, 0);
+      datagram
+          .ints(4, 1, 2, 3)
+          .ints(2, interfaceAt.applyAsInt(second), 0)
+          .ints(4, 1, 100, uptimeMs, uptimeMs);
       send(ms, datagram.ints(2, 1, 53).ints(1, 0, 0, 17, 0).ints(4, 0, 0).bytes());
     }
   }

@@ -378,12 +378,10 @@ class MiscountingExportersTest extends ScriptedRouter {
 
     if (hasPromptFlow) {
       assertThat(counted(EPOCH, VICTIM)).isEqualTo(45);
-    } else if (start == 152) {
-      // The headers place this clock within a second.
+    } else {
+      // The scans place the clock within about a second.
       assertThat(counted(EPOCH, VICTIM)).isGreaterThan(30);
       assertPackets(45 + counted(EPOCH, OTHER));
-    } else {
-      assertMissing(EPOCH, "exporter_uptime_unplaced");
     }
   }
 
@@ -392,6 +390,39 @@ class MiscountingExportersTest extends ScriptedRouter {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(24, 1).with(23, 100)));
 
     assertPackets(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"23, 100", "24, 1"})
+  void soAreThoseWithOnlyOneCountUnlessItIsOfForwardedTraffic(int element, int count) {
+    LongConsumer script = ms -> export(1, FLOWS, flow(VICTIM, 1).with(element, count));
+    run(30, script);
+    assertPackets(100);
+    assertThat(collector.isComplete(EPOCH)).isEqualTo(element == 23);
+
+    facts.add(StatedFact.OUT_COUNTS_ARE_FORWARDED);
+    run(30, script);
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
+  }
+
+  /** The uptime ticks 300 ms into each second. A burst comes from 24.4 to 24.5 s. */
+  @Test
+  void aHeaderWhoseUptimeIsInWholeSecondsDoesNotMoveABurstOverAClose() {
+    netflow = true;
+    delayMs = 17_000;
+    LongUnaryOperator uptime = ms -> (UPTIME_AT_START_MS + ms - 300) / 1_000 * 1_000;
+    run(
+        60,
+        ms -> {
+          long stamp = uptime.applyAsLong(ms == 27_150 ? 24_400 : ms - 2_000);
+          Fields flow = packets(VICTIM, ms == 27_150 ? 1_000 : 1).with(22, stamp).with(21, stamp);
+          ByteBuffer datagram = ByteBuffer.wrap(datagram(1, FLOWS, flow));
+          send(ms, datagram.putInt(4, (int) uptime.applyAsLong(ms)).array());
+        });
+
+    assertBoundHolds(4, 1_050);
+    assertBoundHolds(5, 49);
   }
 
   @Test

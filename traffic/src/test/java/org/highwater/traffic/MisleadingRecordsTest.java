@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flow records that give a wrong count if they are taken as they stand. */
 class MisleadingRecordsTest extends ScriptedRouter {
@@ -97,9 +96,6 @@ class MisleadingRecordsTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-609: with only uptimes and no stated timeout, a router is missing",
-      withExceptions = AssertionError.class)
   void norDoesItWithoutAStatedTimeout() {
     byArrival = true;
     delayMs = 17_000;

@@ -145,20 +145,23 @@ class PipeLimitsTest extends DrivenPipe {
     assertThat(source.problem()).contains("add 'max_packet_bytes: 9216'");
   }
 
-  /** Each packet has 1,072 bytes of data, and its pseudo-header has the sum 0xf081. */
+  /**
+   * Each packet has 1,072 bytes of data, and its pseudo-header has the sum 0xf081. The last is
+   * single.
+   */
   @ParameterizedTest
-  @CsvSource({"0xf081, 2, 9", "0xf081, 1, 0", "0x1234, 2, 0"})
+  @CsvSource({"0xf081, 2, 10", "0xf081, 1, 0", "0x1234, 2, 0"})
   void segmentsThatWereMergedIntoASmallPacketAreInTheBound(int checksum, int ids, int hidden)
       throws Exception {
     beginPcap();
-    for (int each = 0; each < 10; each++) {
+    for (int each = 0; each <= 10; each++) {
       nowMs = 6_000L + each;
       ByteBuffer packet = ByteBuffer.wrap(new Packet(nowMs, 1_112).inPcap());
       packet
           .slice(16, 40)
           .putShort(4, (short) (ids * each))
           .putInt(24, 1_072 * each)
-          .putShort(36, (short) checksum);
+          .putShort(36, (short) (each < 10 ? checksum : 0x1234));
       write(packet.array());
       awaitReader();
     }
@@ -168,9 +171,6 @@ class PipeLimitsTest extends DrivenPipe {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-36: in a pipe, a small merged packet that no other follows counts as one",
-      withExceptions = AssertionError.class)
   void soAreThoseOfAConnectionsLastPacket() throws Exception {
     beginPcap();
     nowMs = 6_000;
@@ -179,6 +179,40 @@ class PipeLimitsTest extends DrivenPipe {
             .putShort(16 + 36, (short) 0xf081)
             .array());
     awaitReader();
+    assertNotSealedAsExact();
+  }
+
+  /** From ::2 to ::3, so that its pseudo-header has the sum 11 and its length. */
+  private void writeIpv6WithAPartialChecksum(int payloadBytes) throws Exception {
+    int length = 20 + payloadBytes;
+    Octets packet = Octets.big().ints(4, 6L << 28).ints(2, length).ints(1, 6, 64);
+    packet.address("::2").address("::3").ints(2, 1, 80, 0, 0, 0, 0, 0x5010, 1, 11L + length, 0);
+    write(Octets.ordered(true).ints(4, 6, 0, 60, 40L + length).add(packet.bytes()).bytes());
+  }
+
+  /** A virtual card leaves that checksum in a bare acknowledgement too. */
+  @ParameterizedTest
+  @CsvSource({"false, 999", "true, 0"})
+  void soAreThoseOverIpv6UnlessTheCardIsVirtual(boolean virtual, int hidden) throws Exception {
+    beginPcap();
+    nowMs = 6_000;
+    writeIpv6WithAPartialChecksum(1_000);
+    if (virtual) {
+      writeIpv6WithAPartialChecksum(0);
+    }
+    awaitReader();
+    deliver(new Packet(SEALED_BY_MS, 40));
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1).loss().dropped().packets()).isEqualTo(hidden);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-36: in a pipe, a small merged packet whose checksum shows nothing counts as one",
+      withExceptions = AssertionError.class)
+  void soAreThoseThatACardMergedAndGaveAWholeChecksum() throws Exception {
+    beginPcap();
+    deliver(new Packet(6_000, 1_112));
     assertNotSealedAsExact();
   }
 

@@ -57,7 +57,21 @@ class RecordsOwnTimesTest extends ScriptedRouter {
     assertAnIdleFlowKeepsItsEpoch(22, 21, 86_400_000);
   }
 
-  private void assertAnIdleFlowKeepsItsEpoch(int start, int end, long aheadMs) {
+  @ParameterizedTest
+  @ValueSource(longs = {86_400_000, 4_294_940_000L})
+  void withoutAStatedTimeoutItIsMissingOrRight(long aheadMs) {
+    exportAnIdleFlow(22, 21, aheadMs);
+
+    for (int epoch = 2; epoch <= 6; epoch++) {
+      if (collector.isComplete(epoch)) {
+        assertBoundHolds(epoch, epoch == 4 ? 750 : 50);
+      } else {
+        assertMissing(epoch, "exporter_uptime_unplaced");
+      }
+    }
+  }
+
+  private void exportAnIdleFlow(int start, int end, long aheadMs) {
     byArrival = true;
     delayMs = 17_000;
     run(
@@ -71,6 +85,10 @@ class RecordsOwnTimesTest extends ScriptedRouter {
                 packets(VICTIM, 700).with(start, 21_000 + aheadMs).with(end, 22_000 + aheadMs));
           }
         });
+  }
+
+  private void assertAnIdleFlowKeepsItsEpoch(int start, int end, long aheadMs) {
+    exportAnIdleFlow(start, end, aheadMs);
 
     assertThat(counted(4, VICTIM)).isEqualTo(700);
     assertThat(counted(6, VICTIM)).isZero();

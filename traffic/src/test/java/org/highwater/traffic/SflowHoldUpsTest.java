@@ -95,6 +95,17 @@ class SflowHoldUpsTest extends JudgedCollector {
     assertThat(complete).containsOnlyKeys(1L, 2L, 3L, 6L, 7L);
   }
 
+  /** A flood ends at 19 s. From then on the agent has a sample each second, except at 33 s. */
+  @Test
+  void aQuietSecondIsNotJudgedByThePaceOfAFloodThatHasEnded() {
+    startSflow();
+    int sequence = 0;
+    for (long ms = 100; ms <= 46_000; ms += ms < 19_100 ? 10 : ms == 32_100 ? 1_990 : 1_000) {
+      send(ms, Sflow.datagram(sequence++, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4)));
+    }
+    assertThat(complete).containsKeys(5L, 6L, 7L);
+  }
+
   @Test
   void theGapsBetweenRandomSamplesAreNoStalls() {
     for (int meanGapMs : new int[] {20, 100, 200}) {

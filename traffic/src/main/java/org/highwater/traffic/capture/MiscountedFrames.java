@@ -35,7 +35,7 @@ public final class MiscountedFrames implements AutoCloseable {
   public enum Kind {
     /** Every frame, which it may not read for minutes on a quiet link. */
     ANY,
-    /** It may skip it, for its tags or labels. */
+    /** It may skip it, for its tags, labels or headers. */
     SKIPPED,
     /** pmacct gives a later fragment the first one's ports, and skips it if there is none. */
     FRAGMENT,
@@ -50,6 +50,7 @@ public final class MiscountedFrames implements AutoCloseable {
 
   private static final int IPV4 = 0x0800;
   private static final int IPV6 = 0x86dd;
+  private static final int LLC = 0x0004;
   private static final int ARP = 0x0806;
   private static final int TAG = 0x8100;
   private static final int SERVICE_TAG = 0x88a8;
@@ -58,6 +59,9 @@ public final class MiscountedFrames implements AutoCloseable {
 
   /** Padding up to this length is in the bound already. */
   private static final int PADDED_BYTES = 46;
+
+  /** pmacct captures 128 bytes, which leaves so many beside two tags, IPv6 and TCP. */
+  private static final int LONGEST_EXTENSION_BYTES = 40;
 
   private record Tally(Kind kind, NativeSocket socket) {}
 
@@ -128,7 +132,8 @@ public final class MiscountedFrames implements AutoCloseable {
     filter.label("type");
     filter.add(LOAD, ETHER_TYPE);
     filter.jump("ip", IF_EQUAL, IPV4, IPV6);
-    filter.jump("labels", IF_EQUAL, MPLS);
+    filter.jump(isSoftflowd ? "labels" : "first label", IF_EQUAL, MPLS);
+    filter.jump("snap", IF_EQUAL, LLC);
     filter.jump(isSoftflowd ? skipped : "second tag", IF_EQUAL, TAG);
     filter.jump(skipped, IF_EQUAL, SERVICE_TAG, 0x9100, 0x9200, 0x9300, MPLS_MULTICAST);
     filter.alwaysJump("right");
@@ -138,6 +143,24 @@ public final class MiscountedFrames implements AutoCloseable {
     filter.add(SET_INDEX, 4);
     filter.jump("ip", IF_EQUAL, IPV4, IPV6);
     filter.alwaysJump(skipped);
+
+    filter.label("snap");
+    filter.add(LOAD_SHORT, 6);
+    filter.jump(skipped, IF_EQUAL, IPV4, IPV6);
+    filter.alwaysJump("right");
+
+    // pmacct takes the label 0 to mean IPv4, and 2 to mean IPv6.
+    filter.label("first label");
+    filter.add(LOAD, 0);
+    filter.add(SHIFT_RIGHT, 12);
+    filter.jump("labels", IF_GREATER, 2);
+    filter.add(ADD, 4);
+    filter.add(COPY_TO_INDEX, 0);
+    filter.add(LOAD, 4);
+    filter.add(SHIFT_RIGHT, 28);
+    filter.add(SUBTRACT_INDEX, 0);
+    filter.jump(skipped, IF_GREATER, 0);
+    filter.add(SET_INDEX, 0);
 
     filter.label("labels");
     for (int depth = 1; depth <= (isSoftflowd ? EXTRA_BYTES / 4 : 1); depth++) {
@@ -173,17 +196,21 @@ public final class MiscountedFrames implements AutoCloseable {
     filter.label("v4");
     filter.add(LOAD_SHORT, 6);
     filter.jump(Kind.FRAGMENT.name(), IF_ANY_BIT, 0x1fff);
+    // It skips first fragments too, once its table of them is full.
+    filter.jump(Kind.SKIPPED.name(), IF_ANY_BIT, 0x2000);
     filter.alwaysJump("right");
 
     filter.label("v6");
     filter.add(LOAD_BYTE, 6);
     // The fragment header, and those that may come before it.
     filter.jump(Kind.FRAGMENT.name(), IF_EQUAL, 44);
-    filter.jump("extended", IF_EQUAL, 0, 43, 60);
+    filter.jump("extended", IF_EQUAL, 0, 43, 51, 60);
     filter.alwaysJump("right");
     filter.label("extended");
     filter.add(LOAD_BYTE, 40);
-    filter.jump(Kind.FRAGMENT.name(), IF_EQUAL, 44, 43, 60);
+    filter.jump(Kind.FRAGMENT.name(), IF_EQUAL, 0, 43, 44, 51, 60);
+    filter.add(LOAD_BYTE, 41);
+    filter.jump(Kind.SKIPPED.name(), IF_GREATER, LONGEST_EXTENSION_BYTES / 8 - 1);
   }
 
   /** How many have passed since the last call, of each kind that has any. */

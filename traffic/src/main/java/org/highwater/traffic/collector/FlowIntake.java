@@ -97,8 +97,8 @@ final class FlowIntake extends StreamIntake {
   private boolean stampedAhead;
   private boolean outOfSequence;
 
-  /** Whether the flow being taken may have been up to a second later than it is placed. */
-  private boolean placedRoughly;
+  /** How much later than it is placed by arrival the flow being taken may have been. */
+  private long placingErrorMs;
 
   private long parts;
 
@@ -307,8 +307,8 @@ final class FlowIntake extends StreamIntake {
 
   private boolean clockIsUnplaced() {
     long awaitedMs = router.delay.isFixed() ? 0 : PLACING_MS;
-    return (byTime.mayBeTooLow() && !byTime.isWithinASecond(arrival.latestMs(), awaitedMs))
-        || (byUptime.mayBeTooLow() && !byUptime.isWithinASecond(arrival.latestMs(), awaitedMs));
+    return (byTime.mayBeTooLow() && !byTime.isRoughlyPlaced(arrival.latestMs(), awaitedMs))
+        || (byUptime.mayBeTooLow() && !byUptime.isRoughlyPlaced(arrival.latestMs(), awaitedMs));
   }
 
   private void placeOrHold(RecordBatch one, Unplaced latest) {
@@ -330,19 +330,21 @@ final class FlowIntake extends StreamIntake {
   /** Takes a flow as of its own arrival, so the present datagram's must come last. */
   private void place(RecordBatch one, Unplaced held) {
     arrival = held.arrival();
-    if (held.clock().mayBeTooLow() && !held.flow().inWholeSeconds()) {
-      long leastMs = Math.max(0, held.clock().leastAgeMs(held.endStamp(), arrival.latestMs()));
-      placedRoughly = true;
-      flow(one, held.flow(), held.place(), leastMs + CoarseSpread.CUT_MS);
-      placedRoughly = false;
-      return;
+    RecordAges clock = held.clock();
+    if (held.flow().inWholeSeconds() || clock.mayBeTooLow()) {
+      long leastMs = Math.max(0, clock.leastAgeMs(held.endStamp(), arrival.latestMs()));
+      placingErrorMs = clock.errorMs() + held.flow().laterMs();
+      flow(one, held.flow(), held.place(), leastMs + clock.errorMs());
+      placingErrorMs = 0;
+    } else {
+      long idleMs = clock.ageMs(held.endStamp(), arrival.latestMs());
+      flow(one, held.flow(), held.place(), withinOpenEpochs(idleMs));
     }
-    if (held.clock().mayBeTooLow()) {
-      spoil(Counter.RECORDS_COARSE_TIME);
-    }
-    long idleMs = held.clock().ageMs(held.endStamp(), arrival.latestMs());
-    boolean prompt = held.flow().inWholeSeconds() && idleMs <= HEADER_ERROR_MS;
-    flow(one, held.flow(), held.place(), prompt ? 0 : withinOpenEpochs(idleMs));
+  }
+
+  /** How much later than they are given its start and end may have been. */
+  private long laterMs(ExportedFlow flow) {
+    return settings.stampByArrival() ? placingErrorMs : flow.laterMs();
   }
 
   /**
@@ -431,7 +433,7 @@ final class FlowIntake extends StreamIntake {
     sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
-    long lateMs = flow.inWholeSeconds() ? HEADER_ERROR_MS : 0;
+    long lateMs = Math.max(placingErrorMs, flow.laterMs());
     if (place == Place.UNKNOWN_INTERFACE) {
       boundUnknownInterface(one, startMs, endMs + lateMs, rate);
       return;
@@ -445,7 +447,7 @@ final class FlowIntake extends StreamIntake {
     long errorMs =
         TimeBudget.CLOCK_ERROR_MS + (settings.stampByArrival() ? router.delay.ms() : lateMs);
     router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
-    if (flow.inWholeSeconds() && settings.stampByArrival()) {
+    if (flow.inWholeSeconds() && laterMs(flow) == 0) {
       checkCoarseTimes(startMs, endMs);
     }
     spread(one, flow, startMs, endMs);
@@ -462,13 +464,9 @@ final class FlowIntake extends StreamIntake {
     router.bound(Epochs.at(startMs), Epochs.at(endMs), one.packets[0], one.bytes[0], why);
   }
 
-  /** By arrival, whole seconds may be too early or too late, so no part of a flow is known. */
+  /** A flow that no clock places ends at its arrival, and whole seconds leave its start unknown. */
   private void checkCoarseTimes(long startMs, long endMs) {
-    long laterMs =
-        settings.stampByArrival() && endMs == arrival.latestMs()
-            ? 0
-            : HEADER_ERROR_MS - TimeBudget.CLOCK_ERROR_MS;
-    long last = Epochs.at(endMs + laterMs);
+    long last = Epochs.at(endMs);
     if (Epochs.at(startMs) != last) {
       note(Counter.RECORDS_COARSE_TIME);
       losses.markIncomplete(
@@ -494,9 +492,7 @@ final class FlowIntake extends StreamIntake {
             router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
-    long latestMs = endMs + CoarseSpread.CUT_MS;
-    if ((settings.stampByArrival() ? placedRoughly : flow.inWholeSeconds())
-        && Epochs.at(startMs) != Epochs.at(latestMs)) {
+    if (laterMs(flow) > 0 && Epochs.at(startMs) != Epochs.at(endMs + laterMs(flow))) {
       spreadCoarsely(one, flow, startMs, endMs, bytes, doubtfulBytes);
       return;
     }
@@ -534,11 +530,12 @@ final class FlowIntake extends StreamIntake {
       long bytes,
       long doubtfulBytes) {
     int rate = rateOf(flow.samplingRate());
-    long last = Epochs.at(endMs + CoarseSpread.CUT_MS);
+    long last = Epochs.at(endMs + laterMs(flow));
     CoarseSpread spread =
         new CoarseSpread(
             startMs,
             endMs,
+            laterMs(flow),
             one.packets[0],
             rate > 1,
             endMs - startMs == flow.durationMs(),
@@ -548,7 +545,7 @@ final class FlowIntake extends StreamIntake {
       // A flow that need not have had a packet here is no item of a distinct count.
       long leastBytes = packets.getMin() == 0 ? 0 : spread.parts(bytes, epoch).getMin();
       long mostBytes = spread.parts(bytes + doubtfulBytes, epoch).getMax();
-      losses.flowEnds(epoch, endMs + CoarseSpread.CUT_MS);
+      losses.flowEnds(epoch, endMs + laterMs(flow));
       losses.sampler(epoch, rate);
       losses.unplacedPart(epoch, packets.getMax() - packets.getMin(), mostBytes - leastBytes);
       countPart(

@@ -191,7 +191,7 @@ final class FlowTimeouts {
       leftMs = Math.min(leftMs, activeMs() - Math.clamp(flow.durationMs(), 0, activeMs()));
     }
     if (leftMs != Long.MAX_VALUE) {
-      ages.expired(endStamp + leftMs, arrivalMs);
+      ages.expired(endStamp + leftMs, flow.laterMs(), arrivalMs);
     }
   }
 

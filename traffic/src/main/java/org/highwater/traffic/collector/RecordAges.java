@@ -1,7 +1,6 @@
 package org.highwater.traffic.collector;
 
 import org.highwater.core.time.TimeBudget;
-import org.highwater.traffic.live.CoarseSpread;
 
 /**
  * Tells how long before its arrival a record ended, by a clock that runs right but may show any
@@ -19,8 +18,12 @@ final class RecordAges {
   /** Chosen, not measured: datagrams that come within this may be of one scan of the cache. */
   private static final int BURST_MS = 40;
 
+  /** Scans a second apart leave so much doubt about times in whole seconds. */
+  private static final int ROUGHEST_MS = 2_000 + TimeBudget.CLOCK_ERROR_MS;
+
   private final Runnable onMisplaced;
   private boolean known;
+  private int coarsestMs;
   private long firstArrivalMs;
   private long promptestStamp;
   private long promptestArrivalMs;
@@ -123,8 +126,11 @@ final class RecordAges {
   }
 
   /** A flow has just arrived that the exporter's first scan after this stamp had to send. */
-  void expired(long dueStamp, long arrivalMs) {
-    limitAge(dueStamp, earlierBurstMs, 0);
+  void expired(long dueStamp, int laterMs, long arrivalMs) {
+    // Earlier stamps may have been as coarse.
+    mostDelayMs += Math.max(0, laterMs - coarsestMs);
+    coarsestMs = Math.max(coarsestMs, laterMs);
+    limitAge(dueStamp, earlierBurstMs, laterMs);
     long earlyMs = -leastAgeMs(dueStamp, arrivalMs);
     likelyDelayMs = likelyDelayMs > mostDelayMs ? 0 : likelyDelayMs;
     likelyDelayMs = earlyMs > mostDelayMs ? likelyDelayMs : Math.max(likelyDelayMs, earlyMs);
@@ -140,11 +146,14 @@ final class RecordAges {
     burstWasDelayed = true;
   }
 
-  /**
-   * Whether they are too low by under a second, after prompter stamps have been awaited so long.
-   */
-  boolean isWithinASecond(long nowMs, long awaitedMs) {
-    return mostDelayMs <= CoarseSpread.CUT_MS && nowMs - firstArrivalMs >= awaitedMs;
+  /** Whether a bound can cover their error, after prompter stamps have been awaited so long. */
+  boolean isRoughlyPlaced(long nowMs, long awaitedMs) {
+    return mostDelayMs <= ROUGHEST_MS && nowMs - firstArrivalMs >= awaitedMs;
+  }
+
+  /** The most by which {@link #leastAgeMs} is too low. */
+  long errorMs() {
+    return Math.max(0, mostDelayMs);
   }
 
   /** Whether the ages so far may be too low by more than clocks may differ. */

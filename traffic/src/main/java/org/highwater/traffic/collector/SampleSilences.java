@@ -55,6 +55,10 @@ final class SampleSilences {
   private final RecentMaximum bursts = new RecentMaximum(Epochs.LENGTH_MS);
   private long lastMs;
   private double samplesEach;
+
+  /** The mean gap before the same datagrams. It follows the end of a flood at once. */
+  private double gapEachMs;
+
   private long burstFromMs;
   private long burstDatagrams;
   private long burstSamples;
@@ -93,6 +97,7 @@ final class SampleSilences {
     }
     gapsMs.add(open == null ? gapMs : 0, nowMs);
     samplesEach -= samplesEach / AVERAGED_DATAGRAMS;
+    gapEachMs += ((open == null ? gapMs : 0) - gapEachMs) / AVERAGED_DATAGRAMS;
     burstDatagrams++;
     lastAfterMs = afterMs;
     lastMs = nowMs;
@@ -145,7 +150,7 @@ final class SampleSilences {
     }
     long usualMs = gapsMs.get();
     double pace = gapsMs.valuesPerMs();
-    double missed = gapMs * pace * samplesEach;
+    double missed = gapMs * Math.min(pace, 1 / gapEachMs) * samplesEach;
     boolean doubled = gapMs > 2 * usualMs;
     boolean byTimer = usualMs * pace < 1.5;
     boolean beyondChance =

@@ -12,7 +12,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param endReason flowEndReason (element 136), or 0 if it is not stated
  * @param absentFields the {@link UnknownFields} that the record has no place for
  * @param mayBeFragment whether UDP without ports may be a flow of later fragments
- * @param inWholeSeconds whether its start or end is cut to seconds
+ * @param laterMs how much later its start and end may have been, if they are cut to seconds; else 0
  * @param hasShortByteCount whether its count of bytes has only 32 bits
  */
 public record ExportedFlow(
@@ -23,10 +23,14 @@ public record ExportedFlow(
     int endReason,
     int absentFields,
     boolean mayBeFragment,
-    boolean inWholeSeconds,
+    int laterMs,
     boolean hasShortByteCount) {
   /** The end on the clock of {@link #startStamp}; negative if the record has no such times. */
   public long endStamp() {
     return durationMs == ExportSink.NO_TIME ? ExportSink.NO_TIME : startStamp + durationMs;
+  }
+
+  public boolean inWholeSeconds() {
+    return laterMs > 0;
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.traffic.export;
 
+import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
@@ -26,6 +27,9 @@ final class FlowClock {
   private long bootMs;
 
   private boolean bootStated;
+
+  /** Of the present NetFlow header; negative in IPFIX. */
+  private long headerUptimeMs = -1;
 
   /** The latest boot that the present NetFlow v9 datagram's arrival allows. */
   private long latestBootMs = Long.MAX_VALUE;
@@ -61,6 +65,7 @@ final class FlowClock {
       secondsInRound = 0;
     }
     exportMs = exportSeconds * 1000;
+    headerUptimeMs = uptimeMs;
     long earliestMs = exportMs - uptimeMs;
     long latestMs = earliestMs + HEADER_STEP_MS - 1;
     if (bootMs < earliestMs - HEADER_STEP_MS || bootMs > latestMs + HEADER_STEP_MS) {
@@ -116,6 +121,22 @@ final class FlowClock {
   /** Uptime wraps after 49 days, so this is the moment nearest the export that has this uptime. */
   long ofUptime(long uptimeMs) {
     return exportMs + (int) (Math.min(bootMs, latestBootMs) + uptimeMs - exportMs);
+  }
+
+  /**
+   * Moves the end of a flow with times in whole seconds to the earliest that it can have been, and
+   * gives {@link ExportedFlow#laterMs}. A header whose uptime is cut too has placed it too late.
+   */
+  int placeWholeSeconds(RecordBatch one, long startStamp, boolean isUptime) {
+    int cutMs = HEADER_STEP_MS - 1;
+    if (isUptime
+        && headerUptimeMs >= 0
+        && (int) (headerUptimeMs - startStamp) % HEADER_STEP_MS == 0
+        && one.timeMs[0] >= cutMs) {
+      one.timeMs[0] -= cutMs;
+      return 2 * cutMs;
+    }
+    return cutMs;
   }
 
   /** The exporter has restarted, so its uptimes mean nothing until it states its boot again. */

@@ -34,6 +34,7 @@ final class FlowStream implements ExportStream {
   /** Chosen, not measured: all 64 streams of a router then take at most 8 MB. */
   private static final int MAX_TEMPLATE_BYTES = 128 << 10;
 
+  private static final int SHORTEST_PACKET_BYTES = 20;
   private static final int EGRESS = 1;
   private static final int ARP = 0x0806;
 
@@ -386,8 +387,7 @@ final class FlowStream implements ExportStream {
     long outPackets = template.value(Element.OUT_PACKETS, bytes, at);
     long outBytes = template.value(Element.OUT_BYTES, bytes, at);
     boolean mayBeReplies =
-        outPackets > 0
-            && outBytes > 0
+        (outPackets > 0 || outBytes > 0)
             && sink.mayCountReplies(
                 OutCounts.of(
                     template.value(Element.PACKETS, bytes, at),
@@ -395,10 +395,15 @@ final class FlowStream implements ExportStream {
                     outPackets,
                     outBytes));
     long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
-    if (mayBeReplies && (output == 0 || edges.contains(output))) {
+    if (!mayBeReplies || (output != 0 && !edges.contains(output))) {
+      return;
+    }
+    if (outBytes <= 0) {
+      sink.lose(Counter.RECORDS_POSSIBLE_REPLIES);
+    } else {
       one.size = 0;
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
-      one.packets[0] = outPackets;
+      one.packets[0] = outPackets > 0 ? outPackets : Math.ceilDiv(outBytes, SHORTEST_PACKET_BYTES);
       one.bytes[0] = outBytes;
       long durationMs = FlowClock.durationMs(template, bytes, at);
       sink.flow(
@@ -449,6 +454,10 @@ final class FlowStream implements ExportStream {
             sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
+    int laterMs =
+        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds()
+            ? clock.placeWholeSeconds(one, start, FlowClock.isInUptime(template, bytes, at))
+            : 0;
     return new ExportedFlow(
         id,
         durationMs,
@@ -458,7 +467,7 @@ final class FlowStream implements ExportStream {
         template.absentFields(reverse),
         // pmacct gives later fragments the first one's ports.
         !template.isPmaccts(),
-        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds(),
+        laterMs,
         template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
   }
 

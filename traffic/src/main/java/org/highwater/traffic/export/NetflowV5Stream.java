@@ -144,6 +144,10 @@ final class NetflowV5Stream implements ExportStream {
           sink.latestArrivalMs())) {
         sink.lose(Counter.RECORDS_COARSE_TIME);
       }
+      int laterMs =
+          resolution.isWholeSeconds()
+              ? clock.placeWholeSeconds(one, start, /* isUptime= */ true)
+              : 0;
       sink.flow(
           one,
           new ExportedFlow(
@@ -154,7 +158,7 @@ final class NetflowV5Stream implements ExportStream {
               /* endReason= */ 0,
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
-              resolution.isWholeSeconds(),
+              laterMs,
               /* hasShortByteCount= */ true),
           place);
     }

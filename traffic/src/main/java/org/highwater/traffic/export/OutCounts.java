@@ -14,7 +14,10 @@ public enum OutCounts {
   /** An IPv6 header, and six labels or a header of UDP and VXLAN. */
   private static final int TUNNEL_BYTES = 64;
 
-  static OutCounts of(long packets, long bytes, long outPackets, long outBytes) {
+  /** An out count of 0 is not stated, and shows no difference. */
+  static OutCounts of(long packets, long bytes, long statedPackets, long statedBytes) {
+    long outPackets = statedPackets > 0 ? statedPackets : packets;
+    long outBytes = statedBytes > 0 ? statedBytes : bytes;
     double mostChangeBytes = (double) outPackets * TUNNEL_BYTES;
     if (outPackets > packets || (double) (outBytes - bytes) > mostChangeBytes) {
       return HIGHER;

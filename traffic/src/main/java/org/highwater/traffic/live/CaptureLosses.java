@@ -136,7 +136,8 @@ public final class CaptureLosses {
     note(why);
   }
 
-  private void note(Counter why) {
+  /** Logs the advice on this cause. */
+  public void note(Counter why) {
     log.note(why, clock.unixMs(), () -> advice.apply(why));
   }
 

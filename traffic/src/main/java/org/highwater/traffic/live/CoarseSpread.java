@@ -7,26 +7,27 @@ import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 
 /**
- * The least and the most of a flow that each epoch can have, if its start and end are cut to whole
- * seconds. A part moves one way with either time until that passes a close, so its extremes lie at
- * the ends of those seconds or beside a close.
+ * The least and the most of a flow that each epoch can have, if its start and end may each have
+ * been later than they are given. A part moves one way with either time until that passes a close,
+ * so its extremes lie at the ends of those ranges or beside a close.
  */
 public final class CoarseSpread {
-  /** A time may have been this much later than its stamp. */
+  /** A time in whole seconds may have been this much later than its stamp. */
   public static final int CUT_MS = 999;
 
   private final List<FlowSpread> extremes = new ArrayList<>();
 
-  /** The arguments are those of {@link FlowSpread#of}. */
+  /** Either time may have been {@code laterMs} later. The rest is as for {@link FlowSpread#of}. */
   public CoarseSpread(
       long startMs,
       long endMs,
+      long laterMs,
       long packets,
       boolean sampled,
       boolean startsWithPacket,
       long number) {
-    for (long fromMs : extremesOf(startMs)) {
-      for (long untilMs : extremesOf(endMs)) {
+    for (long fromMs : extremesOf(startMs, laterMs)) {
+      for (long untilMs : extremesOf(endMs, laterMs)) {
         if (fromMs <= untilMs) {
           extremes.add(
               FlowSpread.of(fromMs, untilMs + 1, packets, sampled, startsWithPacket, number));
@@ -35,10 +36,10 @@ public final class CoarseSpread {
     }
   }
 
-  private static long[] extremesOf(long stampMs) {
+  private static long[] extremesOf(long stampMs, long laterMs) {
     long closeMs = Epochs.closeMs(Epochs.at(stampMs));
-    return LongStream.of(stampMs, stampMs + CUT_MS, closeMs - 1, closeMs)
-        .filter(ms -> ms <= stampMs + CUT_MS)
+    return LongStream.of(stampMs, stampMs + laterMs, closeMs - 1, closeMs)
+        .filter(ms -> ms <= stampMs + laterMs)
         .toArray();
   }
 

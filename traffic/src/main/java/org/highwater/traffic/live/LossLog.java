@@ -84,13 +84,13 @@ public final class LossLog {
           "edge_interfaces is set, but records name no input interface; export it, or leave that"
               + " setting out";
       case RECORDS_POSSIBLE_REPLIES ->
-          "elements 23 and 24 may count replies, so they are in the bound. If they count what the router forwarded, "
+          "elements 23 and 24 may count replies, so they are in the bound, or without 23 cost their epochs. If they count what the router forwarded, "
               + add(StatedFact.OUT_COUNTS_ARE_FORWARDED)
               + ". Otherwise export each direction in its own record";
       case FRAMES_MISCOUNTED ->
           "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
       case FRAMES_UNWATCHED ->
-          "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments. If its link has none, "
+          "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments and long IPv6 headers. If its link has none, "
               + add(StatedFact.FRAMES_ARE_PLAIN)
               + ". Otherwise run the switch on its host, with CAP_NET_RAW";
       case RECORDS_WITHOUT_SAMPLER ->

@@ -44,7 +44,7 @@ public final class CapturedFrame {
     return bytes;
   }
 
-  /** Where its IP header begins, if it is bare or IPv4 in Ethernet; otherwise its {@link #end}. */
+  /** Where its IP header begins, if it is bare or in Ethernet; otherwise its {@link #end}. */
   public int plainIpAt() {
     if (link != LinkType.ETHERNET) {
       return link == LinkType.RAW_IP ? at : end();
@@ -53,7 +53,10 @@ public final class CapturedFrame {
     while (type + 2 <= end() && FrameParser.isVlan(u16(bytes, type))) {
       type += 4;
     }
-    return type + 2 <= end() && u16(bytes, type) == FrameParser.IPV4 ? type + 2 : end();
+    return type + 2 <= end()
+            && (u16(bytes, type) == FrameParser.IPV4 || u16(bytes, type) == FrameParser.IPV6)
+        ? type + 2
+        : end();
   }
 
   public int end() {

@@ -5,19 +5,29 @@ import static org.highwater.traffic.decode.Bytes.i64;
 import static org.highwater.traffic.decode.Bytes.u16;
 import static org.highwater.traffic.decode.Bytes.u8;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds TCP segments over IPv4 that Linux has merged into a packet of ordinary length. Such a
- * packet has only its pseudo-header's sum for a checksum, and the next of its connection skips the
- * IP ids of the other segments. Virtual cards leave that checksum in every packet, and some senders
- * skip ids, so it takes both to show a merge.
+ * Finds TCP segments that Linux has merged into a packet of ordinary length. Such a packet has only
+ * its pseudo-header's sum for a checksum. Over IPv4 the next of its connection skips the IP ids of
+ * the other segments, which counts them. Until then, it may have had a segment for each byte.
+ *
+ * <p>That checksum alone shows nothing where chance explains it, or on a virtual card, which leaves
+ * it in every packet.
+ *
+ * <p>One thread calls {@link #follow}, and any may ask for {@link #uncounted}.
  */
 public final class SmallMerges {
-  private static final int HEADERS_BYTES = 40;
+  private static final int IPV4_BYTES = 20;
+  private static final int IPV6_BYTES = 40;
+  private static final int TCP_BYTES = 20;
+  private static final int LONGEST_HEADERS_BYTES = IPV6_BYTES + 60;
 
   /** Chosen, not measured: so many connections are followed at once. */
   private static final int SLOTS = 1_024;
@@ -25,45 +35,114 @@ public final class SmallMerges {
   /** Linux sends no smaller segments of one write. */
   private static final int LEAST_SEGMENT_BYTES = 8;
 
-  /** A packet that may have been merged, by its connection and the sequence number after it. */
-  private record Candidate(long successor, long timeMs, int id, int payloadBytes) {}
+  /** Chance gives two such checksums within so many packets once in 17 million. */
+  private static final int CHANCE_PACKETS = 256;
+
+  /** Far more than a switch may trail by. */
+  private static final int KEPT_EPOCHS = 64;
+
+  /**
+   * A packet that may have been merged, by its connection and the sequence number after it.
+   *
+   * @param doubted the segments that it has added to its epoch's uncounted ones
+   */
+  private record Candidate(long successor, long timeMs, int id, int payloadBytes, long doubted) {}
 
   /** The packets and headers that a packet of this time stood for, beyond its own. */
   public record Merge(long timeMs, InputLoss hidden) {}
 
   private final @Nullable Candidate[] candidates = new Candidate[SLOTS];
+  private final NavigableMap<Long, Long> uncountedByEpoch = new TreeMap<>();
+  private long packetsSincePartial;
+
+  /** Of the last packet that had such a checksum, and was not merged. */
+  private volatile long virtualEpoch = Long.MIN_VALUE;
 
   /** Takes the beginning of an IP packet, and gives what it shows of the one before it. */
   public @Nullable Merge follow(byte[] bytes, int at, int end, long timeMs) {
-    if (at + HEADERS_BYTES > end || !hasPartialChecksum(bytes, at)) {
+    boolean v6 = at < end && u8(bytes, at) >>> 4 == 6;
+    int tcp = at + (v6 ? IPV6_BYTES : IPV4_BYTES);
+    if (tcp + TCP_BYTES > end
+        || (!v6 && u8(bytes, at) != 0x45)
+        || u8(bytes, at + (v6 ? 6 : 9)) != Header.TCP) {
       return null;
     }
-    int headersBytes = 20 + (u8(bytes, at + 32) >>> 4) * 4;
-    int payloadBytes = u16(bytes, at + 2) - headersBytes;
+    int tcpBytes = v6 ? u16(bytes, at + 4) : u16(bytes, at + 2) - IPV4_BYTES;
+    int headerBytes = (u8(bytes, tcp + 12) >>> 4) * 4;
+    int payloadBytes = tcpBytes - headerBytes;
+    boolean partial = hasPartialChecksum(bytes, at + (v6 ? 8 : 12), tcp, tcpBytes);
+    long doubted = 0;
+    if (partial && packetsSincePartial < CHANCE_PACKETS) {
+      doubted = doubt(timeMs, payloadBytes);
+    }
+    packetsSincePartial = partial ? 0 : packetsSincePartial + 1;
+    if (v6) {
+      return null;
+    }
+
     int id = u16(bytes, at + 4);
-    int sequence = i32(bytes, at + 24);
-    long connection = Hashing.chain(i64(bytes, at + 12), i32(bytes, at + 20));
+    int sequence = i32(bytes, tcp + 4);
+    long connection = Hashing.chain(i64(bytes, at + 12), i32(bytes, tcp));
     int slot = Math.floorMod(connection, SLOTS);
     Candidate last = candidates[slot];
-    candidates[slot] =
-        new Candidate(Hashing.chain(connection, sequence + payloadBytes), timeMs, id, payloadBytes);
-    if (last == null || last.successor() != Hashing.chain(connection, sequence)) {
-      return null;
+    Merge merge = null;
+    if (last != null && last.successor() == Hashing.chain(connection, sequence)) {
+      candidates[slot] = null;
+      merge = count(last, id, IPV4_BYTES + headerBytes);
     }
-    long segments = ((long) id - last.id()) & 0xffff;
-    return segments > 1 && segments <= Math.ceilDiv(last.payloadBytes(), LEAST_SEGMENT_BYTES)
-        ? new Merge(last.timeMs(), InputLoss.dropped(segments - 1, (segments - 1) * headersBytes))
-        : null;
+    if (partial) {
+      long successor = Hashing.chain(connection, sequence + payloadBytes);
+      candidates[slot] = new Candidate(successor, timeMs, id, payloadBytes, doubted);
+    }
+    return merge;
   }
 
-  private static boolean hasPartialChecksum(byte[] bytes, int at) {
-    if (u8(bytes, at) != 0x45 || u8(bytes, at + 9) != Header.TCP) {
-      return false;
+  private long doubt(long timeMs, int payloadBytes) {
+    if (payloadBytes <= 1) {
+      virtualEpoch = Epochs.at(timeMs);
+      return 0;
     }
-    int sum = Header.TCP + u16(bytes, at + 2) - 20;
-    for (int word = at + 12; word < at + 20; word += 2) {
+    addUncounted(timeMs, payloadBytes - 1L);
+    return payloadBytes - 1L;
+  }
+
+  private @Nullable Merge count(Candidate packet, int nextId, int headersBytes) {
+    long segments = ((long) nextId - packet.id()) & 0xffff;
+    if (segments == 0 || segments > Math.ceilDiv(packet.payloadBytes(), LEAST_SEGMENT_BYTES)) {
+      return null;
+    }
+    addUncounted(packet.timeMs(), -packet.doubted());
+    if (segments == 1) {
+      if (packet.doubted() > 0) {
+        virtualEpoch = Epochs.at(packet.timeMs());
+      }
+      return null;
+    }
+    return new Merge(
+        packet.timeMs(), InputLoss.dropped(segments - 1, (segments - 1) * headersBytes));
+  }
+
+  private synchronized void addUncounted(long timeMs, long segments) {
+    uncountedByEpoch.merge(Epochs.at(timeMs), segments, Long::sum);
+    if (uncountedByEpoch.size() > KEPT_EPOCHS) {
+      uncountedByEpoch.pollFirstEntry();
+    }
+  }
+
+  /** The most that this epoch's merged packets hide, where no later one has counted that. */
+  public synchronized InputLoss uncounted(long epoch) {
+    long segments =
+        virtualEpoch > epoch - KEPT_EPOCHS
+            ? 0
+            : Math.max(0, uncountedByEpoch.getOrDefault(epoch, 0L));
+    return InputLoss.dropped(segments, segments * LONGEST_HEADERS_BYTES);
+  }
+
+  private static boolean hasPartialChecksum(byte[] bytes, int addresses, int tcp, int tcpBytes) {
+    int sum = Header.TCP + tcpBytes;
+    for (int word = addresses; word < tcp; word += 2) {
       sum += u16(bytes, word);
     }
-    return (sum - u16(bytes, at + 36)) % 0xffff == 0;
+    return (sum - u16(bytes, tcp + 16)) % 0xffff == 0;
   }
 }

@@ -57,6 +57,10 @@ public final class SampleDirections {
 
     long ingressRate;
 
+    // Of its own samples from ingress: the last rate, and the packets that all stand for.
+    long ownRate;
+    long enteredPackets;
+
     /** Is 1 after each sample from ingress, and falls with each from egress. */
     double ingressCredit;
 
@@ -72,6 +76,12 @@ public final class SampleDirections {
     long leavesAs;
   }
 
+  private record Path(long input, long sampler) {}
+
+  /** The packets by which a path was over its input's allowance, when so many had entered. */
+  private record Excess(double packets, long enteredPackets) {}
+
+  private final Map<Path, Excess> excesses = new HashMap<>();
   private final EdgeInterfaces edges;
   private final PortBalances balances;
   private final Map<Long, Port> ports = new HashMap<>();
@@ -111,6 +121,8 @@ public final class SampleDirections {
     namedAnInput |= sample.inputPort() != 0;
     if (isIndex(input) && sample.sampler() == input) {
       port(input).ingressSubAgent = subAgent;
+      port(input).ownRate = sample.rate();
+      port(input).enteredPackets += sample.rate();
     } else if (sample.wasTakenAtItsOutput()) {
       port(sample.sampler()).samplesEgress = true;
     }
@@ -120,7 +132,15 @@ public final class SampleDirections {
       return withoutInput(sample);
     }
     if (mayHaveJoinedItsInput(sample)) {
-      return Direction.RENAMED;
+      if (sample.outputPort() != 0 && !edges.contains(sample.output())) {
+        return Direction.RENAMED;
+      }
+      if (sample.output() != 0 && !sample.leftBySeveralPorts() && !leftByItsBundle(sample)) {
+        return Direction.PERHAPS_ENTERING;
+      }
+      if (unicast && outnumbersItsInput(sample)) {
+        return Direction.RENAMED;
+      }
     }
     if (!edges.contains(input)) {
       return edges.omits(input) && mayHaveEnteredByItsSampler(sample)
@@ -191,21 +211,39 @@ public final class SampleDirections {
    * bundle, which is listed too and takes no samples of its own.
    */
   private boolean mayHaveEnteredByItsSampler(FlowSample sample) {
-    boolean toItsBundle = edges.contains(sample.output()) && !samplesItsIngress(sample.output());
     return isIndex(sample.sampler())
         && edges.contains(sample.sampler())
         && !wasSeenLeaving(sample)
         && !sample.leftBySeveralPorts()
-        && !toItsBundle;
+        && !leftByItsBundle(sample);
+  }
+
+  private boolean leftByItsBundle(FlowSample sample) {
+    return edges.contains(sample.output()) && !samplesItsIngress(sample.output());
   }
 
   /**
-   * Whether a listed port that used to name itself now names a port that samples too, and an output
-   * that is no listed bundle of its own.
+   * No more unicast packets leave by a port than came in by their input. This is a CUSUM test for
+   * over twice as many.
    */
+  private boolean outnumbersItsInput(FlowSample sample) {
+    if (excesses.size() >= MAX_PORTS) {
+      excesses.clear();
+    }
+    Port input = port(sample.input());
+    Path path = new Path(sample.input(), sample.sampler());
+    Excess last = excesses.getOrDefault(path, new Excess(0, input.enteredPackets));
+    double limit = (double) MAX_UNICAST_ONLY_LEAVING * Math.max(sample.rate(), input.ownRate);
+    double allowed = 2.0 * (double) (input.enteredPackets - last.enteredPackets());
+    double packets = Math.clamp(last.packets() - allowed, 0, 2 * limit) + (double) sample.rate();
+    excesses.put(path, new Excess(packets, input.enteredPackets));
+    return packets > limit;
+  }
+
+  /** Whether a listed port that used to name itself now names a port that samples too. */
   private boolean mayHaveJoinedItsInput(FlowSample sample) {
-    return sample.outputPort() != 0
-        && !edges.contains(sample.output())
+    return !edges.isAll()
+        && !sample.wasTakenAtItsOutput()
         && edges.contains(sample.sampler())
         && (edges.contains(sample.input()) || edges.omits(sample.input()))
         && wasSeenLeaving(sample)

@@ -116,7 +116,7 @@ public final class SourceAdvice {
               case LOSES_NOTHING ->
                   "it has room for any flood. If not, have it state its losses every 10 s.";
               case FRAMES_ARE_PLAIN ->
-                  "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments. A switch on its host needs no such line.";
+                  "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments or long IPv6 headers. A switch on its host needs no such line.";
               case ALL_MONITORS_SAMPLE ->
                   "its records name no sampler, so no port or family may be monitored without one.";
               case CUTS_IDLE_FLOWS ->

@@ -20,10 +20,17 @@ class MiscountedFramesIT {
       0800:4500001c                                           60  -            -
       0800:45000064                                          130  LONGER       -
       0800:45000064                                          131  MUCH_LONGER  -
-      0800:4500006400002000                                  114  -            -
+      0800:4500006400002000                                  114  -            SKIPPED
       0800:450000640000000e                                  114  -            FRAGMENT
       86dd:60000000003c11                                    114  -            -
       86dd:60000000003c2c                                    114  -            FRAGMENT
+      86dd:60000000003c2b40:ADDRESSES:0604                   114  -            -
+      86dd:60000000003c2b40:ADDRESSES:0608                   114  -            SKIPPED
+      006c:aaaa03000000:0800:45000064                        122  SKIPPED      SKIPPED
+      006c:424203                                            122  -            -
+      8847:000001ff:45000064                                 118  LONGER       -
+      8847:000021ff:60000000003c11                           118  LONGER       -
+      8847:000001ff:60000000003c11                           118  LONGER       SKIPPED
       0806:0001                                               64  -            -
       81000005:0800:45000064                                 118  -            -
       81000005:81000006:0800:45000064                        122  SKIPPED      -
@@ -46,7 +53,9 @@ class MiscountedFramesIT {
             new MiscountedFrames(List.of(states.of("near").index()), false)) {
       for (String line : FRAMES.lines().toList()) {
         List<String> columns = List.of(line.split(" +"));
-        byte[] headers = HexFormat.of().parseHex(columns.get(0).replace(":", ""));
+        byte[] headers =
+            HexFormat.of()
+                .parseHex(columns.get(0).replace("ADDRESSES", "02".repeat(32)).replace(":", ""));
         byte[] frame = new byte[Integer.parseInt(columns.get(1))];
         Arrays.fill(frame, 0, 12, (byte) 2);
         System.arraycopy(headers, 0, frame, 12, headers.length);
