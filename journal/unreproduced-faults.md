@@ -24,6 +24,3 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 | K-222 | other | `fleet apply` makes two collectors of one spelt in two ways, passes full-width digits on, and refuses 7.0 or 4,096 | journal/runs/new-user-trial-of-the-package.md |
 | K-223 | test | `send-buffer` fails its own premise, so P42 is untested; 15 kinds of run, among them `mitigation` and all with five coordinators, gave no verdict on the new code | journal/runs/promises-on-the-new-paths.md |
 | K-224 | test | The systemd units, with the renewal timer and its write to /etc/highwater, were never run | journal/rolling-changes.md |
-| O-506 | crash | Alert rules are limited for each owner, and not by the heap: 10,893 on a query with 1,500 keys filled 1 GB. No exit was seen | a model that tested heavy use, once |
-| O-507 | crash | Histories are built on all 64 threads before they are counted: 800 reads took 889 MB, and another user waited 5.9 s | the same |
-| O-508 | time | 200 readers of `/v1/devices` with 30,000 switches delayed a cancel by 10.6 s, and made one answer late, on shared cores | the same |

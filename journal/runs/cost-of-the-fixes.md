@@ -38,3 +38,5 @@ The same benchmark and method, with `bce141b2` against `eef24718`. The latter co
 | switches' CPU an epoch, s | 111, 103, 103 | 109, 102, 103 |
 
 No difference is beyond the spread. The first run of `bce141b2` waited 64 s for its virtual processors, and the others under 7 s. All six fail on [K-43](../bugs/K-43-storms-lack-the-busiest-switches.md).
+
+One run of `d81c78c9`, on a like machine, had no wrong or missing answer. The slowest took 1,964 ms, 497 were admitted in 6.1 s, and revision 0 had 98.7% of the switches and 80.8% of the traffic.

@@ -246,7 +246,7 @@ final class Dispatcher {
                     () -> submit(Work.GENERAL, exchange, endpoint, token, later.again(), sample));
                 return;
               }
-              exchange.resume(
+              exchange.handOver(
                   () -> {
                     finish(exchange, endpoint, reply, sample);
                     sendRest(exchange, token, reply.rest());
@@ -274,9 +274,9 @@ final class Dispatcher {
           } catch (RuntimeException e) {
             LOG.error("A long reply failed", e);
           }
-          exchange.resume(step);
+          exchange.handOver(step);
         };
-    exchange.whenSent(() -> exchange.atEnd(workersFor(Work.GENERAL).submit(token, work)::withdraw));
+    exchange.whenSent(() -> exchange.atEnd(workersFor(Work.WRITING).submit(token, work)::withdraw));
   }
 
   private Workers workersFor(Work work) {

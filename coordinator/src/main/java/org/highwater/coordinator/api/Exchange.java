@@ -10,6 +10,7 @@ import io.vertx.core.http.HttpVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import org.highwater.coordinator.api.call.Reply;
@@ -73,6 +74,21 @@ final class Exchange {
             step.run();
           }
         });
+  }
+
+  /**
+   * As {@link #resume}, but blocks its worker thread until the event loop has got to the step. A
+   * reply is counted only from then on, so a busy loop must not be handed ever more of them.
+   */
+  void handOver(Runnable step) {
+    CountDownLatch taken = new CountDownLatch(1);
+    resume(step);
+    loop.runOnContext(nothing -> taken.countDown());
+    try {
+      taken.await();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   /** As {@link #resume}, after some time. The request's body is no longer held meanwhile. */

@@ -80,7 +80,8 @@ final class Workers implements AutoCloseable {
       // The largest list takes some 100 MB while it is read.
       case PARSING -> new Workers("api-parser", 1, 1, 1, () -> {});
       // These bound the memory of replies that are being built: 16 MB of text for a list and 24 MB
-      // for a scrape, each in a few copies.
+      // for a scrape or a history, each in a few copies.
+      case WRITING -> new Workers("api-writer", 4, 2, 3, () -> {});
       case LISTING -> new Workers("api-lister", 1, 1, 1, () -> {});
       case SCRAPING -> new Workers("api-scraper", 2, 1, 2, () -> {});
     };

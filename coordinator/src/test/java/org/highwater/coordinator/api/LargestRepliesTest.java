@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -194,34 +195,71 @@ class LargestRepliesTest {
     long first = node.submit().number("first_epoch");
     fleet.nowMs = Epochs.closeMs(first);
     node.publish(List.of(Samples.answer(1, first, 0, "0-15", 5_000)));
-    long most;
-    do {
-      // A sampler that gets no processor time sees none.
-      most = mostSeenAtOnceOfTwelveScrapes();
-    } while (most == 0);
-    assertThat(most).isLessThanOrEqualTo(2);
+    assertThat(mostSeenAtOnce("/v1/answers/metrics?top=5000", "AnswerMetrics.add("))
+        .isLessThanOrEqualTo(2);
   }
 
-  private long mostSeenAtOnceOfTwelveScrapes() throws InterruptedException {
+  @Test
+  void andOnlyFourHistories() throws Exception {
+    long first = node.submit().number("first_epoch");
+    fleet.nowMs = Epochs.closeMs(first);
+    node.publish(List.of(Samples.answer(1, first, 0, "0-15", 20_000)));
+    assertThat(mostSeenAtOnce("/v1/queries/q-1/answers?top=19999", "AnswerExcerpt.of("))
+        .isLessThanOrEqualTo(4);
+  }
+
+  @Test
+  void readersOfTheSwitchesDelayNoShortReply() throws Exception {
+    CompletableFuture<Void> listing = new CompletableFuture<>();
+    CompletableFuture<Void> listed = new CompletableFuture<>();
+    fleet.whileListing =
+        () -> {
+          if (Thread.currentThread().getName().startsWith("api-w")) {
+            listing.complete(null);
+            listed.join();
+          }
+        };
+    List<Socket> readers = new ArrayList<>();
+    try {
+      for (int i = 0; i < 100; i++) {
+        readers.add(ask("/v1/devices"));
+      }
+      listing.get();
+      readers.add(ask("/v1/me"));
+      readers.getLast().setSoTimeout(30_000);
+      assertThat(new String(readers.getLast().getInputStream().readNBytes(12), UTF_8))
+          .endsWith("200");
+    } finally {
+      listed.complete(null);
+      for (Socket reader : readers) {
+        reader.close();
+      }
+    }
+  }
+
+  /** How many threads were in that method at once, of twelve requests for the path. */
+  private long mostSeenAtOnce(String path, String method) throws InterruptedException {
     long most = 0;
     try (var clients = Executors.newVirtualThreadPerTaskExecutor()) {
-      var scrapes =
-          IntStream.range(0, 12)
-              .mapToObj(
-                  i -> clients.submit(() -> node.get("/v1/answers/metrics?top=5000").status()))
-              .toList();
-      while (!scrapes.stream().allMatch(Future::isDone)) {
-        most = Math.max(most, threadsThatWriteKeys());
-        Thread.sleep(2);
+      // A sampler that gets no processor time sees none.
+      while (most == 0) {
+        var replies =
+            IntStream.range(0, 12)
+                .mapToObj(i -> clients.submit(() -> node.get(path).status()))
+                .toList();
+        while (!replies.stream().allMatch(Future::isDone)) {
+          most = Math.max(most, threadsIn(method));
+          Thread.sleep(2);
+        }
+        assertThat(replies).extracting(Future::resultNow).containsOnly(200);
       }
-      assertThat(scrapes).extracting(Future::resultNow).containsOnly(200);
     }
     return most;
   }
 
-  private static long threadsThatWriteKeys() {
+  private static long threadsIn(String method) {
     return Thread.getAllStackTraces().values().stream()
-        .filter(stack -> Arrays.toString(stack).contains("AnswerMetrics.add("))
+        .filter(stack -> Arrays.toString(stack).contains(method))
         .count();
   }
 

@@ -27,6 +27,7 @@ final class StillFleet implements Fleet {
   volatile boolean awaitsSwitchClocks;
 
   volatile Runnable afterDenyingTime = () -> {};
+  volatile Runnable whileListing = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
   volatile boolean hasHeardSwitchClocks = true;
@@ -44,6 +45,7 @@ final class StillFleet implements Fleet {
 
   @Override
   public List<Device> devices() {
+    whileListing.run();
     TrafficStats stats =
         new TrafficStats(
             0,

@@ -37,9 +37,6 @@ public final class AlertState {
   /** Five minutes, for switches to return after a restore and routers to export. Chosen by hand. */
   private static final int EPOCHS_TO_RESTART = 60;
 
-  /** Bounds the state and the deliveries that one operator can cause. Chosen by hand. */
-  private static final int MAX_RULES_PER_OPERATOR = 100;
-
   /** At most, for an item of a message and the growth of that message's own length. */
   private static final int TAG_AND_LENGTH_BYTES = 10;
 
@@ -294,7 +291,8 @@ public final class AlertState {
   }
 
   /** Asking for the same rule again gives the same one. */
-  AlertRule add(AlertRule asked, Token token, QueryState queries, long nextEpoch) {
+  AlertRule add(
+      AlertRule asked, Token token, QueryState queries, SizeLimits limits, long nextEpoch) {
     StoredQuery query =
         queries
             .find(asked.getQuery())
@@ -317,11 +315,7 @@ public final class AlertState {
         return rule;
       }
     }
-    if (!token.getUnlimited() && owned.size() >= MAX_RULES_PER_OPERATOR) {
-      throw new CommandRejectedException(
-          Code.OVER_QUOTA,
-          token.getOwner() + " may have at most " + MAX_RULES_PER_OPERATOR + " alert rules");
-    }
+    limits.requireRoomForRule(rules.size(), owned.size(), token);
     find(asked.getSucceeds()).ifPresent(predecessor -> requireOwner(predecessor, token));
     long firstEpoch = Math.max(nextEpoch, query.planned().firstEpoch());
     lastNumber++;

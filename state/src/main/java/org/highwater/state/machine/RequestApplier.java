@@ -371,7 +371,12 @@ final class RequestApplier {
         long nextEpoch = parts.answers.highestEpoch() + 1;
         return Outcome.newBuilder()
             .setAlertRule(
-                parts.alerts.add(command.getAddAlertRule(), token, parts.queries, nextEpoch))
+                parts.alerts.add(
+                    command.getAddAlertRule(),
+                    token,
+                    parts.queries,
+                    new SizeLimits(parts, command.getCaller()),
+                    nextEpoch))
             .build();
       }
       case REMOVE_ALERT_RULE ->

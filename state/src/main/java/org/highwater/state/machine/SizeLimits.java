@@ -17,9 +17,9 @@ import org.highwater.wire.codec.Messages;
 
 /**
  * Refuses whatever would make the state too large for something that has to carry it: the plan for
- * a message to a switch, a backup for a request to any coordinator, and the queries on record for
- * the heap. Only additions are refused. So a state that is over a limit still loads, and can be
- * made smaller.
+ * a message to a switch, a backup for a request to any coordinator, and alert rules and the queries
+ * on record for the heap. Only additions are refused. So a state that is over a limit still loads,
+ * and can be made smaller.
  */
 public final class SizeLimits {
 
@@ -45,6 +45,15 @@ public final class SizeLimits {
    * An owner with no more than this on record, about 100 queries, may use an eighth kept for such.
    */
   static final long LIGHT_USE_BYTES = 64 << 10;
+
+  private static final int MAX_RULES_PER_OWNER = 100;
+  private static final int LIGHT_USE_RULES = 10;
+
+  /**
+   * A rule that fires on all its keys was measured to take 90 kB of the leader's heap. The room is
+   * a sixteenth of the heap, so all rules take at most about a third.
+   */
+  private static final int ROOM_PER_RULE_BYTES = 16 << 10;
 
   /** At most a tag, a length, and the numbers that the state adds to an item or changes later. */
   private static final int ITEM_BYTES = 48;
@@ -107,7 +116,27 @@ public final class SizeLimits {
     if (rules < 5) {
       return MAX_MEMORY_BYTES / 4 * 3;
     }
-    return maxMemoryBytes / 8 * (ownersMemory <= LIGHT_USE_BYTES ? 7 : 6);
+    return shareWithQuota(maxMemoryBytes, ownersMemory <= LIGHT_USE_BYTES);
+  }
+
+  private static long shareWithQuota(long room, boolean lightUse) {
+    return room / 8 * (lightUse ? 7 : 6);
+  }
+
+  /** Of one more alert rule, given how many there are, and how many the token's owner has. */
+  void requireRoomForRule(int all, int owned, Token token) {
+    if (!token.getUnlimited() && owned >= MAX_RULES_PER_OWNER) {
+      throw new CommandRejectedException(
+          Code.OVER_QUOTA,
+          token.getOwner() + " may have at most " + MAX_RULES_PER_OWNER + " alert rules");
+    }
+    if (rules >= 7) {
+      long most = maxMemoryBytes / ROOM_PER_RULE_BYTES;
+      requireAtMost(
+          all + 1L,
+          token.getUnlimited() ? most : shareWithQuota(most, owned < LIGHT_USE_RULES),
+          "There would be %,d alert rules, and the heap has room for %,d. Remove some, or give the coordinators more.");
+    }
   }
 
   /** Of every command but a submission. */

@@ -36,7 +36,7 @@ public final class ArrayReply implements Reply {
 
   /** The elements are made as they are needed, by one worker thread at a time. */
   public static Reply of(String field, Iterator<? extends JsonNode> elements) {
-    return of(field, elements, 0);
+    return Reply.inItsTurn(() -> of(field, elements, 0));
   }
 
   /**

@@ -22,6 +22,15 @@ public interface Reply {
     return 0;
   }
 
+  /**
+   * For a reply that may be long. Only a few are made at once, and the others delay no short one.
+   *
+   * @param reply must not wait for the log
+   */
+  static Reply inItsTurn(Supplier<Reply> reply) {
+    return new Continued(Work.WRITING, reply);
+  }
+
   static Reply json(JsonNode body) {
     return json(Json.bytes(body));
   }

@@ -19,6 +19,9 @@ public enum Work {
   /** Reading the entries of a prefix list from a request. */
   PARSING,
 
+  /** Writing out a reply, or a piece of one, that may take megabytes. */
+  WRITING,
+
   /** Writing out the entries of a prefix list. */
   LISTING,
 

@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api.endpoint;
 
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.BitSet;
 import java.util.List;
@@ -68,10 +67,8 @@ final class Alerts {
 
   Reply rules(Call call) {
     backend.catchUp();
-    ObjectNode json = Json.object();
-    ArrayNode list = json.putArray("rules");
-    backend.state().alerts().rules().forEach(rule -> list.add(view(rule)));
-    return Reply.json(json);
+    return ArrayReply.of(
+        "rules", backend.state().alerts().rules().stream().map(this::view).iterator());
   }
 
   Reply addRule(Call call) {

@@ -81,6 +81,10 @@ final class AnswerReads {
     backend.catchUp();
     PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
     AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call, Stream.of(query.query()), false);
+    return Reply.inItsTurn(() -> page(call, query, revision, excerpt));
+  }
+
+  private Reply page(Call call, PlannedQuery query, long revision, AnswerExcerpt excerpt) {
     AnswerState stored = backend.state().answers();
     long newest = Math.min(query.lastEpoch(), stored.highestEpoch());
     long last = Math.min(newest, call.epoch("to").orElse(newest));

@@ -54,6 +54,10 @@ public final class Backups {
 
   Reply take(Call call) {
     backend.catchUp();
+    return Reply.inItsTurn(this::file);
+  }
+
+  private Reply file() {
     Backup backup;
     try {
       backup = BackupFile.locked(backend.state().backup(), backend.config().tls().authority());

@@ -52,6 +52,10 @@ final class Devices {
   private Reply matching(IntPredicate wanted) {
     // Clients turn these names into the ids that their queries are saved with.
     backend.catchUp();
+    return Reply.inItsTurn(() -> listOf(wanted));
+  }
+
+  private Reply listOf(IntPredicate wanted) {
     List<Device> devices = enrolled();
     Map<Integer, String> names = backend.state().deviceNames();
     Map<Integer, String> implausible = backend.admission().implausible();

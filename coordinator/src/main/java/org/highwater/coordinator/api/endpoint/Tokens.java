@@ -2,9 +2,11 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.List;
 import java.util.Locale;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.access.TokenTerms;
+import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
@@ -45,10 +47,8 @@ public final class Tokens {
 
   Reply list(Call call) {
     backend.catchUp();
-    ObjectNode json = Json.object();
-    json.putArray("tokens")
-        .addAll(backend.state().tokens().all().stream().map(Tokens::view).toList());
-    return Reply.json(json);
+    return ArrayReply.of(
+        "tokens", backend.state().tokens().all().stream().map(Tokens::view).iterator());
   }
 
   /**
@@ -139,9 +139,13 @@ public final class Tokens {
     backend.catchUp();
     AuditLog audit = backend.state().audit();
     long after = call.number("after").orElse(audit.sequenceBeforeNewest(limit));
+    return Reply.inItsTurn(() -> pageOf(audit.after(after, limit)));
+  }
+
+  private static Reply pageOf(List<AuditEntry> page) {
     ObjectNode json = Json.object();
     ArrayNode entries = json.putArray("entries");
-    for (AuditEntry entry : audit.after(after, limit)) {
+    for (AuditEntry entry : page) {
       ObjectNode row =
           entries
               .addObject()
