@@ -1,6 +1,6 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** If every seat gets an old disk back and all reboot, later queries are 404 until the switches connect, and are lost if most switches have lost their receipts too or the old log has meanwhile grown as long, though a replaced seat's later disk may exist.
+**Open.** If every seat gets an old disk back and all reboot, later queries are 404 until the switches connect, and are lost if most switches have lost their receipts too, though a replaced seat's later disk may exist.
 
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
@@ -86,14 +86,19 @@ If all have rebooted and a disk is empty, which is the case that was reported, i
 `ScriptedFaultsTest.threeVotersLoseNothingWhileTheSuccessorsDiskExists` now passes with the switch there or away, and `aPowerCutNeedsNoOperator` has the harmless cases.
 `HistoriesIT.theSwitchesKeepOldDisksFromGoingOnAfterAPowerCut` runs the whole product, with the switches killed too.
 
-It costs up to 5 s at a start that needs a roll call, about 20 bytes downstream for each receipt, and one unsynced write of 28 bytes a second in each switch process.
+It costs up to 5 s at a start that needs a roll call, about 55 bytes downstream for each receipt, and one unsynced write of 81 bytes a second in each switch process.
 A cluster that loses a disk in a power cut now waits for one switch.
+
+## An old log that grows
+
+A model that tested the fix showed on real processes that an old log which saves as many entries as it lost, such as changes of destinations, overtook the receipts, since they were compared by index (T-702).
+Terms would not tell either, since both histories begin the same next term. So a receipt now carries the claim of the log's `Trail`, by which coordinators already tell that their logs have parted.
+A switch keeps a receipt that the log contradicts until the time is proven. `HistoriesIT.soDoSwitchesThatBootAfterTheRollCall` has the old log save 100 changes first.
 
 ## What remains
 
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
 That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster then serves what it has.
 It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, a read of what it lacks is 404. A 503 would leave every cluster unreadable after a power cut until its switches return, and was not built.
-A model that tested the fix showed on real processes that an old log that meanwhile saves as many entries as it lost, such as changes of destinations, overtakes the receipts, since they are compared by index (T-702). A hash of the entry in each receipt would show that, and was not built.
 Only the case in which the switches have lost their receipts too has no fix.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

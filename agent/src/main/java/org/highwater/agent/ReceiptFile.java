@@ -1,5 +1,8 @@
 package org.highwater.agent;
 
+import java.nio.BufferUnderflowException;
+import java.util.stream.Stream;
+import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,13 +21,12 @@ import org.slf4j.LoggerFactory;
  * Keeps the latest {@link Receipt} of a process's switches across its restarts. Safe for any
  * thread.
  *
- * <p>The file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. It is
+ * <p>The file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The trail follows, after a byte with its length, and then a CRC-32C of it all. The file is
  * written in place and never synced, since a lost receipt only makes for one witness fewer.
  */
 final class ReceiptFile {
   private static final Logger LOG = LoggerFactory.getLogger(ReceiptFile.class);
-  private static final int CONTENT_BYTES = 3 * Long.BYTES;
-  private static final int FILE_BYTES = CONTENT_BYTES + Integer.BYTES;
+  private static final int FIXED_BYTES = 3 * Long.BYTES + 1 + 2 * Integer.BYTES;
 
   private final Path file;
   private final Executor writer;
@@ -55,19 +57,35 @@ final class ReceiptFile {
   private static Receipt read(Path file) {
     try {
       ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
-      return in.limit() >= FILE_BYTES && in.getInt(CONTENT_BYTES) == checksum(in)
-          ? new Receipt(in.getLong(), in.getLong(), in.getLong())
-          : Receipt.NONE;
-    } catch (IOException absentOrUnreadable) {
+      long cluster = in.getLong();
+      long term = in.getLong();
+      long index = in.getLong();
+      requireChecksum(in);
+      return new Receipt(cluster, term, index, in.hasRemaining() ? readTrail(in) : List.of());
+    } catch (IOException | BufferUnderflowException absentOrDamaged) {
       return Receipt.NONE;
+    }
+  }
+
+  private static List<Long> readTrail(ByteBuffer in) throws IOException {
+    List<Long> trail = Stream.generate(in::getLong).limit(Byte.toUnsignedInt(in.get())).toList();
+    requireChecksum(in);
+    return trail;
+  }
+
+  private static void requireChecksum(ByteBuffer in) throws IOException {
+    if (checksum(in) != in.getInt()) {
+      throw new IOException("the receipt fails its checksum");
     }
   }
 
   private synchronized void write() {
     isDue.set(false);
     Receipt receipt = latest;
-    ByteBuffer out = ByteBuffer.allocate(FILE_BYTES);
+    ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + receipt.trail().size() * Long.BYTES);
     out.putLong(receipt.cluster()).putLong(receipt.term()).putLong(receipt.index());
+    out.putInt(checksum(out)).put((byte) receipt.trail().size());
+    receipt.trail().forEach(out::putLong);
     try {
       Files.write(file, out.putInt(checksum(out)).array(), CREATE, WRITE);
       hasFailed = false;
@@ -79,9 +97,9 @@ final class ReceiptFile {
     }
   }
 
-  private static int checksum(ByteBuffer content) {
+  private static int checksum(ByteBuffer upToItsPosition) {
     CRC32C crc = new CRC32C();
-    crc.update(content.slice(0, CONTENT_BYTES));
+    crc.update(upToItsPosition.duplicate().flip());
     return (int) crc.getValue();
   }
 }

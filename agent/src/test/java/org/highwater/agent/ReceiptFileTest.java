@@ -1,5 +1,7 @@
 package org.highwater.agent;
 
+import java.util.Arrays;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -13,7 +15,7 @@ class ReceiptFileTest {
   @Test
   void aReceiptOutlastsTheProcessUnlessABitOfItIsBad(@TempDir Path folder) throws IOException {
     Path file = folder.resolve("switches.receipt");
-    Receipt receipt = new Receipt(7, 3, 1_000);
+    Receipt receipt = new Receipt(7, 3, 1_000, List.of(3L, 999L, -5L));
     assertThat(open(file).latest()).isEqualTo(Receipt.NONE);
     open(file).keep(receipt);
     assertThat(open(file).latest()).isEqualTo(receipt);
@@ -25,6 +27,18 @@ class ReceiptFileTest {
       Files.write(file, bad);
       assertThat(open(file).latest()).isEqualTo(Receipt.NONE);
     }
+  }
+
+  @Test
+  void aFileWithoutATrailIsReadAndSoIsOneOverALongerOne(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("switches.receipt");
+    Receipt bare = new Receipt(7, 3, 1_000, List.of());
+    open(file).keep(new Receipt(7, 3, 999, List.of(3L, 999L, -5L)));
+    open(file).keep(bare);
+    assertThat(open(file).latest()).isEqualTo(bare);
+
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 28));
+    assertThat(open(file).latest()).isEqualTo(bare);
   }
 
   private static ReceiptFile open(Path file) {

@@ -23,7 +23,6 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
-import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
@@ -270,9 +269,8 @@ public final class Ingest implements Connection.Listener {
    * others have carried. Returns how many switches are still ahead of the log.
    */
   public int refuseThoseAheadOfTheLog() {
-    Receipt latest = receipts.latest();
     for (SwitchSession session : List.copyOf(table.sessions())) {
-      boolean isAhead = session.shownReceipt.isBeyond(latest);
+      boolean isAhead = receipts.lacks(session.shownReceipt);
       if (isAhead && !laterReceipts.isConfirmed(session.device)) {
         laterReceipts.suspect(session.device, session.shownReceipt);
         table.ignoreUntilUpdated(session);

@@ -7,8 +7,8 @@ import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 
 /**
- * Tells an old log from a node that merely lags. A receipt shows the log to be old only if it is
- * still beyond it after a read of the log's end that began once the receipt had been shown.
+ * Tells an old log from a node that merely lags. A receipt shows the log to be old only if that still
+ * lacks its entry after a read of the log's end that began once the receipt had been shown.
  */
 final class LaterReceipts {
   private final Receipts log;
@@ -24,7 +24,7 @@ final class LaterReceipts {
     this.log = log;
   }
 
-  /** That switch's receipt is beyond what this node has applied. */
+  /** That switch's receipt is for an entry that this node lacks. */
   void suspect(int device, Receipt shown) {
     unchecked.put(device, shown);
   }
@@ -41,8 +41,7 @@ final class LaterReceipts {
         read = log.catchUp();
       }
     }
-    Receipt latest = log.latest();
-    confirmed.values().removeIf(shown -> !shown.isBeyond(latest));
+    confirmed.values().removeIf(shown -> !log.lacks(shown));
     return confirmed.size();
   }
 

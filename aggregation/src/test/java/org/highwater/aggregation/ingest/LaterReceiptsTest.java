@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.concurrent.CompletableFuture;
@@ -18,11 +19,11 @@ class LaterReceiptsTest implements Receipts {
   @CsvSource({"true, 10, 0", "false, 9, 0", "true, 9, 1"})
   void aLogIsOldOnlyIfItStillLacksTheEntryAfterARead(boolean succeeds, long end, int witnesses) {
     LaterReceipts later = new LaterReceipts(this);
-    later.suspect(0, new Receipt(7, 1, 10));
+    later.suspect(0, new Receipt(7, 1, 10, List.of()));
     assertThat(later.check()).isZero();
     assertThat(later.check()).isZero();
 
-    later.suspect(1, new Receipt(7, 1, 11));
+    later.suspect(1, new Receipt(7, 1, 11, List.of()));
     applied = end;
     if (succeeds) {
       read.complete(null);
@@ -34,7 +35,7 @@ class LaterReceiptsTest implements Receipts {
 
   @Override
   public Receipt latest() {
-    return new Receipt(7, 1, applied);
+    return new Receipt(7, 1, applied, List.of());
   }
 
   @Override

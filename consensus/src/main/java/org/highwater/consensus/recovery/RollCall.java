@@ -147,7 +147,7 @@ final class RollCall {
 
   /** Old disks and replaced machines agree with each other, and only the switches know better. */
   private Optional<String> objectionOfSwitches(NodeStatus newest, boolean isADiskLost) {
-    if (isVouchedFor || isNew() || isYetToDrawItsId()) {
+    if (isVouchedFor || isNew()) {
       return Optional.empty();
     }
     Testimony best = Testimony.SILENCE;
@@ -172,14 +172,6 @@ final class RollCall {
               .formatted(newestOfAll()));
     }
     return Optional.empty();
-  }
-
-  /** Disks that are upgraded a second time begin another history than the switches remember. */
-  private boolean isYetToDrawItsId() {
-    return cluster.isDerived()
-        && answers.stream()
-            .filter(this::isMember)
-            .allMatch(one -> one.saved().equals(LogPosition.NONE));
   }
 
   /** For the operator, who forces a start from it. A non-voter's log will do for that too. */

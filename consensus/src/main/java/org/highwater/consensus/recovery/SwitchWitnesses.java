@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.function.IntSupplier;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
@@ -22,8 +22,8 @@ import org.highwater.core.time.TimeBudget;
 public final class SwitchWitnesses implements Witnesses, Receipts {
   private record Shown(int device, BigInteger serial, long cluster, LogPosition saved) {}
 
-  private final Supplier<Receipt> latest;
-  private final Supplier<CompletableFuture<Void>> catchUp;
+  private final Receipts log;
+  private final IntSupplier nonce;
   private final Predicate<BigInteger> revoked;
   private final Clock clock;
   private final Map<Integer, Shown> byDevice = new HashMap<>();
@@ -31,13 +31,17 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   private long listenedMs;
   private long listenedAtMs;
 
+  /**
+   * @param log answers the questions about this node's log
+   * @param nonce completes a {@linkplain ClusterIdentity#derived derived} id, or is 0
+   */
   public SwitchWitnesses(
-      Supplier<Receipt> latest,
-      Supplier<CompletableFuture<Void>> catchUp,
+      Receipts log,
+      IntSupplier nonce,
       Predicate<BigInteger> revoked,
       Clock clock) {
-    this.latest = latest;
-    this.catchUp = catchUp;
+    this.log = log;
+    this.nonce = nonce;
     this.revoked = revoked;
     this.clock = clock;
     listenedAtMs = clock.monotonicMs();
@@ -45,12 +49,17 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
 
   @Override
   public Receipt latest() {
-    return latest.get();
+    return log.latest();
+  }
+
+  @Override
+  public boolean lacks(Receipt shown) {
+    return log.lacks(shown);
   }
 
   @Override
   public CompletableFuture<Void> catchUp() {
-    return catchUp.get();
+    return log.catchUp();
   }
 
   /** Time in which this process stood still does not count. */
@@ -78,13 +87,18 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
 
   @Override
   public Optional<Testimony> about(ClusterIdentity cluster) {
+    long id = cluster.shownId(nonce.getAsInt());
+    if (id == 0 && cluster.isDerived()) {
+      // A log that has yet to draw its id has given no receipts.
+      return Optional.of(Testimony.NO_OBJECTION);
+    }
     if (!hasListened()) {
       return Optional.empty();
     }
     List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
     List<Shown> receipts =
         believed.stream()
-            .filter(one -> cluster.isMeantBy(one.cluster()))
+            .filter(one -> one.cluster() == id)
             .sorted(Comparator.comparing(Shown::saved))
             .toList();
     if (receipts.isEmpty()) {

@@ -1,5 +1,7 @@
 package org.highwater.consensus.recovery;
 
+import java.util.stream.Stream;
+import java.util.List;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -53,6 +55,19 @@ public final class Trail {
         first.putIn(out);
       }
       return out.array();
+    }
+
+    /** As a receipt carries it. */
+    public List<Long> numbers() {
+      return Stream.concat(Stream.of(last), Stream.ofNullable(first))
+          .flatMap(step -> Stream.of(step.term(), step.index(), step.hash()))
+          .toList();
+    }
+
+    public static Optional<Claim> ofNumbers(List<Long> numbers) {
+      ByteBuffer bytes = ByteBuffer.allocate(numbers.size() * Long.BYTES);
+      numbers.forEach(bytes::putLong);
+      return decode(bytes.array());
     }
 
     public static Optional<Claim> decode(byte @Nullable [] bytes) {

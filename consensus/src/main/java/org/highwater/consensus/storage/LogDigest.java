@@ -110,13 +110,18 @@ public final class LogDigest {
       since = position.index();
       startsAlone = false;
     }
-    boolean draws = nonce == 0 && entry.length == FIRST_BARRIER_BYTES;
-    if (draws) {
-      nonce = ByteBuffer.wrap(entry).getInt(1);
-    }
-    if (startsAgain || draws) {
+    if (drawNonce(ByteBuffer.wrap(entry)) || startsAgain) {
       add(position, entry, new byte[0]);
     }
+  }
+
+  /** Takes the nonce from that entry, if it is the first to offer one. Returns whether it was. */
+  boolean drawNonce(ByteBuffer entry) {
+    boolean draws = nonce == 0 && entry.remaining() == FIRST_BARRIER_BYTES && entry.get() == 0;
+    if (draws) {
+      nonce = entry.getInt();
+    }
+    return draws;
   }
 
   /** The random number in the first barrier that has one, or 0 before that. */

@@ -99,6 +99,7 @@ public final class LogDisk implements Recovery.Disk {
   private final Snapshots.FileCheck stateFiles;
   private boolean endsInTornWrite;
   private volatile long termWriteMs;
+  private volatile int nonce;
 
   /** For a state whose files have no checksums of their own. */
   public LogDisk(Path dataDir, Clock clock) {
@@ -284,6 +285,7 @@ public final class LogDisk implements Recovery.Disk {
     }
     NavigableMap<Long, RaftMembers> members = new TreeMap<>();
     members.put(filed.getIndex(), membersIn(filed));
+    LogDigest digest = LogDigest.load(snapshot.state(), snapshot.position().index());
     Segments.Reading reading =
         Segments.read(
             current,
@@ -291,6 +293,7 @@ public final class LogDisk implements Recovery.Disk {
             entry -> {
               if (entry.getIndex() > snapshot.position().index()) {
                 last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
+                digest.drawNonce(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
               }
               if (entry.hasConfigurationEntry()) {
                 members.put(entry.getIndex(), membersIn(entry));
@@ -314,10 +317,16 @@ public final class LogDisk implements Recovery.Disk {
       }
     }
     endsInTornWrite = reading.end() == Segments.End.TORN;
+    nonce = digest.nonce();
     return new DiskContents(
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
         members.lastEntry().getValue());
+  }
+
+  /** The {@link LogDigest#nonce} that the last inspection found, committed or not. */
+  public int nonce() {
+    return nonce;
   }
 
   private static RaftMembers membersIn(LogEntryProto configuration) {

@@ -1,5 +1,6 @@
 package org.highwater.consensus.supervisor;
 
+import org.highwater.consensus.recovery.Trail;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -156,7 +157,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), isRevoked);
     switches =
         new SwitchWitnesses(
-            this::latestReceipt, () -> catchUp(Duration.ofSeconds(2)), isRevoked, clock);
+            new OwnReceipts(), () -> replica.nonce() != 0 ? replica.nonce() : disk.nonce(), isRevoked, clock);
     lock = disk.lock();
     markFile =
         MarkFile.open(
@@ -259,12 +260,29 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     return context.mark().time();
   }
 
-  private Receipt latestReceipt() {
-    if (!supervisor.recovered()) {
-      return Receipt.NONE;
+  private final class OwnReceipts implements Receipts {
+    @Override
+    public Receipt latest() {
+      if (!supervisor.recovered()) {
+        return Receipt.NONE;
+      }
+      LogPosition committed = context.mark().committed();
+      List<Long> trail = context.replica().trail().claim().map(Trail.Claim::numbers).orElse(List.of());
+      return new Receipt(supervisor.clusterId(), committed.term(), committed.index(), trail);
     }
-    LogPosition committed = context.mark().committed();
-    return new Receipt(supervisor.clusterId(), committed.term(), committed.index());
+
+    @Override
+    public boolean lacks(Receipt shown) {
+      return supervisor.recovered()
+          && shown.cluster() == supervisor.clusterId()
+          && (shown.index() > context.mark().committed().index()
+              || Trail.Claim.ofNumbers(shown.trail()).filter(context.replica().trail()::contradicts).isPresent());
+    }
+
+    @Override
+    public CompletableFuture<Void> catchUp() {
+      return RatisLog.this.catchUp(Duration.ofSeconds(2));
+    }
   }
 
   @Override

@@ -142,7 +142,7 @@ final class SimulatedCluster {
   }
 
   Receipt receipt() {
-    return new Receipt(identity.id(), saved.getLast().term(), saved.size());
+    return new Receipt(identity.id(), saved.getLast().term(), saved.size(), List.of());
   }
 
   void onElected(long term) {

@@ -26,7 +26,7 @@ import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.CrashVector;
 import org.highwater.consensus.seats.Run;
 import org.highwater.consensus.seats.Seats;
-import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,7 @@ final class SimulatedProcess {
     this.mark = new DurabilityMark(machine);
     this.switches =
         new SwitchWitnesses(
-            () -> Receipt.NONE, CompletableFuture::new, serial -> false, machine.clock);
+            Receipts.NONE, () -> 0, serial -> false, machine.clock);
     this.recovery =
         new Recovery(
             "",

@@ -1,5 +1,6 @@
 package org.highwater.consensus.recovery;
 
+import org.highwater.core.catalog.Receipts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
@@ -17,10 +18,10 @@ class SwitchWitnessesTest {
   private static final int REVOKED = 9;
 
   private long nowMs;
+  private int nonce;
   private final SwitchWitnesses switches =
       new SwitchWitnesses(
-          () -> Receipt.NONE,
-          CompletableFuture::new,
+          Receipts.NONE, () -> nonce,
           serial -> serial.intValue() == REVOKED,
           Clock.of(() -> nowMs));
 
@@ -46,6 +47,20 @@ class SwitchWitnessesTest {
     assertThat(testimony()).isEqualTo(Testimony.NO_OBJECTION);
   }
 
+  /** O-801. */
+  @Test
+  void copiesThatAreUpgradedAgainAreHeldOnlyToTheirOwnReceipts() {
+    ClusterIdentity upgraded = ClusterIdentity.derived(-1, List.of("a"));
+    listen();
+    show(0, upgraded.shownId(1), 100);
+    assertThat(switches.about(upgraded)).contains(Testimony.NO_OBJECTION);
+    nonce = 3;
+    assertThat(switches.about(upgraded)).contains(Testimony.NO_OBJECTION);
+
+    show(0, upgraded.shownId(3), 20);
+    assertThat(switches.about(upgraded).orElseThrow().saved().index()).isEqualTo(20);
+  }
+
   @Test
   void aPauseIsNoPartOfTheWait() {
     nowMs += 60_000;
@@ -61,7 +76,7 @@ class SwitchWitnessesTest {
   }
 
   private void show(int device, long cluster, long index) {
-    switches.onShown(device, BigInteger.valueOf(device), new Receipt(cluster, 1, index));
+    switches.onShown(device, BigInteger.valueOf(device), new Receipt(cluster, 1, index, List.of()));
   }
 
   private Testimony testimony() {

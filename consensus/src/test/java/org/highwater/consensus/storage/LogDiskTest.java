@@ -1,5 +1,6 @@
 package org.highwater.consensus.storage;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -388,6 +389,28 @@ class LogDiskTest {
     disk.snapshots().take(new LogPosition(2, 11), Files::createDirectory);
     assertThat(disk.inspect().last()).isEqualTo(new LogPosition(2, 11));
     assertThat(segment).doesNotExist();
+  }
+
+  /** O-801. */
+  @Test
+  void theNonceIsKnownBeforeAnEntryIsApplied() throws IOException {
+    LogDigest applied = new LogDigest();
+    List<byte[]> barriers = List.of(applied.barrier(), applied.barrier());
+    List<LogEntryProto> entries = new ArrayList<>(entries(1, 1, 1));
+    for (byte[] barrier : barriers) {
+      LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(1).setIndex(entries.size() + 1L);
+      entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(barrier));
+      entries.add(entry.build());
+      applied.passBarrier(new LogPosition(1, entry.getIndex()), barrier);
+    }
+    writeSegment("log_inprogress_1", entries);
+    disk.inspect();
+    assertThat(disk.nonce()).isNotZero().isEqualTo(applied.nonce());
+
+    disk.snapshots().take(new LogPosition(1, 3), to -> applied.saveTo(Files.createDirectory(to)));
+    LogDisk restarted = new LogDisk(directory, Clock.SYSTEM);
+    restarted.inspect();
+    assertThat(restarted.nonce()).isEqualTo(applied.nonce());
   }
 
   /** With entries of term 1, from the first to this one. */

@@ -13,6 +13,11 @@ public interface Receipts {
     return Receipt.NONE;
   }
 
+  /** Whether that receipt is for an entry of this cluster that this node has not committed. */
+  default boolean lacks(Receipt shown) {
+    return shown.isBeyond(latest());
+  }
+
   /** Completes when {@link #latest} covers all that was committed before the call. */
   default CompletableFuture<Void> catchUp() {
     return CompletableFuture.completedFuture(null);
@@ -24,6 +29,6 @@ public interface Receipts {
   /** That switch, with that certificate, holds this receipt, which may be {@link Receipt#NONE}. */
   default void onShown(int device, BigInteger serial, Receipt receipt) {}
 
-  /** Most switches hold receipts beyond this log, so this process must serve nothing more. */
+  /** Most switches hold receipts for what this log lacks, so this process must serve nothing more. */
   default void onOutrun() {}
 }

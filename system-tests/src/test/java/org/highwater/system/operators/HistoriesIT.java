@@ -118,9 +118,10 @@ class HistoriesIT {
     }
   }
 
-  /** L-601. */
-  @Test
-  void soDoSwitchesThatBootAfterTheRollCall() throws Exception {
+  /** L-601 and T-702. */
+  @ParameterizedTest(name = "the old log saves {0} changes first")
+  @ValueSource(ints = {0, 100})
+  void soDoSwitchesThatBootAfterTheRollCall(int changes) throws Exception {
     JsonNode standing = operator.add(A, "standing");
     operator.read(A, answerPath(standing, standing.path("first_epoch").asLong()));
     cluster.kill(A, B, C);
@@ -133,6 +134,9 @@ class HistoriesIT {
     cluster.powerOff(A, B, C);
     putDisksBack(A, B, C);
     operator.start(A, B, C);
+    for (int i = 0; i < changes; i++) {
+      assertThat(operator.send(A, "PUT", "/v1/devices/0", cluster.token()).status()).isEqualTo(200);
+    }
     cluster.restart(switches());
     for (String name : List.of(A, B, C)) {
       operator.awaitWords(name, "entries that this log lacks");

@@ -12,10 +12,11 @@ public final class ReceiptCodec {
         .setCluster(receipt.cluster())
         .setTerm(receipt.term())
         .setIndex(receipt.index())
+        .addAllTrail(receipt.trail())
         .build();
   }
 
   public static Receipt read(ReceiptMessage message) {
-    return new Receipt(message.getCluster(), message.getTerm(), message.getIndex());
+    return new Receipt(message.getCluster(), message.getTerm(), message.getIndex(), message.getTrailList());
   }
 }
