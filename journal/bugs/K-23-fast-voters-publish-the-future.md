@@ -1,6 +1,6 @@
 # K-23. Fast voters publish future epochs
 
-**Open.** In a cluster that has just been formed, upgraded, forced or restored, fast voters can publish future epochs without most of the switches.
+**Fixed.** The time needs most of the switches that have ever connected, also after an upgrade, a forced start or a restore.
 
 ## How it showed
 
@@ -17,7 +17,10 @@ Voters cannot tell fast clocks from a stop of that length, so the plain rule wou
 
 - Monotonic clocks carry the proof: a peer's, the machine's own through the durability mark, and that of any switch that kept running.
 - "Most" is of the switches that have ever been connected and are still enrolled, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
-- Retiring switches needs no time, so an operator can end the wait. That is refused between a forced start and its `Begin`, so a forced start needs only one switch.
+- Retiring switches needs no time, so an operator can end the wait. It is the one request that a forced or restored cluster takes before its `Begin`.
+
+A forced start keeps that list, and a backup carries it. Earlier releases kept none, so [an upgraded cluster](L-606-fast-voters-at-an-upgrade.md) takes the contributors of its last minute of answers.
+A time that was only assumed, for want of any switch, is dropped when a restore brings a list.
 
 If the switches are split in halves, the half that agrees with the proven time counts. Before, the voters broke the tie, so half of the switches could vouch for fast voters.
 
@@ -25,12 +28,15 @@ If the switches are split in halves, the half that agrees with the proven time c
 
 `WrongClocksTest.votersThatAllStartFastPublishNothingBeforeTheyHearMostSwitches` has no switch or a fast one, 20 s or ten minutes, and a kill or a power cut. It replaces the test that was expected to fail.
 `halfOfTheSwitchesVouchForNoFastVoters` has the tie, and two tests beside it have right clocks. `WrongClocksIT.withoutSwitchesARestartGoesOnAndAPowerCutWaits` runs real processes.
+`evenIfTheirFirstSwitchIsFast` has the upgrade, and `WrongClocksIT.aNewClusterWaitsForMostOfTheOldOnesSwitchesOrTheirRetirement` the forced start and the restore.
 
 ## Cost
 
 If every coordinator reboots, no switch that they hear kept running, and half of the switches or more stay away, the others get no answers until an operator retires those.
+The same holds after a forced start or a restore, and in an upgrade that needs a stop, until most switches are upgraded.
 
-## What remains
+## Switches that were never heard
 
-A forced start and a restore forget which switches exist, since those may be lost too. Waiting for most of them, or for most of an upgraded cluster's last contributors, was not built.
-`evenIfTheirFirstSwitchIsFast` is marked as expected to fail. A cluster that has never heard a switch has only its voters' clocks. Earlier releases kept no list, so [an upgraded one](L-606-fast-voters-at-an-upgrade.md) waits for its first switch, and counts from there.
+An enrolled id that has never connected is no witness. A new cluster with one switch and nine spare ids must publish, and looks the same as one whose nine other switches are yet to be installed.
+So if the voters and most of the switches that a cluster has ever heard are fast alike, that is [limit C](../../docs/recovery.md#limits).
+A backup of an earlier release names no switch that was heard, and nor does its log if its last minute had no contributor. Such a cluster counts from its first switch, as a new one does.

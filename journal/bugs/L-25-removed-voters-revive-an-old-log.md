@@ -1,6 +1,6 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** If every seat gets an old disk back and all reboot, later queries are 404 until the switches connect, and are lost if most switches have lost their receipts too, though a replaced seat's later disk may exist.
+**Open.** If every seat gets an old disk back, all reboot, and most switches have lost their receipts too, later queries are lost, though a replaced seat's later disk may exist.
 
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
@@ -99,6 +99,8 @@ A switch keeps a receipt that the log contradicts until the time is proven. `His
 
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
 That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster then serves what it has.
-It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, a read of what it lacks is 404. A 503 would leave every cluster unreadable after a power cut until its switches return, and was not built.
-Only the case in which the switches have lost their receipts too has no fix.
+It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, the list of queries and a read of what it lacks are 503 (`QueriesTest.nothingIsCalledAbsentWhileTheSwitchesMayKnowOfIt`), which every cluster pays after a power cut.
+Changes that name no epoch are still saved meanwhile, since retiring switches, and a token to do that with, are the operator's way out of the wait.
+
+If the switches have lost their receipts too, there is no fix. Every running process then has the bytes that it had at the earlier moment, so it does what it would have done after a power cut then, and there promise 2 has it go on.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

@@ -14,7 +14,8 @@ It is the cost of [K-23](K-23-fast-voters-publish-the-future.md): the time needs
 
 A token that is valid by a clock that may be fast is valid, so it works. One that seems to have expired gets a 503. `QueriesTest.aTokenThatHasNotExpiredWorksWhileTheVotersMayBeFast` shows both.
 
-If every switch that ever connected is retired while spare ids stay enrolled, `no_data` answers still wait for a switch (T-704, seen once). By a reading, that passes for an upgrade.
+Retiring every switch did not end the wait if spare ids stayed enrolled (T-704). That passed for an upgrade, or for a long stop of a cluster that never had a switch.
+Retired contributors no longer count, and nor does the long stop. `WrongClocksTest.retiringEverySwitchEndsTheWaitThoughSpareIdsAreEnrolled` has both.
 
 ## Why the wait has no fix
 

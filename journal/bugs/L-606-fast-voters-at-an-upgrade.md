@@ -1,6 +1,6 @@
 # L-606. Fast voters published the future just after an upgrade
 
-**Fixed.** An upgraded cluster whose last answers had contributors publishes nothing until it hears a switch.
+**Fixed.** An upgraded cluster whose last answers had contributors publishes nothing until it hears most of them.
 
 ## How it showed
 
@@ -12,8 +12,8 @@ Earlier releases kept no list of their switches, so the cluster took itself for 
 
 ## Fix
 
-The last answers show that it has some.
+The last answers show which it has.
 
 ## Test and cost
 
-`WrongClocksTest.fastVotersWaitAfterAnUpgradeToo`. `no_data` answers wait until the first switch is upgraded.
+`WrongClocksTest.fastVotersWaitAfterAnUpgradeToo`. Answers wait until most switches are upgraded.

@@ -1,17 +1,17 @@
 package org.highwater.agent;
 
-import java.nio.BufferUnderflowException;
-import java.util.stream.Stream;
-import java.util.List;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.highwater.core.catalog.Receipt;
 import org.slf4j.Logger;
@@ -21,8 +21,9 @@ import org.slf4j.LoggerFactory;
  * Keeps the latest {@link Receipt} of a process's switches across its restarts. Safe for any
  * thread.
  *
- * <p>The file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The trail follows, after a byte with its length, and then a CRC-32C of it all. The file is
- * written in place and never synced, since a lost receipt only makes for one witness fewer.
+ * <p>The file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The
+ * trail follows, after a byte with its length, and then a CRC-32C of it all. The file is written in
+ * place and never synced, since a lost receipt only makes for one witness fewer.
  */
 final class ReceiptFile {
   private static final Logger LOG = LoggerFactory.getLogger(ReceiptFile.class);

@@ -7,8 +7,8 @@ import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 
 /**
- * Tells an old log from a node that merely lags. A receipt shows the log to be old only if that still
- * lacks its entry after a read of the log's end that began once the receipt had been shown.
+ * Tells an old log from a node that merely lags. A receipt shows the log to be old only if that
+ * still lacks its entry after a read of the log's end that began once the receipt had been shown.
  */
 final class LaterReceipts {
   private final Receipts log;

@@ -338,6 +338,11 @@ final class FleetRegistry implements Fleet {
   }
 
   @Override
+  public boolean mayKnowOfMore() {
+    return !mesh.time().hasHadProof();
+  }
+
+  @Override
   public boolean awaitsSwitchClocks() {
     return mesh.time().awaitsSwitches();
   }

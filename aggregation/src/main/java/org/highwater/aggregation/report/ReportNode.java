@@ -27,6 +27,7 @@ import org.highwater.aggregation.time.ClusterTime;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.aggregation.work.Workers;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
@@ -59,6 +60,9 @@ public final class ReportNode {
 
   private static final int GOSSIP_MS = GOSSIP_EVERY * TimeBudget.HEARTBEAT_MS;
   private static final int FINALIZE_EVERY = 5;
+
+  /** The log keeps the contributors of about so many epochs at hand. */
+  private static final int RECENT_EPOCHS = 12;
 
   /**
    * What the node runs on.
@@ -111,6 +115,13 @@ public final class ReportNode {
   private String lastLeader = "";
   private long heartbeatMs;
   private long ingestMs;
+
+  /**
+   * As of this node's start, if the log then named no switches, as those of earlier releases do
+   * not.
+   */
+  private DeviceSet lastContributors = DeviceSet.EMPTY;
+
   private long clocksMs;
   private long closesFromMs = Long.MAX_VALUE;
   private long heartbeats;
@@ -245,7 +256,7 @@ public final class ReportNode {
         time.hearSwitches(
             ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
       }
-      time.setInstalledSwitches(log.installedSwitches());
+      time.setInstalledSwitches(installedSwitches());
       mesh.disks().setOwn(log.diskRoom());
       safeguardRevisions();
       List<String> viewBefore = mesh.view().members();
@@ -278,7 +289,7 @@ public final class ReportNode {
       }
       if (time.isWitnessed()
           && log.takesAnswers()
-          && time.mayCloseFrom(watermark.firstOpenEpoch(), this::lastAnswersHadContributors)
+          && time.mayCloseFrom(watermark.firstOpenEpoch())
           && now >= closesFromMs) {
         scheduler.tick(catalog);
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
@@ -342,14 +353,24 @@ public final class ReportNode {
    * an old log has given out no id and published nothing.
    */
   private void checkReceipts() {
-    int installed = log.installedSwitches();
+    int installed = installedSwitches();
     if (ingest.refuseThoseAheadOfTheLog() > installed / 2 && installed > 0) {
       log.receipts().onOutrun();
     }
   }
 
-  private boolean lastAnswersHadContributors() {
-    return !watermark.contributors(catalog, watermark.firstOpenEpoch() - 1).isEmpty();
+  private int installedSwitches() {
+    int named = log.installedSwitches();
+    return named > 0 ? named : lastContributors.intersect(catalog.enrolled()).size();
+  }
+
+  private DeviceSet recentContributors() {
+    BitSet switches = new BitSet();
+    long end = watermark.firstOpenEpoch();
+    for (long epoch = end - RECENT_EPOCHS; epoch < end; epoch++) {
+      switches.or(watermark.contributors(catalog, epoch));
+    }
+    return DeviceSet.copyOf(switches);
   }
 
   private boolean willLackASwitch(long epoch) {
@@ -403,6 +424,7 @@ public final class ReportNode {
       if (first) {
         cutOff.presumeConnected(catalog.enrolled().toBitSet());
         followLog();
+        lastContributors = log.installedSwitches() > 0 ? DeviceSet.EMPTY : recentContributors();
         // Its clock may be slow, so later epochs wait for the cluster's time.
         saved.restoreUpTo(currentEpoch());
       }

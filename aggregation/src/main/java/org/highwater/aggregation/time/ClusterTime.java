@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -88,6 +87,7 @@ public final class ClusterTime {
 
   private final ProvenTime proven = new ProvenTime();
   private int installed;
+  private boolean hadSwitches;
   private int withAHome;
   private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
@@ -95,7 +95,7 @@ public final class ClusterTime {
   private long agreedHereMs = Long.MIN_VALUE / 2;
   private boolean isTimeToAsk;
   private boolean wasAsked;
-  private boolean wantsProof;
+  private boolean wantsProof = true;
   private boolean wasAskedForProof;
   private boolean hasPeerWaited;
   private long fewSwitchesSinceMs = Long.MAX_VALUE;
@@ -111,6 +111,7 @@ public final class ClusterTime {
   private volatile long disagreementMs;
   private volatile boolean isWitnessed;
   private volatile boolean lacksProof;
+  private volatile boolean hasHadProof;
   private volatile boolean hasHeardSwitches;
 
   public ClusterTime(String name, Clock clock) {
@@ -150,6 +151,7 @@ public final class ClusterTime {
   /** How many of the enrolled switches are known to exist. It takes most of so many for a proof. */
   public void setInstalledSwitches(int count) {
     installed = count;
+    hadSwitches |= count > 0;
   }
 
   /** How many different switches have a home. */
@@ -160,6 +162,21 @@ public final class ClusterTime {
   /** Takes a proven time that another's monotonic clock has carried, as an offset. */
   public void hearCarried(long offsetMs) {
     proven.hearCarried(offsetMs);
+    noteProof();
+  }
+
+  private void noteProof() {
+    if (!proven.isBlank()) {
+      hasHadProof = true;
+    }
+  }
+
+  /**
+   * False from a power cut until most switches, or a process that kept running, have been heard.
+   * Safe for any thread.
+   */
+  public boolean hasHadProof() {
+    return hasHadProof;
   }
 
   /** What {@link #hearCarried} is to be given after a restart. */
@@ -169,14 +186,16 @@ public final class ClusterTime {
 
   /**
    * Whether epochs may close, if that is the first without an answer. Voters that all start with
-   * fast clocks cannot tell that from a long stop. So even those that have counted no switch yet,
-   * as after an upgrade, then wait for one.
+   * fast clocks cannot tell that from a long stop. So even those that have counted no switch yet
+   * then wait for one.
    */
-  public boolean mayCloseFrom(long epoch, BooleanSupplier lastHadContributors) {
+  public boolean mayCloseFrom(long epoch) {
+    boolean areAllRetired = hadSwitches && installed == 0;
     boolean holds =
         lacksProof
-            || (lacksSwitches && installed == 0 && lastHadContributors.getAsBoolean())
-            || (lacksSwitches && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
+            || (lacksSwitches
+                && !areAllRetired
+                && nowMs() - Epochs.closeMs(epoch) > UNWITNESSED_STOP_MS);
     if (holds && !isHoldingEpochs) {
       LOG.warn("Answers from epoch {} on wait for the switches to confirm the time", epoch);
     }
@@ -339,13 +358,17 @@ public final class ClusterTime {
   private void prove(Optional<SwitchClocks> most, long byVoters) {
     if (installed == 0) {
       proven.assume(
-          most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters));
+          most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters),
+          most.isPresent() || switchesPassed.isKnown());
+    } else {
+      proven.dropAssumption();
     }
     most.ifPresent(clocks -> proven.follow(clocks, byVoters));
     if (!proven.reaches(byVoters - AGREEMENT_MS)) {
       proven.takeCarried(byVoters);
     }
     wantsProof = !proven.reaches(byVoters - AGREEMENT_MS);
+    noteProof();
     if (most.isPresent() && !wantsProof) {
       proven.forgetCarried();
     }

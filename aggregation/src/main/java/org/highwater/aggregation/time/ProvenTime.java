@@ -12,6 +12,7 @@ final class ProvenTime {
 
   private long offsetMs = UNKNOWN;
   private long carriedMs = UNKNOWN;
+  private boolean isAssumed;
 
   /** Delay only ever makes it too low, so the highest counts. */
   void hearCarried(long ms) {
@@ -36,9 +37,16 @@ final class ProvenTime {
             Math.max(byVotersMs, most.medianNearest(Long.MAX_VALUE)));
   }
 
-  /** For a cluster that has had no switch, and so has nobody else to ask. */
-  void assume(long ms) {
+  /** For a cluster that has counted no switch yet, and so has nobody else to ask. */
+  void assume(long ms, boolean hasHeardASwitch) {
     offsetMs = ms;
+    isAssumed = !hasHeardASwitch;
+  }
+
+  /** The cluster now knows of switches, as after a restore, and those have to be asked. */
+  void dropAssumption() {
+    offsetMs = isAssumed ? UNKNOWN : offsetMs;
+    isAssumed = false;
   }
 
   /** The earlier of that time and this one. */
@@ -46,11 +54,16 @@ final class ProvenTime {
     return Math.min(ms, offsetMs);
   }
 
+  /** Whether nothing has been proven, carried or assumed. */
+  boolean isBlank() {
+    return offsetMs == UNKNOWN && carriedMs == UNKNOWN;
+  }
+
   boolean reaches(long ms) {
     return offsetMs >= ms;
   }
 
   OptionalLong offsetMs() {
-    return offsetMs == UNKNOWN ? OptionalLong.empty() : OptionalLong.of(offsetMs);
+    return offsetMs == UNKNOWN || isAssumed ? OptionalLong.empty() : OptionalLong.of(offsetMs);
   }
 }

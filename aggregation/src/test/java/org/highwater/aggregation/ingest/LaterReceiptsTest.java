@@ -1,8 +1,8 @@
 package org.highwater.aggregation.ingest;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.highwater.core.catalog.Receipt;

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
@@ -36,10 +36,7 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
    * @param nonce completes a {@linkplain ClusterIdentity#derived derived} id, or is 0
    */
   public SwitchWitnesses(
-      Receipts log,
-      IntSupplier nonce,
-      Predicate<BigInteger> revoked,
-      Clock clock) {
+      Receipts log, IntSupplier nonce, Predicate<BigInteger> revoked, Clock clock) {
     this.log = log;
     this.nonce = nonce;
     this.revoked = revoked;

@@ -1,12 +1,12 @@
 package org.highwater.consensus.recovery;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 

@@ -293,7 +293,8 @@ public final class LogDisk implements Recovery.Disk {
             entry -> {
               if (entry.getIndex() > snapshot.position().index()) {
                 last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
-                digest.drawNonce(entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
+                digest.drawNonce(
+                    entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
               }
               if (entry.hasConfigurationEntry()) {
                 members.put(entry.getIndex(), membersIn(entry));

@@ -1,6 +1,5 @@
 package org.highwater.consensus.supervisor;
 
-import org.highwater.consensus.recovery.Trail;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -39,6 +38,7 @@ import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.MachineGeneration;
 import org.highwater.consensus.recovery.RaftMembers;
 import org.highwater.consensus.recovery.SwitchWitnesses;
+import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.recovery.Witnesses;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Seats;
@@ -157,7 +157,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), isRevoked);
     switches =
         new SwitchWitnesses(
-            new OwnReceipts(), () -> replica.nonce() != 0 ? replica.nonce() : disk.nonce(), isRevoked, clock);
+            new OwnReceipts(),
+            () -> replica.nonce() != 0 ? replica.nonce() : disk.nonce(),
+            isRevoked,
+            clock);
     lock = disk.lock();
     markFile =
         MarkFile.open(
@@ -267,7 +270,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         return Receipt.NONE;
       }
       LogPosition committed = context.mark().committed();
-      List<Long> trail = context.replica().trail().claim().map(Trail.Claim::numbers).orElse(List.of());
+      List<Long> trail =
+          context.replica().trail().claim().map(Trail.Claim::numbers).orElse(List.of());
       return new Receipt(supervisor.clusterId(), committed.term(), committed.index(), trail);
     }
 
@@ -276,7 +280,9 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
       return supervisor.recovered()
           && shown.cluster() == supervisor.clusterId()
           && (shown.index() > context.mark().committed().index()
-              || Trail.Claim.ofNumbers(shown.trail()).filter(context.replica().trail()::contradicts).isPresent());
+              || Trail.Claim.ofNumbers(shown.trail())
+                  .filter(context.replica().trail()::contradicts)
+                  .isPresent());
     }
 
     @Override

@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.highwater.consensus.recovery.DiskContents;
@@ -74,9 +73,7 @@ final class SimulatedProcess {
     this.cluster = machine.cluster;
     this.seats = new Seats(machine.name, machine.clock);
     this.mark = new DurabilityMark(machine);
-    this.switches =
-        new SwitchWitnesses(
-            Receipts.NONE, () -> 0, serial -> false, machine.clock);
+    this.switches = new SwitchWitnesses(Receipts.NONE, () -> 0, serial -> false, machine.clock);
     this.recovery =
         new Recovery(
             "",

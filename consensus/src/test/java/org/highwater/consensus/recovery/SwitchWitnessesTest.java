@@ -1,14 +1,13 @@
 package org.highwater.consensus.recovery;
 
-import org.highwater.core.catalog.Receipts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.highwater.consensus.recovery.Witnesses.Testimony;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 import org.junit.jupiter.api.Test;
@@ -21,7 +20,8 @@ class SwitchWitnessesTest {
   private int nonce;
   private final SwitchWitnesses switches =
       new SwitchWitnesses(
-          Receipts.NONE, () -> nonce,
+          Receipts.NONE,
+          () -> nonce,
           serial -> serial.intValue() == REVOKED,
           Clock.of(() -> nowMs));
 

@@ -1,6 +1,5 @@
 package org.highwater.consensus.storage;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -398,7 +398,8 @@ class LogDiskTest {
     List<byte[]> barriers = List.of(applied.barrier(), applied.barrier());
     List<LogEntryProto> entries = new ArrayList<>(entries(1, 1, 1));
     for (byte[] barrier : barriers) {
-      LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(1).setIndex(entries.size() + 1L);
+      LogEntryProto.Builder entry =
+          LogEntryProto.newBuilder().setTerm(1).setIndex(entries.size() + 1L);
       entry.getStateMachineLogEntryBuilder().setLogData(ByteString.copyFrom(barrier));
       entries.add(entry.build());
       applied.passBarrier(new LogPosition(1, entry.getIndex()), barrier);

@@ -195,7 +195,7 @@ final class Dispatcher {
 
   private void dispatch(Exchange exchange, Endpoint endpoint, Call call) {
     Timer.Sample sample = Timer.start();
-    Supplier<Reply> first = () -> endpoint.handler().apply(call);
+    Supplier<Reply> first = () -> replyTo(endpoint, call);
     if (endpoint.path().equals(Endpoints.READY)) {
       // It does no work, and a load balancer's probe must not wait behind other callers.
       finish(exchange, endpoint, handle(endpoint, first), sample);
@@ -204,6 +204,17 @@ final class Dispatcher {
     // Without a majority each would hold its thread until it is refused.
     Work work = backend.isReady() ? endpoint.work() : Work.GENERAL;
     enqueue(exchange, endpoint, call.token(), new Continued(work, first), sample);
+  }
+
+  private Reply replyTo(Endpoint endpoint, Call call) {
+    try {
+      return endpoint.handler().apply(call);
+    } catch (Problem problem) {
+      if (problem.kind == Problem.Kind.NOT_FOUND && endpoint.method().equals(HttpMethod.GET)) {
+        backend.requireWholeLog();
+      }
+      throw problem;
+    }
   }
 
   private void enqueue(

@@ -81,7 +81,7 @@ public final class PeriodicCommands implements Runnable {
       if (!leads || (!hasSecondClock && mayHearASwitch())) {
         return;
       }
-      command.setBegin(Begin.getDefaultInstance());
+      command.setBegin(Begin.newBuilder().setKeepsSwitches(true));
     } else if (epoch != tickedEpoch) {
       tickedEpoch = epoch;
       command.setTick(

@@ -153,6 +153,21 @@ class QueriesTest extends TwoNodes {
     assertThat(a.send(token, "GET", "/v1/queries", null).status()).isEqualTo(503);
   }
 
+  /** L-25. */
+  @Test
+  void nothingIsCalledAbsentWhileTheSwitchesMayKnowOfIt() {
+    long epoch = a.submit().number("first_epoch");
+    List<String> paths = List.of("", "/q-1", "/q-2", "/q-1/answers/" + epoch);
+    fleet.mayKnowOfMore = true;
+    assertThat(paths)
+        .map(path -> a.get("/v1/queries" + path).status())
+        .containsExactly(503, 200, 503, 503);
+    fleet.mayKnowOfMore = false;
+    assertThat(paths)
+        .map(path -> a.get("/v1/queries" + path).status())
+        .containsExactly(200, 200, 404, 404);
+  }
+
   /** K-47. */
   @Test
   void whileClocksDisagreeOnlyWhatNamesAnEpochWaits() {

@@ -25,6 +25,7 @@ final class StillFleet implements Fleet {
   volatile long disagreementMs;
 
   volatile boolean awaitsSwitchClocks;
+  volatile boolean mayKnowOfMore;
 
   volatile Runnable afterDenyingTime = () -> {};
   volatile Runnable whileListing = () -> {};
@@ -113,6 +114,11 @@ final class StillFleet implements Fleet {
   @Override
   public boolean hasClusterTimePassed() {
     return disagreementMs != 0 || knowsClusterTime();
+  }
+
+  @Override
+  public boolean mayKnowOfMore() {
+    return mayKnowOfMore;
   }
 
   @Override

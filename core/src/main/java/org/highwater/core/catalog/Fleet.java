@@ -109,6 +109,11 @@ public interface Fleet {
     return false;
   }
 
+  /** Whether switches that are yet to be heard since a power cut may show the log to be old. */
+  default boolean mayKnowOfMore() {
+    return false;
+  }
+
   /** False while no switch's clock has counted, and the slowest voter's stands in for theirs. */
   default boolean hasHeardSwitchClocks() {
     return true;

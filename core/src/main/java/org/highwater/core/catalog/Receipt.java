@@ -1,12 +1,13 @@
 package org.highwater.core.catalog;
 
 import java.util.List;
+
 /**
  * Says that an entry of a cluster's log is committed. Switches keep the latest, and show it to
  * coordinators that start, whose disks may all be older.
  *
- * @param trail hashes of the commands up to there, which only the log reads. An old log that goes on
- *     fills the same terms and indexes with other entries
+ * @param trail hashes of the commands up to there, which only the log reads. An old log that goes
+ *     on fills the same terms and indexes with other entries
  */
 public record Receipt(long cluster, long term, long index, List<Long> trail) {
   /** Of no cluster. */

@@ -29,6 +29,8 @@ public interface Receipts {
   /** That switch, with that certificate, holds this receipt, which may be {@link Receipt#NONE}. */
   default void onShown(int device, BigInteger serial, Receipt receipt) {}
 
-  /** Most switches hold receipts for what this log lacks, so this process must serve nothing more. */
+  /**
+   * Most switches hold receipts for what this log lacks, so this process must serve nothing more.
+   */
   default void onOutrun() {}
 }

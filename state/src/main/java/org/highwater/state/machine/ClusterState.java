@@ -125,15 +125,9 @@ public final class ClusterState implements ReplicatedState {
     return keysOnDisk == 0 ? Long.MAX_VALUE : keysOnDisk;
   }
 
-  /** The enrolled switches that have ever been connected. */
+  /** The enrolled switches that have ever been connected. Most of them vouch for the time. */
   public DeviceSet installedSwitches() {
     return installedSwitches;
-  }
-
-  /** It takes most of so many switches to vouch for the time. */
-  public int witnessingSwitches() {
-    // After a loss most may be gone too, and none can be retired before the cluster has begun.
-    return Math.min(installedSwitches.size(), awaitsBegin() ? 1 : Integer.MAX_VALUE);
   }
 
   public boolean isFormed() {
@@ -396,7 +390,9 @@ public final class ClusterState implements ReplicatedState {
         new RequestApplier(parts).rotateSecret(command);
         refreshCatalog();
       }
-      case BEGIN -> new Succession(parts).begin(command.getTimestampMs(), this::refreshCatalog);
+      case BEGIN ->
+          new Succession(parts)
+              .begin(command.getBegin(), command.getTimestampMs(), this::refreshCatalog);
       case NOTE_CERTIFICATE -> {
         if (parts.cluster.note(command.getNoteCertificate())) {
           parts.queries.rotation.expose();
@@ -431,7 +427,9 @@ public final class ClusterState implements ReplicatedState {
 
   private Optional<String> whyNotTaken(Command command) {
     if (parts.lifecycle.getAwaitsBegin()) {
-      return Optional.of("this cluster has yet to begin").filter(why -> !command.hasBegin());
+      boolean retires = command.hasRetire() && command.getCaller().getRules() >= 7;
+      return Optional.of("this cluster has yet to begin")
+          .filter(why -> !command.hasBegin() && !retires);
     }
     if (parts.answers.unconfirmedStart().filter(UnconfirmedStart::getProvisional).isPresent()
         && FIX_AN_EPOCH.contains(command.getKindCase())) {

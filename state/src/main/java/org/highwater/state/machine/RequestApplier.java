@@ -541,6 +541,7 @@ final class RequestApplier {
     if (command.hasRestore() && command.getCaller().getRules() >= 6) {
       parts.cluster.restoreCertificates(backup.getCluster());
     }
+    parts.noteInstalled(backup.getInstalledSwitches());
     parts.tokens.restore(backup.getTokensList());
     parts.alerts.restore(backup.getAlerts(), firstEpoch);
     parts.incidents.restore(incidents);

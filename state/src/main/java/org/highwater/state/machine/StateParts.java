@@ -111,15 +111,16 @@ final class StateParts {
     }
   }
 
+  void noteInstalled(String ids) {
+    installedSwitches = installedSwitches.plus(DeviceSet.parse(ids)).intersect(cluster.enrolled());
+  }
+
   void tick(long nowMs, Tick tick) {
     if (answers.unconfirmedStart().isPresent()) {
       // The one clock may be far ahead, and nothing is being added.
       return;
     }
-    installedSwitches =
-        installedSwitches
-            .plus(DeviceSet.parse(tick.getNewSwitches()))
-            .intersect(cluster.enrolled());
+    noteInstalled(tick.getNewSwitches());
     answers.finalizeEpochs(queries.plan(), nowMs, tick);
     queries.retireBelow(answers.revisions.finalizedBelowEpoch(), timeMs);
     if (tick.getDropsUnusedLists() && answers.revisions.finalizedBelowEpoch() == 0) {
@@ -285,6 +286,7 @@ final class StateParts {
     return Backup.newBuilder()
         .setFormat(ClusterState.BACKUP_FORMAT)
         .setTakenAtMs(timeMs)
+        .setInstalledSwitches(installedSwitches.toString())
         .setAlerts(
             alerts.save().toBuilder()
                 .clearProgress()

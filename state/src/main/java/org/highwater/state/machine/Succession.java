@@ -5,6 +5,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.state.message.AuditEntry;
 import org.highwater.state.message.Backup;
+import org.highwater.state.message.Begin;
 import org.highwater.state.message.ConfirmStart;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.Lifecycle;
@@ -51,6 +52,7 @@ final class Succession {
     parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
     parts.cluster.restore(backup.getCluster());
     parts.cluster.restoreCertificates(backup.getCluster());
+    parts.noteInstalled(backup.getInstalledSwitches());
     parts.lifecycle =
         Lifecycle.newBuilder()
             .setAwaitsBegin(true)
@@ -78,7 +80,7 @@ final class Succession {
    *
    * @param publish shows the new plan to readers, before they are told that the cluster has begun
    */
-  void begin(long nowMs, Runnable publish) {
+  void begin(Begin begin, long nowMs, Runnable publish) {
     parts.answers.unconfirmedStart().ifPresent(start -> confirm(start, nowMs));
     if (parts.lifecycle.hasBackup()) {
       new RequestApplier(parts).restoreAt(parts.lifecycle.getBackup(), nowMs);
@@ -86,7 +88,9 @@ final class Succession {
       parts.correctTime(nowMs);
       parts.bringForward(nowMs, nowMs);
       parts.closeLostEpochs(nowMs);
-      parts.installedSwitches = DeviceSet.EMPTY;
+      if (!begin.getKeepsSwitches()) {
+        parts.installedSwitches = DeviceSet.EMPTY;
+      }
     }
     publish.run();
     parts.lifecycle = parts.lifecycle.toBuilder().clearAwaitsBegin().clearBackup().build();

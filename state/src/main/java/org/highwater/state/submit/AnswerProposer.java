@@ -174,7 +174,7 @@ public final class AnswerProposer implements AnswerLog {
 
   @Override
   public int installedSwitches() {
-    return state.witnessingSwitches();
+    return state.installedSwitches().size();
   }
 
   @Override

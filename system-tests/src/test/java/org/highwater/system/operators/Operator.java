@@ -40,7 +40,11 @@ final class Operator implements AutoCloseable {
   private final HttpClient http = HttpClient.newHttpClient();
 
   Operator(Path directory, int coordinators) throws IOException {
-    cluster = RotatingPortTraffic.up(directory, coordinators);
+    this(RotatingPortTraffic.up(directory, coordinators));
+  }
+
+  Operator(Cluster cluster) {
+    this.cluster = cluster;
   }
 
   /** Runs a subcommand of {@code highwater coordinator} on a coordinator's files. */

@@ -28,6 +28,10 @@ final class RotatingPortTraffic {
   }
 
   static Cluster up(Path directory, int coordinators) throws IOException {
+    return up(directory, coordinators, 1);
+  }
+
+  static Cluster up(Path directory, int coordinators, int switchProcesses) throws IOException {
     Path traces = Files.createDirectories(directory.resolve("traces"));
     long first = Epochs.at(System.currentTimeMillis());
     for (int id = 0; id < SWITCHES; id++) {
@@ -46,7 +50,7 @@ final class RotatingPortTraffic {
         new LabSpec(directory.resolve("lab"), new SwitchTraffic.Replayed(traces, 0))
             .coordinators(coordinators)
             .lightLoad()
-            .switchesPerProcess(SWITCHES));
+            .switchesPerProcess(SWITCHES / switchProcesses));
   }
 
   static String leaderOf(Cluster cluster) {

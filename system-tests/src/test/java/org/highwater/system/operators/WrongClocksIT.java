@@ -10,6 +10,7 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabProcess;
 import org.highwater.language.QueryText;
@@ -17,6 +18,8 @@ import org.highwater.system.support.Reader;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two voters of three follow a bad time server, while the third and the switches are right. */
 @Timeout(240)
@@ -74,12 +77,45 @@ class WrongClocksIT {
       operator.start(Operator.A);
       operator.awaitWords(Operator.A, "/v1/status", "\"awaits_switch_clocks\":true");
       Thread.sleep(Epochs.LENGTH_MS);
-      assertThat(operator.status(Operator.A, Operator.answerPath(query, unpublished)))
-          .isEqualTo(404);
+      assertThat(operator.get(Operator.A, Operator.answerPath(query, unpublished)).status())
+          .isEqualTo(503);
 
       assertThat(operator.send(Operator.A, "DELETE", "/v1/devices/0-1", cluster.token()).status())
           .isEqualTo(200);
       operator.read(Operator.A, Operator.answerPath(query, unpublished));
+    }
+  }
+
+  /** K-23. */
+  @ParameterizedTest(name = "from a backup: {0}")
+  @ValueSource(booleans = {false, true})
+  void aNewClusterWaitsForMostOfTheOldOnesSwitchesOrTheirRetirement(
+      boolean restores, @TempDir Path directory) throws Exception {
+    try (Operator operator = new Operator(RotatingPortTraffic.up(directory, 1, 2))) {
+      Cluster cluster = operator.cluster;
+      JsonNode query = operator.add(Operator.A, "standing");
+      operator.read(Operator.A, Operator.answerPath(query, query.path("first_epoch").asLong()));
+      String backup = directory.resolve("backup.json").toString();
+      Run.on(cluster, "backup save", backup).ok();
+      String[] switches =
+          cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new);
+      assertThat(switches).hasSize(2);
+      cluster.kill(switches);
+      cluster.powerOff(Operator.A);
+      if (restores) {
+        cluster.wipe(Operator.A);
+        operator.found(Operator.A, "restore", "--from", backup);
+      } else {
+        operator.recover(Operator.A);
+      }
+
+      cluster.restart(Operator.A, switches[0]);
+      operator.awaitWords(Operator.A, "devices retire");
+      Thread.sleep(3L * TimeBudget.SWITCH_WAIT_MS);
+      assertThat(operator.get(Operator.A, "/readyz").status()).isEqualTo(503);
+
+      Run.on(cluster, "devices retire", "1").ok();
+      operator.read(Operator.A, Operator.answerPath(query, presentEpoch() + 3));
     }
   }
 

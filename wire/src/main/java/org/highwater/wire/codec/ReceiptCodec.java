@@ -17,6 +17,7 @@ public final class ReceiptCodec {
   }
 
   public static Receipt read(ReceiptMessage message) {
-    return new Receipt(message.getCluster(), message.getTerm(), message.getIndex(), message.getTrailList());
+    return new Receipt(
+        message.getCluster(), message.getTerm(), message.getIndex(), message.getTrailList());
   }
 }

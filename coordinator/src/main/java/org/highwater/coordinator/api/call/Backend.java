@@ -75,7 +75,7 @@ public record Backend(
         .or(
             () ->
                 Optional.of(
-                        "waiting for the voters' and the switches' clocks to agree on when this cluster begins")
+                        "waiting for the voters' and the switches' clocks to agree on when this cluster begins. If half of the switches are gone, run \"highwater devices retire\" for those")
                     .filter(why -> !state.isInService()));
   }
 
@@ -136,7 +136,21 @@ public record Backend(
     if (!isReady()) {
       throw notReady();
     }
+    catchUpAnyway();
+  }
+
+  /** As {@link #catchUp}, even in a cluster that has yet to begin. */
+  public void catchUpAnyway() {
     await(submitter.catchUp());
+  }
+
+  /** Says 503 while it is too soon to tell a client that something was never saved. */
+  public void requireWholeLog() {
+    if (fleet.mayKnowOfMore()) {
+      throw new Problem(
+          Problem.Kind.UNAVAILABLE,
+          "this coordinator may be behind: waiting for the switches, which may know that more was saved");
+    }
   }
 
   /** Blocks until admission knows the traffic, or says 503. */

@@ -17,6 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
+  /** A cluster that has yet to begin may need that, to stop waiting for those switches' clocks. */
+  public boolean retiresSwitches() {
+    return method.equals(HttpMethod.DELETE) && path.startsWith("/v1/devices/");
+  }
+
   /** The queue in which its requests begin. */
   public Work work() {
     if (!path.startsWith("/v1/queries")

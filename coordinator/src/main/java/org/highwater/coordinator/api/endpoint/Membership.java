@@ -154,7 +154,7 @@ final class Membership {
 
   private Catalog after(Call call, Command.Builder command) {
     backend.change(call, command);
-    backend.catchUp();
+    backend.catchUpAnyway();
     return backend.state().catalog();
   }
 

@@ -95,6 +95,7 @@ final class StreamRequests {
     if (position > answers().lastPosition()) {
       backend.catchUp();
       if (position > answers().lastPosition()) {
+        backend.requireWholeLog();
         throw Problem.malformed(LAST_EVENT_ID, "this cluster has sent no such event");
       }
     }

@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -210,13 +212,14 @@ class WrongClocksTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-23: after an upgrade, one fast switch vouches for fast voters",
-      withExceptions = AssertionError.class)
   void evenIfTheirFirstSwitchIsFast() {
     isEarlierRelease = true;
     stopAllAndStartTheVoters(1, 1_000, 50_000, true);
     assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
+
+    cluster.switches.forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
   }
 
   @Test
@@ -228,6 +231,25 @@ class WrongClocksTest {
     cluster.switches.getFirst().start();
     timeline.runUntil(timeline.nowMs() + 20_000);
     assertPublishesThePresent();
+  }
+
+  /** T-704. */
+  @ParameterizedTest(name = "after a stop of {0} ms")
+  @ValueSource(ints = {20_000, 200_000})
+  void retiringEverySwitchEndsTheWaitThoughSpareIdsAreEnrolled(int stopMs) {
+    stopAllAndStartTheVoters(0, stopMs, 0, true);
+    commit(Command.newBuilder().setEnrol("1000-1009"));
+    commit(Command.newBuilder().setRetire("0-999"));
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
+  }
+
+  private void commit(Command.Builder command) {
+    Caller.Builder caller =
+        Caller.newBuilder()
+            .setRequest(command.getKindCase().name())
+            .setToken(cluster.seen.tokenId());
+    cluster.consensus.commit(command.setCaller(caller).build().toByteArray());
   }
 
   /** L-607. */
