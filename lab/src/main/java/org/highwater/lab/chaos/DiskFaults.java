@@ -197,15 +197,36 @@ final class DiskFaults {
         });
   }
 
+  /** Every coordinator loses its memory, and with it whatever it has not synced. */
+  static void cutPower(FaultContext stage) throws IOException, InterruptedException {
+    for (String name : stage.coordinators()) {
+      giveOwnVolume(stage, name);
+    }
+    killAnd(
+        stage,
+        stage.coordinators(),
+        () -> {
+          stage.cluster.powerOff(names(stage.coordinators()));
+          for (String name : stage.coordinators()) {
+            stage.disks.loseUnsyncedWrites(name);
+          }
+        });
+  }
+
   /** The leader if it has a volume already, since the restart that gives it one deposes it. */
   private static String onOwnVolume(FaultContext stage) throws IOException, InterruptedException {
     String victim = stage.leader().get(0);
+    giveOwnVolume(stage, victim);
+    stage.aim();
+    return victim;
+  }
+
+  private static void giveOwnVolume(FaultContext stage, String victim)
+      throws IOException, InterruptedException {
     if (!stage.disks.hasOwnVolume(victim)) {
       killAnd(stage, List.of(victim), () -> stage.disks.giveOwnVolume(victim));
       stage.awaitRecovery();
     }
-    stage.aim();
-    return victim;
   }
 
   private static void copy(FaultContext stage, String victim)

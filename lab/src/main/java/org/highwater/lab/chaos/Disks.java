@@ -151,6 +151,25 @@ final class Disks implements AutoCloseable {
     restoreCopy(coordinator);
   }
 
+  /**
+   * Takes from a stopped coordinator's volume all that has not reached its device. The image is
+   * copied until no write of the kernel's has fallen into the copy.
+   */
+  void loseUnsyncedWrites(String coordinator) throws IOException {
+    onVolume(
+        coordinator,
+        """
+        written() { cat "/sys/dev/block/$(mountpoint -d "$data")/stat"; }
+        until [ "${before:-}" = "$(written)" ]; do
+          before=$(written)
+          cp --sparse=always "$data.img" "$data.cut"
+        done
+        umount "$data"
+        mv "$data.cut" "$data.img"
+        mount -o loop "$data.img" "$data"
+        """);
+  }
+
   void fill(String coordinator) throws IOException {
     onVolume(
         coordinator,

@@ -63,14 +63,16 @@ public enum FaultKind {
   FORCED_START(Needs.ASKING, HistoryFaults::forceStart),
   REVOKED_COORDINATOR(Needs.ASKING, HistoryFaults::runRevoked),
   FLIPPED_BITS(Needs.ASKING, DiskFaults::flipBits),
-  KILL_AT_SNAPSHOT(Needs.ASKING, DiskFaults::killAtSnapshot);
+  KILL_AT_SNAPSHOT(Needs.ASKING, DiskFaults::killAtSnapshot),
+  POWER_CUT(Needs.ASKING_AND_MOUNTS, DiskFaults::cutPower);
 
   private enum Needs {
     NOTHING,
     /** To be asked for by name, so that the seeds of runs without it keep their meaning. */
     ASKING,
     ISOLATION,
-    MOUNTS
+    MOUNTS,
+    ASKING_AND_MOUNTS
   }
 
   private interface Script {
@@ -112,7 +114,7 @@ public enum FaultKind {
 
   /** Whether a run that names no kinds has it, where it is possible. */
   public boolean isUsual() {
-    return needs != Needs.ASKING;
+    return needs != Needs.ASKING && needs != Needs.ASKING_AND_MOUNTS;
   }
 
   void inject(FaultContext stage) throws IOException, InterruptedException {

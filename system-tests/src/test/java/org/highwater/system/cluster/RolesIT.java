@@ -35,15 +35,24 @@ import org.junit.jupiter.api.io.TempDir;
  */
 @Tag("timed")
 class RolesIT {
-  private static final int SWITCHES = 6;
-  private static final Workload WORKLOAD =
-      Workload.parse("demo,seed=11,switches=" + SWITCHES + ",markers");
-  private static final DeviceSet ALL = DeviceSet.parse("0-" + (SWITCHES - 1));
   private static final List<Query> QUERIES =
       List.of(Examples.HEAVY_PREFIXES, Examples.SUPERSPREADERS);
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
+
+  private Workload workload = Workload.parse("demo,seed=11,switches=6,markers");
+  private DeviceSet running = DeviceSet.parse("0-5");
+  private DeviceSet dead = DeviceSet.EMPTY;
+
+  /** Ids below 128 are dealt out in turn. */
+  @Test
+  void switchesThatArePlacedByHashMoveAtNoCost() throws Exception {
+    workload = workload.withSwitches(152);
+    running = DeviceSet.parse("128-151");
+    dead = DeviceSet.parse("0-127");
+    anAggregatorLeavesAndJoinsAtNoCost();
+  }
 
   @Test
   void anAggregatorLeavesAndJoinsAtNoCost() throws Exception {
@@ -98,9 +107,10 @@ class RolesIT {
 
   private Cluster up(Roles roles) throws IOException {
     return Cluster.up(
-        new LabSpec(directory, new SwitchTraffic.Generated(WORKLOAD))
+        new LabSpec(directory, new SwitchTraffic.Generated(workload))
             .roles(roles)
-            .switchesPerProcess(SWITCHES)
+            .dead(dead)
+            .switchesPerProcess(dead.size() + running.size())
             .lightLoad());
   }
 
@@ -114,18 +124,18 @@ class RolesIT {
     return readers;
   }
 
-  private static void assertWholeRightAndOnTime(List<Reader> readers) throws Exception {
+  private void assertWholeRightAndOnTime(List<Reader> readers) throws Exception {
     long last = readers.getFirst().presentEpoch();
     List<Oracle.Claim> claims = new ArrayList<>();
     for (int i = 0; i < QUERIES.size(); i++) {
       for (long epoch = readers.get(i).query().firstEpoch(); epoch <= last; epoch++) {
         Answer answer = readers.get(i).answer(epoch);
-        assertThat(answer.contributors()).as("epoch %d", epoch).isEqualTo(ALL);
+        assertThat(answer.contributors()).as("epoch %d", epoch).isEqualTo(running);
         assertThat(answer.late()).as("epoch %d is late", epoch).isFalse();
         claims.add(new Oracle.Claim(QUERIES.get(i), answer));
       }
     }
-    assertThat(Oracle.of(WORKLOAD).check(claims)).isEmpty();
+    assertThat(Oracle.of(workload).check(claims)).isEmpty();
   }
 
   /** As a voter tells it. */
