@@ -1,6 +1,6 @@
 # PF-7. A switch could pass 2 Mbps on the wire
 
-**Open.** A switch can still pass 2 Mbps under packet loss, unless it runs on Linux 4.19 or newer, on x86-64 or ARM64. Elsewhere it counts what it writes, but not TCP's retransmissions.
+**Fixed.** A switch counts TCP's retransmissions on any Linux from 4.6 on. Elsewhere it connects only to loopback addresses, and says why.
 
 ## How it showed
 
@@ -27,13 +27,15 @@ In an isolated lab the clients' record has the fullest second at each switch's i
 A switch that starts helpers sets 2,048 counters aside for the lists that wait for it, and admission holds as many there. A helper whose list does not fit keeps it in hand, and reads no further.
 The 20 batches of raw records have a fixed size of 350 kB, and remain part of the input buffer.
 
-Nothing was tried for other platforms, where `Pacer` learns nothing from its sockets. What is left to try is to read each system's own counters, such as `TCP_CONNECTION_INFO` on macOS, or to refuse to start without them unless told to.
+Without the native library, as with a `noexec` `/tmp` or on another processor, a switch reads the same figures from the JDK's socket (`JdkSocketOption`). Before 4.19, Linux counts only segments, which are charged as full.
+
+A socket that says nothing cannot be paced: the loss has no limit, so neither have the resends of any byte. So on other systems a connection to another host is failed before it has sent anything.
 
 ## Test
 
 `OutagesTest.whatWaitedInASocketKeepsWithinTheBudgetOnTheWire` was marked as expected to fail, and now passes. `PacerTest` has a socket that stalls and loses up to 30% of its segments.
 `KernelSocketsTest`, `HelperThreadsTest`, `CheckerTest` and `ChaosIT` cover the other parts.
-`PacerTest.soIsWhatLeavesOneThatCannotSayWhatItSent` shows what remains, on a modelled socket, and is marked as expected to fail. No other platform was run.
+`KernelSocketsTest` also asks a real socket of the JDK, and has the refusal. These replace a marked test of the pacer on a socket that says nothing. No old kernel or other system was run.
 
 The run above was repeated on three cores, with a load average of 73. Its fullest second had 244,121 bytes, of which 61,375 were retransmissions. The record's figures equalled those of `wire_meter.py` for all six switches.
 That run still failed `BUDGETS`: a switch's own meter showed 279,632 bytes, since it counts bytes that a reset had discarded unsent. Seed 22 of `KnownGapsTest` failed alike. So the pacer now keeps two windows, one of what was written and one of what left, and obeys both.
@@ -47,7 +49,7 @@ With the limit it was in all 14 first answers. `KernelSocketsTest.whatTheHostIts
 
 ## Cost
 
-A switch needs a native library, which is shipped for Linux on x86-64 and ARM64, and a kernel of 4.19 or newer. Without the library it counts only what it writes, and its log says so.
+A switch on another system than Linux 4.6 or newer no longer reaches coordinators on other hosts.
 
 The last of a full window waits for acknowledgements. With the real sender on a modelled link, up to 192 kB left in the same millisecond as before. The 225 kB that a switch may plan for a close left one or two round trips later:
 1 to 2 ms at a round trip of 1 ms, and 40 to 80 ms at one of 40 ms. Under loss, retransmissions now take the place of new reports.

@@ -1,5 +1,6 @@
 package org.highwater.agent.link;
 
+import org.highwater.wire.link.KernelSockets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.ChannelHandler;
@@ -119,7 +120,7 @@ public final class TlsDialer implements Connection.Dialer {
           }
         };
     return new TlsConnection(own, thread)
-        .dial(address, tls, thread, pipeline -> pipeline.addLast(counter))
+        .dial(address, tls, thread, pipeline -> pipeline.addLast(KernelSockets.onlyIfCounted(), counter))
         .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
   }
 

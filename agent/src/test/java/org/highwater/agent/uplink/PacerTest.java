@@ -38,7 +38,6 @@ class PacerTest {
     int lost;
     int inFlight;
     long resent;
-    boolean tells = true;
 
     /** Returns the bytes that leave. */
     int roundTrip(int mostBytes, int lossPercent) {
@@ -61,7 +60,7 @@ class PacerTest {
 
     @Override
     public Transmission transmission() {
-      return tells ? new Transmission(waiting, lost + inFlight, resent) : Transmission.NONE;
+      return new Transmission(waiting, lost + inFlight, resent);
     }
 
     @Override
@@ -76,16 +75,6 @@ class PacerTest {
   @ValueSource(ints = {0, 5, 30})
   void whatLeavesALossySocketIsWithinTheBudget(int lossPercent) {
     assertWithinTheBudget(new LossySocket(), lossPercent);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "PF-7: without the native transport, retransmissions are not charged",
-      withExceptions = AssertionError.class)
-  void soIsWhatLeavesOneThatCannotSayWhatItSent() {
-    LossySocket socket = new LossySocket();
-    socket.tells = false;
-    assertWithinTheBudget(socket, 30);
   }
 
   private static void assertWithinTheBudget(LossySocket socket, int lossPercent) {

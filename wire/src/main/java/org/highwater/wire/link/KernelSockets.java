@@ -1,5 +1,10 @@
 package org.highwater.wire.link;
 
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelHandler;
+import java.net.InetSocketAddress;
+import java.io.IOException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.EventLoopGroup;
@@ -22,14 +27,15 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sockets that can say what TCP has done with their bytes. The JDK's cannot, so these use Netty's
- * native transport, and read Linux's {@code struct tcp_info}, as it is from version 4.19 on.
+ * Sockets that can say what TCP has done with their bytes, from Linux's {@code struct tcp_info}.
+ * They use Netty's native transport where that can be loaded, and otherwise {@link JdkSocketOption}.
  */
 public final class KernelSockets {
   private static final int SOL_TCP = 6;
   private static final int TCP_INFO = 11;
   private static final int SND_MSS_AT = 16;
   private static final int UNACKED_SEGMENTS_AT = 24;
+  private static final int RETRANS_SEGMENTS_AT = 100;
   private static final int BYTES_ACKED_AT = 120;
   private static final int NOTSENT_BYTES_AT = 144;
   private static final int BYTES_SENT_AT = 200;
@@ -37,18 +43,34 @@ public final class KernelSockets {
   private static final RawUnixChannelOption INFO =
       new RawUnixChannelOption("TCP_INFO", SOL_TCP, TCP_INFO, BYTES_RETRANS_AT + Long.BYTES);
 
+  private static final boolean TELLS = tells(System.getProperty("os.name"), System.getProperty("os.version"));
+
   private KernelSockets() {}
 
-  /** For the threads of such sockets. Where there are none it says so, and gives the JDK's. */
+  /** For the threads of such sockets. */
   public static IoHandlerFactory handlers() {
-    if (Epoll.isAvailable()) {
-      return EpollIoHandler.newFactory();
-    }
-    LoggerFactory.getLogger(KernelSockets.class)
-        .warn(
-            "TCP's retransmissions cannot be counted against the uplink's budget here: {}",
-            String.valueOf(Epoll.unavailabilityCause()));
-    return NioIoHandler.newFactory();
+    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+  }
+
+  /**
+   * Fails a connection to another host before it has sent anything, if its retransmissions could
+   * not be counted.
+   */
+  public static ChannelHandler onlyIfCounted() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelActive(ChannelHandlerContext context) {
+        Channel socket = context.channel();
+        if (socket.remoteAddress() instanceof InetSocketAddress peer
+            && !peer.getAddress().isLoopbackAddress()
+            && transmissionOf(socket) == null
+            && socket.isOpen()) {
+          context.fireExceptionCaught(new IOException("a switch needs Linux 4.6 or newer to keep its uplink's budget, unless its coordinators are on a loopback address"));
+        } else {
+          context.fireChannelActive();
+        }
+      }
+    };
   }
 
   /**
@@ -74,24 +96,38 @@ public final class KernelSockets {
 
   /** Null if the socket cannot say, or is closed. */
   static Connection.@Nullable Transmission transmissionOf(Channel socket) {
-    if (socket instanceof NioSocketChannel || !socket.isOpen()) {
+    if (!TELLS || !socket.isOpen()) {
       return null;
     }
     try {
-      return read(socket.config().getOption(INFO).order(ByteOrder.nativeOrder()));
+      ByteBuffer info =
+          socket instanceof NioSocketChannel ofJdk
+              ? JdkSocketOption.read(ofJdk.unsafe().ch(), SOL_TCP, TCP_INFO, INFO.length())
+              : socket.config().getOption(INFO);
+      return info == null ? null : read(info.order(ByteOrder.nativeOrder()));
     } catch (ChannelException closedMeanwhile) {
       return null;
     }
   }
 
+  /** Whether such a system says how many bytes wait in a socket. */
+  static boolean tells(String system, String release) {
+    return system.equals("Linux") && !release.matches("([23]|4\\.[0-5])\\b.*");
+  }
+
   static Connection.Transmission read(ByteBuffer info) {
+    long segmentBytes = info.getInt(SND_MSS_AT);
+    long inFlight = segmentBytes * info.getInt(UNACKED_SEGMENTS_AT);
+    if (info.getLong(BYTES_SENT_AT) == 0) {
+      // Before 4.19, Linux counts only segments.
+      return new Connection.Transmission(info.getInt(NOTSENT_BYTES_AT), Math.toIntExact(inFlight), segmentBytes * info.getInt(RETRANS_SEGMENTS_AT));
+    }
     long resent = info.getLong(BYTES_RETRANS_AT);
     // The SYN is among the acknowledged bytes, and not among those sent.
     long acknowledged = Math.max(0, info.getLong(BYTES_ACKED_AT) - 1);
     long unacknowledged = Math.max(0, info.getLong(BYTES_SENT_AT) - resent - acknowledged);
     // A segment that this host's own queue or firewall refuses is later sent as if it were new. It
     // is then twice among the bytes sent, and would seem unacknowledged for ever.
-    long inFlight = (long) info.getInt(UNACKED_SEGMENTS_AT) * info.getInt(SND_MSS_AT);
     return new Connection.Transmission(
         info.getInt(NOTSENT_BYTES_AT), Math.toIntExact(Math.min(unacknowledged, inFlight)), resent);
   }

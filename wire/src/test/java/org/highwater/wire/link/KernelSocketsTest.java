@@ -1,5 +1,13 @@
 package org.highwater.wire.link;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import java.net.SocketAddress;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.nio.NioIoHandler;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,11 +31,12 @@ import org.junit.jupiter.api.condition.OS;
 class KernelSocketsTest {
   private static final int BYTES = 60_000;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   @Timeout(60)
   @EnabledOnOs(OS.LINUX)
-  void aSocketSaysWhatWaitsInItUntilTheOtherEndHasReadIt() throws Exception {
-    EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, KernelSockets.handlers());
+  void aSocketSaysWhatWaitsInItUntilTheOtherEndHasReadIt(boolean isNative) throws Exception {
+    EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, isNative ? KernelSockets.handlers() : NioIoHandler.newFactory());
     try (ServerSocket server = new ServerSocket()) {
       server.setReceiveBufferSize(4_096);
       server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -67,6 +76,34 @@ class KernelSocketsTest {
   void whatIsInFlightIsWaitedFor() {
     assertThat(KernelSockets.read(tcpInfo(10_000, 2_000, 5_001, 3)))
         .isEqualTo(new Connection.Transmission(0, 3_000, 2_000));
+  }
+
+  @Test
+  void anOldKernelsSegmentsCountAsFull() {
+    assertThat(KernelSockets.read(tcpInfo(0, 0, 5_001, 3).putInt(100, 2)))
+        .isEqualTo(new Connection.Transmission(0, 3 * 1_448, 2 * 1_448));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Linux, 4.18.0-553.el8, true", "Linux, 6.1.0, true", "Linux, 4.4.0, false", "Linux, 3.10.0, false", "Mac OS X, 15.1, false"})
+  void onlyLinuxFrom46OnTells(String system, String release, boolean tells) {
+    assertThat(KernelSockets.tells(system, release)).isEqualTo(tells);
+  }
+
+  /** The channel is in memory, so nothing goes to either address. */
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, false", "192.0.2.1, true"})
+  void aSocketThatCannotSayIsRefusedUnlessItStaysOnThisHost(String peer, boolean refused) {
+    EmbeddedChannel socket =
+        new EmbeddedChannel() {
+          @Override
+          protected SocketAddress remoteAddress0() {
+            return new InetSocketAddress(InetAddress.ofLiteral(peer), 1);
+          }
+        };
+    socket.pipeline().addLast(KernelSockets.onlyIfCounted()).fireChannelActive();
+
+    assertThat(catchThrowable(socket::checkException) instanceof IOException).isEqualTo(refused);
   }
 
   private static ByteBuffer tcpInfo(long sent, long resent, long acknowledged, int segments) {
