@@ -1,6 +1,6 @@
 # PF-502. Filtered queries on a new flood got envelopes below its traffic
 
-**Open.** If no switch notices a flood by the middle of its first epoch, a query on it that is admitted before that epoch's statistics arrive, about two seconds after the close, gets too low an envelope.
+**Fixed.** An envelope now rests on the newest samples of a filter that has risen, and on those of the epoch that has just closed.
 
 ## How it showed
 
@@ -18,15 +18,16 @@ A filter's part came from three epochs' samples, so new traffic counted as a thi
 
 The same runs then had 0 of 215 and 0 of 68 too low.
 
-## What remains
-
-A light switch of a large fleet samples eight records, too few to show a shift. Nor does the look at half time see a flood that begins later. Coordinators then learn of it with the epoch's statistics.
-Holding each filtered request until those are in would delay two requests in five by up to two seconds, and was not tried.
+That left floods which no switch foretold. A light switch of a large fleet samples eight records, too few to show a shift, and the look at half time misses a flood that begins later.
+So a request now waits until the snapshot has the last closed epoch's statistics from every prompt switch with traffic (`Admission.awaitSnapshot`). A switch that has not told 3 s after the close is not waited for.
 
 ## Test
 
-`RisenTrafficTest`, and `TrafficForecastTest.aShiftToAnotherPortIsToldWithTheLastEpochsTotals`. `alsoByASwitchOfALargeFleet` is marked as expected to fail.
+`RisenTrafficTest`, and `TrafficForecastTest.aShiftToAnotherPortIsToldWithTheLastEpochsTotals`. `JustClosedEpochTest` fails without the wait.
+It replaces a marked test which asked a switch to see a shift in eight rows, and asks for the envelope itself.
 
 ## Cost
 
 64 counters, and one more statistics message in an epoch with a shift. `lab study admission --workload wide,seed=7,switches=200` admits 266 queries, as before.
+
+Under traffic, a request in an epoch's first 1.5 s waits for the rest of that time, or for up to 4 s if a switch has just failed. In a large fleet, each epoch's first request waits for a refresh.

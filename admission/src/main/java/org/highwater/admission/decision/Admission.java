@@ -50,6 +50,11 @@ public final class Admission implements AutoCloseable {
    */
   private static final int REFRESH_AFTER_CLOSE_MS = Epochs.DEADLINE_MS;
 
+  /** A request waits no longer for a refresh while there is a snapshot to go by. */
+  private static final int LONGEST_REFRESH_MS = 1_000;
+
+  private static final int LONGEST_WAIT_MS = StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
+
   /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;
 
@@ -76,6 +81,10 @@ public final class Admission implements AutoCloseable {
   private final RefreshSchedule schedule = new RefreshSchedule();
 
   private volatile Map<Integer, String> implausible = Map.of();
+
+  /** The last epoch whose statistics were all in when the snapshot was made. */
+  private long coveredEpoch;
+
   private long pollAtMs = Long.MIN_VALUE;
   private long readRatesAtMs = Long.MIN_VALUE;
 
@@ -116,9 +125,19 @@ public final class Admission implements AutoCloseable {
     return trust.holds();
   }
 
-  /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
+  /**
+   * As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. An envelope must
+   * cover the last whole epoch, so just after a close it also waits for that epoch's statistics.
+   */
   public boolean awaitSnapshot() {
-    return trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
+    long startMs = nowMs();
+    long askedMs = fleet.clusterTimeMs();
+    long closed = Epochs.at(askedMs) - 1;
+    long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
+    if (trust.await(LONGEST_WAIT_MS)) {
+      trust.awaitNewsOf(closed, untilToldMs + LONGEST_REFRESH_MS - (nowMs() - startMs));
+    }
+    return trust.await(LONGEST_WAIT_MS - (nowMs() - startMs));
   }
 
   /**
@@ -205,7 +224,7 @@ public final class Admission implements AutoCloseable {
 
   private void poll() {
     long startMs = nowMs();
-    if (startMs < pollAtMs) {
+    if (startMs < pollAtMs && !trust.isNewsAwaited()) {
       return;
     }
     try {
@@ -213,17 +232,20 @@ public final class Admission implements AutoCloseable {
         schedule.forget();
       }
       fleet.setMergeCapacity(policy.mergeCapacity(catalog.get()));
+      long lookedMs = fleet.clusterTimeMs();
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
       if (whole.isPresent()) {
         double[] weights = weights(whole.get());
         schedule.noteSampling(whole.get());
         schedule.noteMix(whole.get());
         pollAtMs = Math.min(restedAtMs(startMs, whole.get()), nowMs() + untilNextRoundMs());
-        refreshIfDue(whole.get(), weights);
+        refreshIfDue(whole.get(), weights, lookedMs);
         trust.renew();
       } else if (coverage.lacksSwitches()) {
         trust.withdraw();
         schedule.forget();
+      } else {
+        trust.expectNewsOf(Long.MAX_VALUE);
       }
     } catch (RuntimeException e) {
       LOG.error("Could not refresh the traffic snapshot", e);
@@ -270,15 +292,25 @@ public final class Admission implements AutoCloseable {
     return limit;
   }
 
-  private void refreshIfDue(List<TrafficStats> recentStats, double[] weights) {
-    long round = Epochs.at(fleet.clusterTimeMs() - REFRESH_AFTER_CLOSE_MS);
+  private void refreshIfDue(List<TrafficStats> recentStats, double[] weights, long lookedMs) {
+    long round = Epochs.at(lookedMs - REFRESH_AFTER_CLOSE_MS);
+    long closed = Epochs.at(lookedMs) - 1;
+    boolean allTold = round == closed || !StatsCoverage.isAnyDue(recentStats, closed);
 
     long startMs = nowMs();
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
-    if (schedule.isDue(round, weights, merging, startMs)) {
+    if (schedule.isDue(round, weights, merging, startMs)
+ || (allTold && !merging && trust.isNewsAwaited() && coveredEpoch != closed)) {
       policy.refresh(limited(recentStats), catalog.get());
       schedule.refreshed(weights, startMs, nowMs());
+      coveredEpoch = allTold ? closed : closed - 1;
+    }
+    if (recentStats.stream().allMatch(one -> one.records() == 0)) {
+      // An idle switch tells of its first traffic at once.
+      trust.expectNewsOf(Long.MAX_VALUE);
+    } else {
+      trust.expectNewsOf(coveredEpoch == closed ? closed + 1 : closed);
     }
   }
 

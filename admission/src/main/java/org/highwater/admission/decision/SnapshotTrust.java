@@ -1,5 +1,6 @@
 package org.highwater.admission.decision;
 
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.highwater.admission.stats.StatsCoverage;
 
@@ -15,6 +16,11 @@ final class SnapshotTrust {
 
   /** Whether there has been a pause since the present look at the statistics began. */
   private boolean paused;
+
+  /** The first epoch whose news is expected, and that the snapshot does not allow for yet. */
+  private long dueEpoch = Long.MAX_VALUE;
+
+  private int waitingForNews;
 
   SnapshotTrust(LongSupplier monotonicMs) {
     this.monotonicMs = monotonicMs;
@@ -57,16 +63,36 @@ final class SnapshotTrust {
     return tickedMs <= untilMs;
   }
 
+  synchronized void expectNewsOf(long epoch) {
+    dueEpoch = epoch;
+    notifyAll();
+  }
+
+  /** Waits up to so long for the snapshot to allow for this epoch's traffic. */
+  synchronized void awaitNewsOf(long epoch, long timeoutMs) {
+    waitingForNews++;
+    waitUntil(() -> dueEpoch > epoch, timeoutMs);
+    waitingForNews--;
+  }
+
+  synchronized boolean isNewsAwaited() {
+    return waitingForNews > 0;
+  }
+
   /** As {@link #holds}, but waits up to so long for it. */
   synchronized boolean await(long timeoutMs) {
+    waitUntil(this::holds, timeoutMs);
+    return holds();
+  }
+
+  private synchronized void waitUntil(BooleanSupplier done, long timeoutMs) {
     long deadlineMs = monotonicMs.getAsLong() + timeoutMs;
     try {
-      while (!holds() && tickedMs < deadlineMs) {
-        wait(deadlineMs - tickedMs);
+      while (!done.getAsBoolean() && monotonicMs.getAsLong() < deadlineMs) {
+        wait(Math.max(1, deadlineMs - monotonicMs.getAsLong()));
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return holds();
   }
 }

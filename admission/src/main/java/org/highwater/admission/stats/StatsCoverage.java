@@ -126,6 +126,24 @@ public final class StatsCoverage {
     return current.cardinality() >= (1 - NEGLIGIBLE_PART) * prompt.cardinality();
   }
 
+  /**
+   * Whether any switch that had traffic in the epoch before this one, and reports promptly, has yet
+   * to tell of the whole of this one.
+   */
+  public static boolean isAnyDue(List<TrafficStats> held, long closedEpoch) {
+    BitSet due = new BitSet();
+    BitSet told = new BitSet();
+    for (TrafficStats stats : held) {
+      if (stats.epoch() >= closedEpoch && !stats.forecast()) {
+        told.set(stats.device());
+      } else if (stats.epoch() == closedEpoch - 1 && !stats.forecast() && stats.records() > 0 && stats.input().delayMs() < Epochs.DEADLINE_MS) {
+        due.set(stats.device());
+      }
+    }
+    due.andNot(told);
+    return !due.isEmpty();
+  }
+
   /** Whether the view is known to be partial, as opposed to merely out of touch for now. */
   public synchronized boolean lacksSwitches() {
     return !wasWhole || catchingUp;

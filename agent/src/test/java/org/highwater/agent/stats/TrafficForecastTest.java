@@ -67,14 +67,6 @@ class TrafficForecastTest {
     assertThat(afterHalfAnEpochWith(400, 80).getRecords()).isEqualTo(50_000);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "PF-502: a switch of a large fleet has too few rows to see a shift",
-      withExceptions = AssertionError.class)
-  void alsoByASwitchOfALargeFleet() {
-    assertThat(afterHalfAnEpochWith(8, 2)).isNotNull();
-  }
-
   private StatsMessage.Builder afterHalfAnEpochWith(int rows, int rowsOnANewPort) {
     run(EPOCH, false, 0);
     forecast.sealed(sampled(epochOf(50_000, 50_000), rows, 0));
