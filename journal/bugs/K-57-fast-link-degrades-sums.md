@@ -1,6 +1,6 @@
 # K-57. A fast link degrades sums inside their envelopes
 
-**Open.** In the epoch in which a link of over a million packets a second falls to under a twentieth of its traffic, shares can be `degraded` inside their envelopes.
+**Fixed.** A link that has fallen quiet keeps its shares `ok`. A fall just after an epoch's start can still degrade that epoch, as the contract allows, and the reason says so.
 
 ## How it showed
 
@@ -14,10 +14,19 @@ A fast switch cannot count every packet for every share, so it begins an epoch s
 
 ## Fix
 
-Only the reason is fixed: a share's now names such a fall among the possible causes. The coordinator cannot tell which it was. No fix of the fall has been tried.
+An epoch's first 4,096 records now wait in the flow cache. If they come at under a twentieth of the last epoch's pace, the switch presumes nothing, and has lost nothing (`PreAggregation.review`).
+A plan with a sum on routing fields has no flow cache, and presumes as before.
+
+A sum's summary now has its `Strain`: a fall, a shortage of counters or uplink, one of time, or traffic beyond the envelope. It uses the field that only distinct counts used, so stored reports read as before.
+A reason names that cause alone. It also names the busiest switch's envelope, whose excess used to be blamed on a budget, and speaks of missing switches only if there are any.
 
 ## Test
 
-`PresumedTrafficTest.aLinkThatFallsQuietIsAnsweredAsAsked` is marked as expected to fail. `anAnswerThatAFallDegradedNamesTheFall` holds the reason.
+`PresumedTrafficTest.aLinkThatFallsQuietIsAnsweredAsAsked` was marked as expected to fail, and passes unchanged. `anAnswerThatAFallDegradedNamesTheFall` now has the fall come 5,000 records into the epoch.
+It fails without the fix, as does the reason in `ShortOfTimeTest`. `DegradedReasonsTest` has the other causes.
 
-With the 318 queries that two full links of `dense` admit, a switch counted no measurement as degraded in its first epoch. The first epoch of a batch of queries was not tried.
+`LinkPlansTest` shows that no measurement gives way in a full link's first epoch, nor in the first of a batch of queries.
+
+## Cost
+
+One byte in the summary of a strained sum. A fast link puts 4,096 records an epoch through its flow cache.

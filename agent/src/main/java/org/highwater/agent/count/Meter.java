@@ -267,6 +267,9 @@ public final class Meter {
    * @param ahead the whole batch as it was prepared, which is used if it still holds; or null
    */
   public void measure(RecordBatch batch, int from, int to, @Nullable PreparedBatch ahead) {
+    if (preAggregation.cached() && to > from) {
+      rules = preAggregation.review(rules, batch.timeMs[from] - Epochs.startMs(epoch));
+    }
     retune();
     boolean usable = ahead != null && to - from == batch.size && ahead.holdsUnder(rules);
     PreparedBatch prepared = usable ? requireNonNull(ahead) : PreparedBatch.ofThisThread();
@@ -327,6 +330,7 @@ public final class Meter {
 
   /** Tells how far the epoch has come, and how many timely bytes are waiting for the uplink. */
   public void observe(int elapsedMs, long backlogBytes) {
+    rules = preAggregation.review(rules, elapsedMs);
     pairs.observe(elapsedMs);
     reporter.observe(elapsedMs, backlogBytes);
     pairs.divideCounters(sumsNeed, shrinkSums);

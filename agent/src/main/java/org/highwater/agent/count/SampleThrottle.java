@@ -70,6 +70,9 @@ final class SampleThrottle {
   /** Accounts for a batch's time, and returns the rules to go on with. */
   SamplingRules spend(long nanos, int elapsedMs, SamplingRules rules) {
     Shortage shortage = time.spend(nanos, elapsedMs);
+    if (shortage != Shortage.NONE) {
+      network.noteShortOfTime();
+    }
     if (totals.records == pacedRecords
         || (shortage == Shortage.NONE && elapsedMs < pacedMs + PACE_MS)) {
       return rules;
@@ -98,7 +101,7 @@ final class SampleThrottle {
 
   /** Whether a sum samples more coarsely than its queries asked for. */
   boolean hasThinnedSum(SamplingRules rules, int slot) {
-    return rules.thresholds.of(slot) > network.samplingThreshold(slot);
+    return network.isTooCoarse(slot, rules.thresholds.of(slot));
   }
 
   private boolean isBeyondEnvelope(SamplingRules rules, int index) {

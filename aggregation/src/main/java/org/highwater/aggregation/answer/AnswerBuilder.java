@@ -249,7 +249,7 @@ public final class AnswerBuilder {
         KeyThresholds.in(catalog.plan(), epoch, question.wanted().query().query());
     Finding finding =
         question.wanted().base() == null
-            ? KeyListing.find(question, keys, maxKeys, texts, thresholds)
+            ? KeyListing.find(question, keys, maxKeys, texts, thresholds, catalog.enrolled().size())
             : new AnswerExtension(
                     question, KeyListing.candidates(question, keys, texts), thresholds)
                 .find(maxKeys);

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.answer;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.bound.ListingCutoff;
@@ -16,16 +18,20 @@ public final class DegradedReasons {
 
   private DegradedReasons() {}
 
-  public static String why(PlannedQuery planned, ErrorSummary declared, boolean tooManyKeys) {
-    if (tooManyKeys) {
-      return format(
-          "more than %d keys are above the %s, so only the largest are listed",
-          ListingCutoff.MAX_KEYS,
-          planned.query().threshold().byLabel() == null ? "threshold" : "least threshold");
-    }
+  /**
+   * @param missing how many switches did not contribute
+   */
+  public static String why(PlannedQuery planned, ErrorSummary declared, int missing) {
     return planned.query().measure().isDistinct()
         ? ofDistinctCount(planned, declared)
-        : ofSum(planned, declared);
+        : ofSum(planned, declared, missing);
+  }
+
+  static String tooManyKeys(PlannedQuery planned) {
+    return format(
+        "more than %d keys are above the %s, so only the largest are listed",
+        ListingCutoff.MAX_KEYS,
+        planned.query().threshold().byLabel() == null ? "threshold" : "least threshold");
   }
 
   /** The figures alone, for an answer that has another cause. */
@@ -78,7 +84,7 @@ public final class DegradedReasons {
         declared.mass());
   }
 
-  private static String ofSum(PlannedQuery planned, ErrorSummary declared) {
+  private static String ofSum(PlannedQuery planned, ErrorSummary declared, int missing) {
     String unit = planned.query().measure().kind().name().toLowerCase(Locale.ROOT);
     String fall =
         planned.query().threshold().isShare()
@@ -91,13 +97,36 @@ public final class DegradedReasons {
                 + fall;
     return format(
         "%s: %d matching %s against an envelope of %.0f; local thresholds dropped up to %.0f %s of a key%s",
-        cause,
+        causeOfSum(planned, declared, missing),
         declared.mass(),
         unit,
         envelopeOf(planned),
         declared.noise().slack(),
         unit,
         disproportion(declared));
+  }
+
+  private static String causeOfSum(PlannedQuery planned, ErrorSummary declared, int missing) {
+    if (declared.mass() > envelopeOf(planned)) {
+      return "the envelope was exceeded";
+    }
+    if (declared.busiestMass() > planned.envelope().busiestSwitch()) {
+      return format("the envelope was exceeded at the busiest switch, with %d against %.0f", declared.busiestMass(), planned.envelope().busiestSwitch());
+    }
+    List<String> causes = new ArrayList<>();
+    switch (declared.strain()) {
+      case BEYOND_ENVELOPE -> causes.add(planned.query().hasWindow() ? "the envelope was exceeded in an epoch" : "the envelope was exceeded by the traffic that all switches told of");
+      case SHORT_OF_TIME -> causes.add("a switch's processor budget was exceeded");
+      case SHORT_OF_COUNTERS_OR_UPLINK -> causes.add("a switch's counter or uplink budget was exceeded");
+      case TRAFFIC_FELL -> causes.add("a fast link's traffic fell to under a twentieth of the last epoch's");
+      case NONE -> {}
+    }
+    if (missing > 0 && planned.query().threshold().isShare()) {
+      causes.add(format("the share's total lacks the missing switches, %d in all", missing));
+    }
+    return causes.isEmpty()
+        ? "switches divided the allowed error by a forecast that the traffic did not follow"
+        : String.join(", and ", causes);
   }
 
   /**

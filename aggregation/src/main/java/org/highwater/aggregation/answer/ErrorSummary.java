@@ -199,6 +199,11 @@ public final class ErrorSummary {
     return Math.min(startLevel, level);
   }
 
+  /** Of a sum, the worst that any switch declared. */
+  Summary.Strain strain() {
+    return Summary.Strain.of(startLevel);
+  }
+
   /** The switch that added most to the error; -1 if several added as much. */
   public int coarsestDevice() {
     return coarsestDevice;

@@ -62,8 +62,10 @@ public final class KeyListing {
   private final LossMargin margin;
   private final ThresholdRange threshold;
   private final KeyTexts texts;
+  private final int missing;
 
-  private KeyListing(Question question, Bound bound, KeyTexts texts) {
+  private KeyListing(Question question, Bound bound, KeyTexts texts, int missing) {
+    this.missing = missing;
     this.question = question;
     this.bound = bound;
     this.texts = texts;
@@ -75,18 +77,19 @@ public final class KeyListing {
   /**
    * @param question for a threshold by label, about the least threshold
    * @param maxKeys if more should be listed, epsilon rises
+   * @param enrolled how many switches there are
    */
   public static Finding find(
       Question question,
       Observations observations,
       int maxKeys,
       KeyTexts texts,
-      KeyThresholds thresholds) {
+      KeyThresholds thresholds, int enrolled) {
     Query query = question.wanted().query().query();
     if (question.bound() == null) {
       return nothing(question);
     }
-    KeyListing listing = new KeyListing(question, question.bound(), texts);
+    KeyListing listing = new KeyListing(question, question.bound(), texts, enrolled - question.basis().devices().size());
     if (query.threshold().byLabel() != null) {
       return listing.byLabel(
           observations.top(question.cutoff(), ListingCutoff.MAX_KEYS), thresholds, maxKeys);
@@ -119,7 +122,7 @@ public final class KeyListing {
     if (question.bound() == null) {
       return nothing(question);
     }
-    KeyListing listing = new KeyListing(question, question.bound(), texts);
+    KeyListing listing = new KeyListing(question, question.bound(), texts, 0);
     KeyTable.Top top = observations.top(question.cutoff(), ListingCutoff.MAX_KEYS);
     return new Finding(null, 0, listing.withIntervals(top), listing.upperBelow(top));
   }
@@ -224,7 +227,7 @@ public final class KeyListing {
     if (cutAt != null) {
       return cutAt < ListingCutoff.MAX_KEYS
           ? DegradedReasons.beyondAllowance(cutAt)
-          : DegradedReasons.why(planned, question.declared(), true);
+          : DegradedReasons.tooManyKeys(planned);
     }
     OutdatedReports outdated = question.basis().outdated();
     if (!outdated.devices().isEmpty()) {
@@ -237,7 +240,7 @@ public final class KeyListing {
     String reason =
         bound instanceof SampledSumBound
             ? question.basis().sampled().describe(query)
-            : DegradedReasons.why(planned, question.declared(), false);
+            : DegradedReasons.why(planned, question.declared(), missing);
     if (margin.isNone()) {
       return reason;
     }

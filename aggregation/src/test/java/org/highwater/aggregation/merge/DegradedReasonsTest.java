@@ -62,14 +62,31 @@ class DegradedReasonsTest {
     assertThat(why(DISTINCT)).contains("switch 3");
   }
 
+  @Test
+  void theEnvelopeOfTheBusiestSwitchIsNamedIfOnlyThatWasExceeded() {
+    declared.add(new Summary(600_000, 9_000, 0, 0, 0), 1, 1);
+
+    assertThat(why(Measure.BYTES)).startsWith("the envelope was exceeded at the busiest switch, with 600000 against 500000:");
+  }
+
+  @Test
+  void theWorstStrainOfAnySwitchIsNamed() {
+    ErrorSummary elsewhere = new ErrorSummary();
+    elsewhere.add(new Summary(10, 0, 0, 90, 0).with(Summary.Strain.SHORT_OF_TIME), 2, 1);
+    declared.add(new Summary(10, 0, 0, 0, 0).with(Summary.Strain.TRAFFIC_FELL), 1, 1);
+    declared.add(ErrorSummary.parse(elsewhere.toBytes()));
+
+    assertThat(why(Measure.BYTES)).startsWith("a switch's processor budget was exceeded:");
+  }
+
   private String why(Measure measure) {
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
     Query query = new Query("q", key, measure, Filter.ALL, Threshold.absolute(9_000), 0.3, 1e-6);
     Measurement measurement = new Measurement(1, Filter.ALL, key, measure, false);
-    Envelope envelope = new Envelope(1e6, 1e6);
+    Envelope envelope = new Envelope(1e6, 5e5);
     return DegradedReasons.why(
         new PlannedQuery(1, query, measurement, envelope, 0, PlannedQuery.STANDING, 1, 1),
         declared,
-        false);
+        0);
   }
 }

@@ -53,34 +53,36 @@ class PresumedTrafficTest {
           1);
   private LocalMerge merge;
 
+  /** So many more come in the second epoch's first moment. */
+  private int recordsBeforeTheFall;
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
-    "it stays, 1, 1, true",
-    "it falls to a twentieth, 0.05, 0.05, true",
-    "that twentieth is nearly all at one link, 0.099, 0.001, true",
-    "it falls further, 0.002, 0.002, false"
+    "it stays, 1, 1",
+    "it falls to a twentieth, 0.05, 0.05",
+    "that twentieth is nearly all at one link, 0.099, 0.001",
+    "it falls further, 0.002, 0.002"
   })
-  void everyAnswerIsTrueAndIsOkDownToATwentieth(
-      String what, double first, double second, boolean promised) {
+  void everyAnswerIsTrueAndIsOk(
+      String what, double first, double second) {
     List<Answer> answers = afterAFullEpoch(first, second);
 
     assertThat(answers).hasSize(2).allSatisfy(this::assertTrue);
-    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK || !promised);
+    assertThat(answers).allMatch(answer -> answer.status() == Answer.Status.OK);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-57: a fast link samples for a twentieth of the last epoch's traffic",
-      withExceptions = AssertionError.class)
   void aLinkThatFallsQuietIsAnsweredAsAsked() {
     assertThat(afterAFullEpoch(0.0002, 0.0002)).map(Answer::status).containsOnly(Answer.Status.OK);
   }
 
   @Test
   void anAnswerThatAFallDegradedNamesTheFall() {
+    recordsBeforeTheFall = 5_000;
+
     assertThat(afterAFullEpoch(0.0002, 0.0002))
         .hasSize(2)
-        .allSatisfy(answer -> assertThat(answer.reason()).contains("fell to under a twentieth"));
+        .allSatisfy(answer -> assertThat(answer.reason()).startsWith("a fast link's traffic fell to under a twentieth of the last epoch's:"));
   }
 
   private List<Answer> afterAFullEpoch(double... loads) {
@@ -120,6 +122,7 @@ class PresumedTrafficTest {
         meter.tune(tuning);
         meter.observe(ms, 0);
         int records = (int) Math.round(loads[id] * RECORDS * stepMs / Epochs.LENGTH_MS);
+        records += ms == 0 && epoch > Pipeline.EPOCH ? recordsBeforeTheFall : 0;
         Pipeline.measure(meter, Stream.generate(this::packet).limit(records).toList(), null);
         tuner.hearSwitch(id, meter.progress(ms + stepMs));
       }

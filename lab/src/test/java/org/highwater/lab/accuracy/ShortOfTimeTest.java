@@ -72,6 +72,7 @@ class ShortOfTimeTest {
   void sumsInsideTheirEnvelopesGiveWayRatherThanLoseTheSwitch() {
     List<Answer> answers = play(plan(SUM, AMPLE), 250, 0);
 
+    assertThat(answers.getLast().reason()).startsWith("a switch's processor budget was exceeded:");
     assertThat(lateMs).isLessThan(MOST_LATE_MS);
     assertThat(answers.getFirst().status()).isEqualTo(Answer.Status.OK);
   }

@@ -14,7 +14,7 @@ package org.highwater.wire.frame;
  *     records
  * @param evictionThresholdCode a code that is not below the largest threshold at which it sampled
  *     evicted counts
- * @param startLevel for a distinct count, the sampling level at which it began the epoch
+ * @param startLevel for a distinct count, the sampling level at which it began the epoch; for a sum, its {@link Strain}
  */
 public record Summary(
     long mass,
@@ -23,6 +23,30 @@ public record Summary(
     int recordThresholdCode,
     int evictionThresholdCode,
     int startLevel) {
+  /**
+   * Why a switch may have added more error to a sum than its queries allow. No bound depends on it.
+   * The ordinals are sent and stored, and a later one outranks an earlier.
+   */
+  public enum Strain {
+    NONE,
+    /** It presumed more traffic than came. */
+    TRAFFIC_FELL,
+    SHORT_OF_COUNTERS_OR_UPLINK,
+    SHORT_OF_TIME,
+    BEYOND_ENVELOPE;
+
+    /** One that this build does not know counts as none. */
+    public static Strain of(int code) {
+      return code < values().length ? values()[code] : NONE;
+    }
+  }
+
+  /** Of a sum. It has no sampling level, so that field has its strain. */
+  @SuppressWarnings("EnumOrdinal")
+  public Summary with(Strain strain) {
+    return new Summary(mass, slack, variance, recordThresholdCode, evictionThresholdCode, strain.ordinal());
+  }
+
   /** From a switch that sampled no evicted counts. */
   public Summary(long mass, long slack, double variance, int recordThresholdCode, int startLevel) {
     this(mass, slack, variance, recordThresholdCode, 0, startLevel);

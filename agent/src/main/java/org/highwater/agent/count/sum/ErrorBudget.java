@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.wire.frame.Summary.Strain;
 import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -423,5 +424,19 @@ final class ErrorBudget {
   Summary summary(int slot, long mass, int thresholdCode) {
     return new Summary(
         mass, slack[slot], variance[slot], thresholdCode, highestThresholdCodes[slot] & 0xff, 0);
+  }
+
+  /**
+   * @param recordThreshold the highest at which it sampled records
+   */
+  Strain strain(int slot, long recordThreshold) {
+    boolean thinned = network.isTooCoarse(slot, recordThreshold);
+    if (network.envelopePart(slot) > 1) {
+      return Strain.BEYOND_ENVELOPE;
+    }
+    if (thinned || isDegraded(slot)) {
+      return thinned ? Strain.SHORT_OF_TIME : Strain.SHORT_OF_COUNTERS_OR_UPLINK;
+    }
+    return network.hasPresumedTooMuch(slot) ? Strain.TRAFFIC_FELL : Strain.NONE;
   }
 }

@@ -117,6 +117,7 @@ public final class NetworkVolumeEstimate {
   private boolean presuming;
 
   private boolean mayPresume;
+  private boolean shortOfTime;
   private boolean measuredLastEpoch;
 
   /**
@@ -182,6 +183,7 @@ public final class NetworkVolumeEstimate {
     ownLastEpochPackets = own.packets;
     mayPresume = measuredLastEpoch && own.packets > PRESUMING_PACKETS;
     presuming = mayPresume && own.records > PRESUMING_PACKETS;
+    shortOfTime = false;
     transfer.open();
     forecastCodes = forecasts;
     atLeastCodes = new byte[slots];
@@ -227,17 +229,45 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * A switch that did not measure the last epoch begins to presume as soon as this one's first
+   * A switch that did not measure the last epoch, or began this one quietly, begins to presume as soon as this one's first
    * moments show that it is fast enough.
    *
    * @param elapsedMs by the last record's time
    */
   public void notePace(long elapsedMs) {
     presuming |=
-        !measuredLastEpoch
+        (mayPresume || !measuredLastEpoch)
             && lastEpochPacketsAtLeast > 0
             && own.records > PACE_RECORDS
             && own.records * Epochs.LENGTH_MS > PACE_MARGIN * PRESUMING_PACKETS * (elapsedMs + 1);
+  }
+
+  /**
+   * Whether so many records would have come by now, if the traffic were as much as is presumed.
+   */
+  boolean isOverdue(long records, long elapsedMs) {
+    return records * Epochs.LENGTH_MS < presumed(ownLastEpochRecords) * elapsedMs;
+  }
+
+  /** Call it only while nothing has been counted. */
+  void stopPresuming() {
+    presuming = false;
+  }
+
+  /** Whether a share's total was presumed to be more than it is now known to be. */
+  boolean hasPresumedTooMuch(int slot) {
+    SumSlot sum = compiled.sums[slot];
+    long whole = Math.max(own.whole(sum), sum.countsBytes() ? bytesAtLeast : packetsAtLeast);
+    long lastWhole = sum.countsBytes() ? lastEpochBytesAtLeast : lastEpochPacketsAtLeast;
+    long matched = Math.max(own.matched(sum), value(atLeastCodes[slot]));
+    for (ErrorBudgetAllocator allocator : sum.allowances()) {
+      if (allocator.isShareOfMatched()
+          ? presumed(value(lastEpochAtLeastCodes[slot])) > matched
+          : !allocator.isAbsolute() && presumed(lastWhole) > whole) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private long presumed(long lastEpoch) {
@@ -253,6 +283,11 @@ public final class NetworkVolumeEstimate {
   boolean isFast() {
     return (presuming && !measuredLastEpoch)
         || Math.max(ownLastEpochRecords, own.records) > FAST_RECORDS;
+  }
+
+  /** Has sampling thresholds go by the network's traffic for the rest of the epoch. */
+  public void noteShortOfTime() {
+    shortOfTime = true;
   }
 
   /** Whether sampling thresholds are high from the epoch's start. */
@@ -502,12 +537,21 @@ public final class NetworkVolumeEstimate {
    * query.
    */
   public double samplingThreshold(int slot) {
+    return samplingThreshold(slot, isFast() || shortOfTime);
+  }
+
+  private double samplingThreshold(int slot, boolean usesNetworkTraffic) {
     double least = EntryValue.MAX_SAMPLING_THRESHOLD;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
       least =
-          Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, isFast())));
+          Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, usesNetworkTraffic)));
     }
     return least;
+  }
+
+  /** Whether this sampling threshold is higher than the sum's queries allow. */
+  public boolean isTooCoarse(int slot, long threshold) {
+    return threshold > 1 && threshold > samplingThreshold(slot, true);
   }
 
   /**

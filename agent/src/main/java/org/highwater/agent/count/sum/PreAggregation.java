@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.agent.sample.SamplingThresholds;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.TrafficTotals;
@@ -33,6 +34,9 @@ public final class PreAggregation {
    */
   private static final double MAX_PART = 0.5;
 
+  /** A switch that presumes lets so many records wait, until their pace has borne that out. */
+  private static final int TRIAL_RECORDS = 4_096;
+
   // A thread's working space, which holds nothing between calls.
   private static final ThreadLocal<SampledBatch> SELECTION =
       ThreadLocal.withInitial(SampledBatch::new);
@@ -45,6 +49,7 @@ public final class PreAggregation {
   private final FlowCache cache;
 
   private boolean cached;
+  private boolean onTrial;
 
   public PreAggregation(
       CounterBudget budget,
@@ -60,13 +65,27 @@ public final class PreAggregation {
   }
 
   /**
-   * @param presuming whether sampling thresholds begin high, so that nothing need wait
+   * @param presuming whether sampling thresholds begin high, so that few records need wait
    */
   public void open(CompiledPlan plan, boolean presuming) {
     cache.clear(plan.sumsReadInterface);
     int unfiltered = plan.unfilteredSums[0].length + plan.unfilteredSums[1].length;
     // The cache does not keep routing fields.
-    cached = unfiltered >= MIN_SUMS && !presuming && !plan.sumsReadRouting;
+    cached = (unfiltered >= MIN_SUMS || presuming) && !plan.sumsReadRouting;
+    onTrial = presuming;
+  }
+
+  /**
+   * Returns the rules to go on with. A link that has fallen quiet begins again with nothing
+   * presumed, which loses nothing while all its records still wait.
+   */
+  public SamplingRules review(SamplingRules rules, long elapsedMs) {
+    if (!cached || !onTrial) {
+      return rules;
+    }
+    SamplingThresholds next = sums.reviewPresumption(rules, TRIAL_RECORDS, elapsedMs);
+    onTrial = next.equals(rules.thresholds);
+    return rules.with(next, true);
   }
 
   /** Whether it took the last records, which the sums must then not count yet. */
@@ -76,7 +95,8 @@ public final class PreAggregation {
 
   /** Takes the records, which are in the totals already; or ends, and takes no more. */
   public void offer(RecordBatch batch, int from, int to, SamplingRules rules) {
-    if (cached && cache.canAddUp(totals) && !isAboutToOverflow()) {
+    boolean borneOut = onTrial && totals.records > Math.min(TRIAL_RECORDS, budget.entryLimit() / 4);
+    if (cached && !borneOut && cache.canAddUp(totals) && !isAboutToOverflow()) {
       cache.add(batch, from, to);
       sums.reserveForCache(cache.size());
     } else {

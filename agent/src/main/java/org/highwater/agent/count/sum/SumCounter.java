@@ -1,5 +1,6 @@
 package org.highwater.agent.count.sum;
 
+import org.highwater.agent.sample.SamplingRules;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.ReportWriter;
@@ -108,6 +109,23 @@ public final class SumCounter {
     needed = 0;
     evictionPasses = 0;
     nextCloseCheckMs = CLOSE_CHECK_MS;
+  }
+
+  /**
+   * Takes back what was presumed, unless so many records can still come in time to bear it out.
+   * Call it only while nothing has been counted.
+   *
+   * @return the thresholds to go on with
+   */
+  SamplingThresholds reviewPresumption(SamplingRules rules, long records, long elapsedMs) {
+    if (!network.isOverdue(records, elapsedMs)) {
+      return rules.thresholds;
+    }
+    network.stopPresuming();
+    SamplingThresholds lowest = new SamplingThresholds(rules.compiled);
+    evictor.open(rules.compiled, new int[0], lowest, false);
+    fastEvictAt = FAST_GROWTH_COUNTERS;
+    return lowest;
   }
 
   /** As high as what is known of the epoch's traffic allows. */
