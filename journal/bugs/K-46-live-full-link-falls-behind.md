@@ -1,6 +1,6 @@
 # K-46. Admission accepts what a live full link cannot count in time
 
-**Open.** With the queries that admission accepts, a switch that captures a full 100 Gbps link can fall further behind than its rings hold, so it drops packets and its answers' bounds widen.
+**Fixed.** Admission now prices a capture's busiest moment, so that its backlog fits its rings.
 
 ## How it showed
 
@@ -10,13 +10,18 @@ With a forced plan, [a full link](../dividing-packets-among-threads.md) fell 8.7
 
 ## Cause
 
-Admission compares an epoch's whole work with the epoch's length. A share's sampling threshold starts low, so much of that work comes at the start. A file waits for the switch, and a capture does not.
+Admission compared an epoch's whole work with the epoch's length. A share's sampling threshold starts low, so much of that work comes at the start. A file waits for the switch, and a capture does not.
 
 ## Fix
 
-None has been tried. Proposed: have admission price the longest backlog for a live source, and divide counting among threads by key.
+A switch that captures tells how many records its rings hold (`ring_records`). There a sum is charged the least pace at which it is never further behind than that (`TableUpdates.paceWithin`).
+Nothing is presumed of the traffic, so this also covers the first epoch of a switch or a query.
 
 ## Test
 
-`LinkPlansTest.whatWasAdmittedIsCountedBeforeTheRingsOverflow` is marked as expected to fail. A real `Meter` counts a link of `dense` with the admitted plan, on a virtual processor that takes admission's own prices for each record and sample.
-The longest backlog is 380 ms in the first epoch, and 290 ms in the second. Those are priced times and not measured ones. With helpers that cost nothing, and only records and sums priced, it would be 4 ms.
+`LinkPlansTest.whatWasAdmittedIsCountedBeforeTheRingsOverflow` was marked as expected to fail. It now tells admission of the rings, and also asks that nothing gives way. A real `Meter` counts a link of `dense` on a virtual processor that takes admission's own prices.
+The longest backlog was 380 ms in the first epoch and 290 ms in the second, and is now under 1 ms in both. Those are priced times: no real capture of a full link was run.
+
+## Cost
+
+Two full links of `dense` admit 142 queries of the mix with rings of 300,000 records, and 318 as before from traces. Adding up each sum's own peak overstates the whole, as that 1 ms shows.

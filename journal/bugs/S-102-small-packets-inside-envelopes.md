@@ -1,6 +1,6 @@
 # S-102. A flood of small packets overloads a switch inside every envelope
 
-**Open.** A flood of small packets can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
+**Open.** A flood of over 10 million small packets a second at one switch (2.5 million for each of its threads) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
 
 ## How it showed
 
@@ -8,7 +8,7 @@ Found by a model that tested the switch and had not written it. 48 queries stood
 
 ## Cause
 
-`CpuCost.add` reserves time for twice today's records. An envelope of bytes allows 70 times as many.
+`CpuCost.add` reserved time for twice today's records. An envelope of bytes allows 70 times as many.
 
 ## Fix
 
@@ -17,8 +17,46 @@ Since [S-101](S-101-flood-takes-its-switch-out.md), the switch samples less and 
 Pricing was built and taken out again. It charged each sum the table updates of an envelope full of 40-byte packets, as its counters are charged. One ordinary query then took 1.2 s of a switch's epoch.
 `lab study capacity` with seed 1 refused 51 queries of the mix for the processor on `demo`, and 178 on `wide,switches=200`, where none had been. A switch with a million records an epoch took one share of 0.1%, and 2 of the mix's first 50 queries were refused in `StudiesTest`.
 
-Most of that price is a share's sampling threshold, which starts each epoch at a twentieth of its final value. What is left to try is to start higher in a flood, and then price it.
+A second pricing was kept (`Flood`, `TableUpdates`). It differs in four ways:
+
+- A share's updates grow with the logarithm of the packets, since its sampling threshold follows the traffic so far.
+- A sum that would make over 2 million updates in a flood samples coarsely, which takes a third of the samples and a third more counters.
+- A switch that is short of time samples by the network's traffic at once. In a small fleet it went by its own for 2 million records, which had never been priced.
+- The flood has at most 2.5 million packets a second for each thread.
+
+An idle network's envelopes are limited by the same price.
+
+These are the queries of the mix that `wide,seed=1` admitted from one epoch's statistics, as the pricing was built. With no flood it admits 494.
+
+| flood, million packets a second | threads | fine sampling | coarse where it saves |
+| ---: | ---: | ---: | ---: |
+| 1 | 1 | 487 | 491 |
+| 2.5 | 1 | 398 | **489** |
+| 10 | 1 | 236 | 263 |
+| 10 | 4 | 320 | **481** |
+
+Sampling coarsely only from 3 or 4 million updates admitted 485 and 425.
+
+Starting a share's threshold higher in a flood needs no code: `SampleThrottle` raises it early, and a steady flood's own threshold overtakes that, so no answer suffers.
+It cannot be promised, since the flood may stop just afterwards. Nor is it enough: at 1% within 10%, even the final threshold passes 7 million packets, and this flood had 3 million.
+
+## Why the rest cannot be fixed by admission
+
+An envelope must cover today's bytes. On a full link those allow 312 million packets of 40 bytes a second, and a switch reads about 43 million, whatever it samples.
+So a price without a limit would refuse every sum of bytes on any link of over 7 Gbps, at the default headroom. Between the two figures it is a trade against the 500 queries, as the table shows, and only a faster switch ([K-49](K-49-full-links-carry-fewer-queries.md)) moves either.
 
 ## Test
 
-`InsideEnvelopeTest.aSwitchHasTheTimeForSmallPacketsInsideEnvelopesOfBytes` is marked as expected to fail.
+In `InsideEnvelopeTest`, `aFloodOfSmallPacketsIsCountedInTimeAsAsked` and `anIdleNetworkPromisesNoMorePacketsThanASwitchHasTimeFor` fail without the fix. They run the real meter on a virtual thread that takes admission's prices.
+The first replaces a marked test of the same flood, which asked admission about twice that flood and did not time the switch. `soIsOneThatComesInHalfASecond`, at 24 million packets a second, is marked as expected to fail.
+
+## Cost
+
+| admitted of the mix | before | after |
+| --- | ---: | ---: |
+| `wide`, seeds 1, 774013 and 318447 | 494, 492, 492 | 489, 489, 489 |
+| `wide`, seed 1, with four threads a switch | 494 | 475 |
+| `kestrel`; two links of `dense` | 488; 318 | 488; 318 |
+| `demo`; `wide,switches=200` | 370; 244 | 386; 256, since cheap queries replace expensive ones |
+
+Broad sums of bytes are the ones that suffer. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. `AdmissionPolicyTest` therefore counts packets in its 400 cheap queries.

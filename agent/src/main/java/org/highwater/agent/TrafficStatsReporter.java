@@ -146,6 +146,7 @@ final class TrafficStatsReporter {
       stats.setSoftware(software);
     }
     stats.setLackingFields(stats.getLackingFields() | source.lackingFields());
+    stats.setRingRecords(source.ringRecords());
     stats.setLongestWaitMs(source.holding().longestWaitMs());
     return uplink.offer(Upstream.newBuilder().setStats(stats.setHelpers(helpers)).build());
   }

@@ -21,7 +21,11 @@ import org.highwater.traffic.packet.LinkType;
 
 /** The source {@code capture://}: the switch is its own meter, so it knows what it has missed. */
 final class CaptureSource implements RecordSource {
+  /** The most that a frame takes of a ring, with the kernel's headers. */
+  private static final int SLOT_BYTES = 456;
+
   private final String name;
+  private final int ringRecords;
   private final Clock clock;
   private final Capture capture;
   private final Counters counters = new Counters();
@@ -39,6 +43,7 @@ final class CaptureSource implements RecordSource {
     this.clock = clock;
     losses = new CaptureLosses(counters, clock, why -> name + ": " + Capture.advice(why));
     capture = Capture.open(cards, clock);
+    ringRecords = Capture.RING_BYTES / SLOT_BYTES / cards.size();
     partialEpoch = Epochs.at(clock.unixMs());
   }
 
@@ -109,6 +114,11 @@ final class CaptureSource implements RecordSource {
   @Override
   public int lackingFields() {
     return UnknownFields.ROUTING;
+  }
+
+  @Override
+  public int ringRecords() {
+    return ringRecords;
   }
 
   @Override

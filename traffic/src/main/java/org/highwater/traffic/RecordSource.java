@@ -47,6 +47,11 @@ public interface RecordSource extends AutoCloseable {
     return false;
   }
 
+  /** How many records a capture's rings are sure to hold; 0 for a source without any. */
+  default int ringRecords() {
+    return 0;
+  }
+
   /** A hint that records stamped before this are of no use and may be skipped. */
   default void skipTo(long unixMs) {}
 

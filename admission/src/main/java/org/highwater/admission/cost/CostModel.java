@@ -91,6 +91,10 @@ public final class CostModel {
       Arrays.setAll(load.processorMicros, at -> growth * load.processorMicros[at]);
       Arrays.setAll(load.serialMicros, at -> growth * load.serialMicros[at]);
     }
+    if (orLess && !query.measure().isDistinct()) {
+      CpuCost.addFlood(
+          load, new ErrorBudgetAllocator(query, envelope), matching, growth, wholeGrowth);
+    }
     if (query.early() || envelope.earlyForAlerts()) {
       EarlySettings early = EarlySettings.of(query, envelope);
       load.addUnshared(EarlyCost.of(early, matching, growth, places));

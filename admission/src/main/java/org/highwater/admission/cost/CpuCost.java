@@ -74,8 +74,8 @@ public final class CpuCost {
   private static final double THRESHOLD_STEP = 1.2;
 
   /**
-   * A sum that would make more table updates than this in an epoch, at any switch, samples
-   * coarsely. They take about 1% of a core.
+   * A sum that would make more table updates than this in an epoch, at any switch, today or in a
+   * {@link Flood}, samples coarsely. They take about 1% of a core.
    */
   private static final double COARSE_FROM_UPDATES = 2e6;
 
@@ -104,6 +104,8 @@ public final class CpuCost {
       return envelope;
     }
     double threshold = finalRecordThreshold(query, envelope, matching);
+    ErrorBudgetAllocator fine = new ErrorBudgetAllocator(query, envelope);
+    double growth = matching.snapshot.growth;
     boolean large = matching.snapshot.switches() > ErrorBudgetAllocator.SMALL_FLEET;
     for (int at : matching.snapshot.places) {
       double usual =
@@ -120,6 +122,11 @@ public final class CpuCost {
               > (boundByStart ? COARSE_SHARE_FROM_UPDATES : usual)) {
         return envelope.withCoarseSampling(true);
       }
+      if (matching.mass[at] > 0
+          && Flood.at(matching.snapshot, at, growth).updates(fine, matching, growth).by(1)
+              > COARSE_FROM_UPDATES) {
+        return envelope.withCoarseSampling(true);
+      }
     }
     return envelope;
   }
@@ -134,17 +141,30 @@ public final class CpuCost {
     SwitchLoads load = new SwitchLoads(snapshot);
     for (int at : snapshot.places) {
       double records = measuredRecords(snapshot, at) * snapshot.recordGrowth(at, growth);
-      double sharedNs = (SELECT_RECORD + labels * LOOK_UP_LABEL) * records;
-      charge(load, at, snapshot.helpers[at], sharedNs, TAKE_RECORD * records);
+      double selectNs = SELECT_RECORD + labels * LOOK_UP_LABEL;
+      charge(load, at, snapshot.helpers[at], selectNs * records, TAKE_RECORD * records);
+      Flood flood = Flood.at(snapshot, at, growth);
+      raise(load, at, flood.helpers(), selectNs * flood.records(), TAKE_RECORD * flood.records());
     }
     return load;
   }
 
   private static void charge(
       SwitchLoads load, int at, int helpers, double sharedNs, double serialNs) {
-    double allNs = (helpers > 0 ? SHARING : 1) * (sharedNs + serialNs);
-    load.processorMicros[at] += allNs / (helpers + 1) / 1e3;
-    load.serialMicros[at] += (helpers > 0 ? SHARING : 1) * serialNs / 1e3;
+    load.processorMicros[at] += micros(helpers, sharedNs + serialNs) / (helpers + 1);
+    load.serialMicros[at] += micros(helpers, serialNs);
+  }
+
+  /** For work that may come in place of what has been charged. */
+  private static void raise(
+      SwitchLoads load, int at, int helpers, double sharedNs, double serialNs) {
+    load.processorMicros[at] =
+        Math.max(load.processorMicros[at], micros(helpers, sharedNs + serialNs) / (helpers + 1));
+    load.serialMicros[at] = Math.max(load.serialMicros[at], micros(helpers, serialNs));
+  }
+
+  private static double micros(int helpers, double ns) {
+    return (helpers > 0 ? SHARING : 1) * ns / 1e3;
   }
 
   /** The labels that measurements with these filters need of every record. */
@@ -202,6 +222,38 @@ public final class CpuCost {
         charge(load, at, helpers, LOOK_UP_UPDATE * updates, UPDATE_TABLE * updates);
       }
     }
+  }
+
+  /**
+   * Raises a sum's load to what a {@link Flood} inside its envelope takes.
+   *
+   * @param growth how many times today's matching traffic the envelope allows
+   * @param wholeGrowth the same for the switch's whole traffic
+   */
+  static void addFlood(
+      SwitchLoads load,
+      ErrorBudgetAllocator allocator,
+      FilteredTraffic matching,
+      double growth,
+      double wholeGrowth) {
+    for (int at : load.costed) {
+      if (matching.mass[at] > 0) {
+        Flood flood = Flood.at(matching.snapshot, at, wholeGrowth);
+        double pace = flood.updates(allocator, matching, growth).paceWithin(flood.backlog());
+        raise(load, at, flood.helpers(), LOOK_UP_UPDATE * pace, UPDATE_TABLE * pace);
+      }
+    }
+  }
+
+  /** What a sum takes of a lone switch's thread, if so much comes in its smallest packets. */
+  public static double microsOfUnseen(Query query, Envelope envelope, double mass) {
+    ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
+    double records = Math.min(Flood.MAX_RECORDS_A_THREAD, mass / Envelope.smallestPacket(query));
+    double passing = TableUpdates.passing(allocator, mass, mass, mass);
+    return micros(
+        0,
+        (LOOK_UP_UPDATE + UPDATE_TABLE)
+            * TableUpdates.of(allocator, records, passing, passing, 0).by(1));
   }
 
   /**

@@ -53,7 +53,8 @@ public final class Admission implements AutoCloseable {
   /** A request waits no longer for a refresh while there is a snapshot to go by. */
   private static final int LONGEST_REFRESH_MS = 1_000;
 
-  private static final int LONGEST_WAIT_MS = StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
+  private static final int LONGEST_WAIT_MS =
+      StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
 
   /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;
@@ -301,7 +302,7 @@ public final class Admission implements AutoCloseable {
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
     if (schedule.isDue(round, weights, merging, startMs)
- || (allTold && !merging && trust.isNewsAwaited() && coveredEpoch != closed)) {
+        || (allTold && !merging && trust.isNewsAwaited() && coveredEpoch != closed)) {
       policy.refresh(limited(recentStats), catalog.get());
       schedule.refreshed(weights, startMs, nowMs());
       coveredEpoch = allTold ? closed : closed - 1;

@@ -2,6 +2,7 @@ package org.highwater.admission.decision;
 
 import org.highwater.admission.BudgetLimits;
 import org.highwater.admission.cost.CostModel;
+import org.highwater.admission.cost.CpuCost;
 import org.highwater.admission.cost.PaneCost;
 import org.highwater.admission.cost.Reservations;
 import org.highwater.admission.traffic.KeyFields;
@@ -68,8 +69,23 @@ final class WorstCaseEnvelope {
         listed = Math.floor(listed / 1.25);
       }
     }
+    double timely = timely(query, counted, part, limits);
+    listed = Math.min(listed, timely * Math.max(1, standing.plan.switches()));
     // Its spread stays, since switches choose their way of counting by that.
-    return model.withinAccuracy(query, counted.loweredTo(listed, listed));
+    return model.withinAccuracy(query, counted.loweredTo(listed, Math.min(listed, timely)));
+  }
+
+  /**
+   * The most traffic that one switch has the time for. The first queries get more than their part,
+   * and later ones about half, which leaves a ninth of a thread for reading.
+   */
+  private static double timely(Query query, Envelope counted, double part, BudgetLimits limits) {
+    double micros = (part / 2 + 20 * part * part) * limits.of(Budget.PROCESSOR);
+    double mass = counted.busiestSwitch();
+    while (!query.measure().isDistinct() && CpuCost.microsOfUnseen(query, counted, mass) > micros) {
+      mass = Math.floor(mass / 1.25);
+    }
+    return mass;
   }
 
   /** The most traffic that cannot bring more than so many keys near the threshold. */

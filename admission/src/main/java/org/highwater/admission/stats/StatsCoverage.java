@@ -136,7 +136,10 @@ public final class StatsCoverage {
     for (TrafficStats stats : held) {
       if (stats.epoch() >= closedEpoch && !stats.forecast()) {
         told.set(stats.device());
-      } else if (stats.epoch() == closedEpoch - 1 && !stats.forecast() && stats.records() > 0 && stats.input().delayMs() < Epochs.DEADLINE_MS) {
+      } else if (stats.epoch() == closedEpoch - 1
+          && !stats.forecast()
+          && stats.records() > 0
+          && stats.input().delayMs() < Epochs.DEADLINE_MS) {
         due.set(stats.device());
       }
     }

@@ -67,7 +67,7 @@ public final class FilteredTraffic {
   private static final int SYN_RST_ACK = 0x16;
 
   /** A bare TCP segment over IPv4. */
-  private static final double FLOOD_PACKET_BYTES = 40;
+  static final double FLOOD_PACKET_BYTES = 40;
 
   public final TrafficSnapshot snapshot;
 
@@ -108,7 +108,7 @@ public final class FilteredTraffic {
   public final double total;
   public final double wholeTotal;
   public final double busiest;
-  private final double wholeBusiest;
+  public final double wholeBusiest;
 
   /** Matching flows in the network. */
   public final double flows;

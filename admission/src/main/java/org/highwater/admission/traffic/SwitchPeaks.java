@@ -61,7 +61,23 @@ record SwitchPeaks(
   }
 
   int helpers() {
-    return newest != null && records >= TrafficStats.HELPED_RECORDS ? newest.helpers() : 0;
+    return records >= TrafficStats.HELPED_RECORDS ? mostHelpers() : 0;
+  }
+
+  /** Those that it would start if it had enough records. */
+  int mostHelpers() {
+    return newest == null ? 0 : newest.helpers();
+  }
+
+  /** How many records may wait before any is lost. */
+  double backlogRecords() {
+    int ring = newest == null ? 0 : newest.input().ringRecords();
+    return ring > 0 ? ring : Double.POSITIVE_INFINITY;
+  }
+
+  /** Its records, if its bytes came in the packets of a flood. */
+  double floodRecords() {
+    return newest == null ? 0 : bytes / FilteredTraffic.FLOOD_PACKET_BYTES / samplingRate();
   }
 
   private static double peak(List<TrafficStats> recent, ToLongFunction<TrafficStats> count) {

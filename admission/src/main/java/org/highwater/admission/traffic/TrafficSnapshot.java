@@ -48,6 +48,15 @@ public final class TrafficSnapshot {
   /** How many helper threads a switch has. */
   public final int[] helpers;
 
+  /** How many it would start in a flood. */
+  public final int[] mostHelpers;
+
+  /** How many records may wait for it before any is lost. Only a capture has a limit. */
+  public final double[] backlogRecords;
+
+  /** Its records, if today's bytes came in the smallest packets. */
+  public final double[] floodRecords;
+
   public final double[] records;
 
   public final double[] flows;
@@ -135,6 +144,9 @@ public final class TrafficSnapshot {
     newest = new TrafficStats[places.length];
     lastingReportBytes = new int[places.length];
     helpers = new int[places.length];
+    mostHelpers = new int[places.length];
+    backlogRecords = new double[places.length];
+    floodRecords = bySwitch(SwitchPeaks::floodRecords).highest;
     for (int place : places) {
       SwitchPeaks fullest =
           membersOf(place)
@@ -143,6 +155,9 @@ public final class TrafficSnapshot {
       newest[place] = fullest.newest();
       lastingReportBytes[place] = fullest.lastingReportBytes();
       helpers[place] = membersOf(place).mapToInt(SwitchPeaks::helpers).min().orElseThrow();
+      mostHelpers[place] = membersOf(place).mapToInt(SwitchPeaks::mostHelpers).min().orElseThrow();
+      backlogRecords[place] =
+          membersOf(place).mapToDouble(SwitchPeaks::backlogRecords).min().orElseThrow();
     }
     allRecords = Arrays.stream(switchRecords.sums).sum();
     allPackets = Arrays.stream(switchPackets.sums).sum();

@@ -80,7 +80,8 @@ class AdmissionPolicyTest {
     assertThat(network.assess(heavy("", 0.01)).envelope())
         .usingRecursiveComparison()
         .ignoringFields("reserved")
-        .isEqualTo(new Envelope(2 * bytes * TestNetwork.SWITCHES, 2 * bytes));
+        .isEqualTo(
+            new Envelope(2 * bytes * TestNetwork.SWITCHES, 2 * bytes).withCoarseSampling(true));
     Envelope tenth = network.assess(heavy("'dst_port':[53]", 0.01)).envelope();
     assertThat(tenth.total() / bytes / TestNetwork.SWITCHES).isBetween(0.2, 0.25);
     Envelope oneSwitch = network.assess(heavy("'src_ip':['3.0.0.0/8']", 0.01)).envelope();
@@ -135,13 +136,16 @@ class AdmissionPolicyTest {
   }
 
   @Test
-  void onlyASumThatCostsAFastLinkManyUpdatesSamplesCoarsely() {
+  void onlyASumThatCanCostASwitchManyUpdatesSamplesCoarsely() {
     Query strict =
         query("'key':['dst_ip/8'],'measure':'bytes','threshold':{'share':0.01},'epsilon':0.05");
     Query loose =
         query("'key':['dst_ip/8'],'measure':'bytes','threshold':{'share':0.5},'epsilon':0.5");
-    assertThat(new TestNetwork().carry(1_000_000).assess(strict).envelope().samplesCoarsely())
+    assertThat(new TestNetwork().carry(30_000).assess(strict).envelope().samplesCoarsely())
         .isFalse();
+    assertThat(new TestNetwork().carry(1_000_000).assess(strict).envelope().samplesCoarsely())
+        .as("for a flood")
+        .isTrue();
     network.carry(60_000_000);
     assertThat(network.assess(strict).envelope().samplesCoarsely()).isTrue();
     assertThat(network.assess(loose).envelope().samplesCoarsely()).isFalse();
@@ -161,7 +165,8 @@ class AdmissionPolicyTest {
     long first = network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()];
     assertThat(network.submit(bytes)).isTrue();
     assertThat(first - network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()])
-        .isBetween(2 * 24_000L, 2 * 26_000L);
+        .as("for the 12.5 million records of a flood")
+        .isBetween(12_500 * 24L, 12_500 * 26L);
     Query everyPair = query("'key':['device','dst_ip@half'],'measure':'bytes'," + rest);
     assertThat(network.assess(everyPair).cost().toArray()[Budget.ANSWER_KEYS.ordinal()])
         .isBetween(30L, 34L);
@@ -385,10 +390,13 @@ class AdmissionPolicyTest {
   @ParameterizedTest
   @ValueSource(doubles = {300, 600, 2_000, 8_000})
   void expensiveCountsThatComeFirstLeaveRoomForHundredsOfCheapQueries(double threshold) {
+    String cheap =
+        "'key':['dst_ip'],'measure':'packets','epsilon':0.1,'filter':{'src_port':[[%d,65535]]},"
+            + "'threshold':{'share':0.3,'of':'matched'}";
     network.carry(200_000);
 
     assertThat(fill(n -> greedy(n).withThreshold(threshold))).isBetween(1, 60);
-    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(400);
+    assertThat(fill(n -> query(cheap.formatted(n)))).isGreaterThan(400);
   }
 
   @Test
@@ -704,7 +712,8 @@ class AdmissionPolicyTest {
                     0,
                     0,
                     device == 3 ? UnknownFields.ALL : UnknownFields.NONE,
-                    device == 2 ? UnknownFields.TCP_FLAGS : UnknownFields.NONE)));
+                    device == 2 ? UnknownFields.TCP_FLAGS : UnknownFields.NONE,
+                    0)));
     Verdict verdict = network.assess(heavy("'tcp_flags':{'mask':18,'value':2}", 0.1));
     assertThat(verdict).isInstanceOf(Verdict.Refused.class);
     Verdict.Refused refused = (Verdict.Refused) verdict;
@@ -721,7 +730,7 @@ class AdmissionPolicyTest {
   void aFieldThatASwitchNewlyLacksDoesNotWaitForARefresh() {
     network.carry(1_000);
     TrafficStats.Input input =
-        new TrafficStats.Input(InputSampling.NONE, 0, 0, 0, 0, UnknownFields.PORTS);
+        new TrafficStats.Input(InputSampling.NONE, 0, 0, 0, 0, UnknownFields.PORTS, 0);
     network.policy.noteSampling(List.of(network.stats(2, 1_000, 0, input)));
     assertThat(network.assess(heavy("'dst_port':[53]", 0.1))).isInstanceOf(Verdict.Refused.class);
   }

@@ -32,16 +32,19 @@ class JustClosedEpochTest implements Fleet {
           """
           {"key": ["dst_ip"], "measure": "packets", "filter": {"dst_port": [53]},
            "threshold": {"absolute": 100000}, "epsilon": 0.1}
-          """.getBytes(UTF_8));
+          """
+              .getBytes(UTF_8));
 
-  private final Catalog catalog = new TestNetwork(AdmissionSettings.withHeadroom(2), SWITCHES).catalog();
+  private final Catalog catalog =
+      new TestNetwork(AdmissionSettings.withHeadroom(2), SWITCHES).catalog();
   private final List<TrafficStats> told = new CopyOnWriteArrayList<>();
   private volatile long nowMs = Epochs.closeMs(EPOCH) - 100;
 
   @Test
   void itsEnvelopeCoversAFloodThatNoSwitchForetold() throws Exception {
     tell(EPOCH - 1, 1);
-    try (Admission admission = Admission.start(AdmissionSettings.withHeadroom(2), this, () -> catalog, () -> false)) {
+    try (Admission admission =
+        Admission.start(AdmissionSettings.withHeadroom(2), this, () -> catalog, () -> false)) {
       assertThat(admission.awaitSnapshot()).isTrue();
       nowMs += 200;
       FutureTask<Double> envelope =
@@ -61,12 +64,21 @@ class JustClosedEpochTest implements Fleet {
   }
 
   private void tell(long epoch, int rowsOnThePort) {
-    StatsMessage.Builder stats = StatsMessage.newBuilder().setEpoch(epoch).setRecords(PACKETS).setPackets(PACKETS).setBytes(100L * PACKETS).setFlows(PACKETS);
+    StatsMessage.Builder stats =
+        StatsMessage.newBuilder()
+            .setEpoch(epoch)
+            .setRecords(PACKETS)
+            .setPackets(PACKETS)
+            .setBytes(100L * PACKETS)
+            .setFlows(PACKETS);
     for (long row = 0; row < 8; row++) {
       long header = Header.of(false, 999, row < rowsOnThePort ? 53 : 80, 17, 0);
       stats.addAllSample(List.of(0L, row << 8, 0L, 7L, header, 1L, 100L));
     }
-    told.addAll(IntStream.range(0, SWITCHES).mapToObj(id -> TrafficStatsCodec.decode(stats.setDevice(id).build())).toList());
+    told.addAll(
+        IntStream.range(0, SWITCHES)
+            .mapToObj(id -> TrafficStatsCodec.decode(stats.setDevice(id).build()))
+            .toList());
   }
 
   @Override

@@ -1,6 +1,5 @@
 package org.highwater.agent.link;
 
-import org.highwater.wire.link.KernelSockets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.channel.ChannelHandler;
@@ -15,6 +14,7 @@ import java.util.function.Supplier;
 import org.highwater.wire.codec.Messages;
 import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
@@ -120,7 +120,11 @@ public final class TlsDialer implements Connection.Dialer {
           }
         };
     return new TlsConnection(own, thread)
-        .dial(address, tls, thread, pipeline -> pipeline.addLast(KernelSockets.onlyIfCounted(), counter))
+        .dial(
+            address,
+            tls,
+            thread,
+            pipeline -> pipeline.addLast(KernelSockets.onlyIfCounted(), counter))
         .whenDialled(() -> dials.reached(address), cause -> dials.failed(address, cause));
   }
 

@@ -10,7 +10,6 @@ import org.highwater.core.flow.Header;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrafficForecastTest {
   private static final long EPOCH = 100;

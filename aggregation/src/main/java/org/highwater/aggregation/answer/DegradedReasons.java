@@ -86,15 +86,6 @@ public final class DegradedReasons {
 
   private static String ofSum(PlannedQuery planned, ErrorSummary declared, int missing) {
     String unit = planned.query().measure().kind().name().toLowerCase(Locale.ROOT);
-    String fall =
-        planned.query().threshold().isShare()
-            ? ", or a fast link's traffic fell to under a twentieth"
-            : "";
-    String cause =
-        declared.mass() > envelopeOf(planned)
-            ? "the envelope was exceeded"
-            : "a switch's budget was exceeded, or much of the traffic was at missing switches"
-                + fall;
     return format(
         "%s: %d matching %s against an envelope of %.0f; local thresholds dropped up to %.0f %s of a key%s",
         causeOfSum(planned, declared, missing),
@@ -111,14 +102,22 @@ public final class DegradedReasons {
       return "the envelope was exceeded";
     }
     if (declared.busiestMass() > planned.envelope().busiestSwitch()) {
-      return format("the envelope was exceeded at the busiest switch, with %d against %.0f", declared.busiestMass(), planned.envelope().busiestSwitch());
+      return format(
+          "the envelope was exceeded at the busiest switch, with %d against %.0f",
+          declared.busiestMass(), planned.envelope().busiestSwitch());
     }
     List<String> causes = new ArrayList<>();
     switch (declared.strain()) {
-      case BEYOND_ENVELOPE -> causes.add(planned.query().hasWindow() ? "the envelope was exceeded in an epoch" : "the envelope was exceeded by the traffic that all switches told of");
+      case BEYOND_ENVELOPE ->
+          causes.add(
+              planned.query().hasWindow()
+                  ? "the envelope was exceeded in an epoch"
+                  : "the envelope was exceeded by the traffic that all switches told of");
       case SHORT_OF_TIME -> causes.add("a switch's processor budget was exceeded");
-      case SHORT_OF_COUNTERS_OR_UPLINK -> causes.add("a switch's counter or uplink budget was exceeded");
-      case TRAFFIC_FELL -> causes.add("a fast link's traffic fell to under a twentieth of the last epoch's");
+      case SHORT_OF_COUNTERS_OR_UPLINK ->
+          causes.add("a switch's counter or uplink budget was exceeded");
+      case TRAFFIC_FELL ->
+          causes.add("a fast link's traffic fell to under a twentieth of the last epoch's");
       case NONE -> {}
     }
     if (missing > 0 && planned.query().threshold().isShare()) {

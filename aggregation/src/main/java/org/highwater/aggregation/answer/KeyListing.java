@@ -84,12 +84,15 @@ public final class KeyListing {
       Observations observations,
       int maxKeys,
       KeyTexts texts,
-      KeyThresholds thresholds, int enrolled) {
+      KeyThresholds thresholds,
+      int enrolled) {
     Query query = question.wanted().query().query();
     if (question.bound() == null) {
       return nothing(question);
     }
-    KeyListing listing = new KeyListing(question, question.bound(), texts, enrolled - question.basis().devices().size());
+    KeyListing listing =
+        new KeyListing(
+            question, question.bound(), texts, enrolled - question.basis().devices().size());
     if (query.threshold().byLabel() != null) {
       return listing.byLabel(
           observations.top(question.cutoff(), ListingCutoff.MAX_KEYS), thresholds, maxKeys);

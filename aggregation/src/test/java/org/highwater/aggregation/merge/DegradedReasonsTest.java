@@ -66,7 +66,8 @@ class DegradedReasonsTest {
   void theEnvelopeOfTheBusiestSwitchIsNamedIfOnlyThatWasExceeded() {
     declared.add(new Summary(600_000, 9_000, 0, 0, 0), 1, 1);
 
-    assertThat(why(Measure.BYTES)).startsWith("the envelope was exceeded at the busiest switch, with 600000 against 500000:");
+    assertThat(why(Measure.BYTES))
+        .startsWith("the envelope was exceeded at the busiest switch, with 600000 against 500000:");
   }
 
   @Test

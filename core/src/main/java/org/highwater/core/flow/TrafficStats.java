@@ -104,6 +104,7 @@ public record TrafficStats(
    * @param bufferLimitBytes 0 for a source that holds none
    * @param unknownFields the {@link UnknownFields} of this epoch
    * @param lackingFields those that its kind of input does not show, whatever the packets are
+   * @param ringRecords how many records a capture holds before it drops any; 0 for other sources
    */
   public record Input(
       InputSampling sampling,
@@ -111,7 +112,8 @@ public record TrafficStats(
       long bufferedBytes,
       long bufferLimitBytes,
       int unknownFields,
-      int lackingFields) {
+      int lackingFields,
+      int ringRecords) {
     /** Every packet, as it passes. */
     public static final Input DIRECT = new Input(InputSampling.NONE, 0, 0, 0);
 
@@ -123,7 +125,8 @@ public record TrafficStats(
           bufferedBytes,
           bufferLimitBytes,
           UnknownFields.NONE,
-          UnknownFields.NONE);
+          UnknownFields.NONE,
+          0);
     }
   }
 

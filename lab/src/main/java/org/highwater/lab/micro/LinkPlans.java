@@ -52,6 +52,11 @@ final class LinkPlans {
    * @param cache a directory in which the fleet's statistics are kept for the next run
    */
   LinkPlans(Workload workload, Path cache) throws IOException {
+    this(workload, cache, 0);
+  }
+
+  /** For switches that capture into rings of so many records. */
+  LinkPlans(Workload workload, Path cache, int ringRecords) throws IOException {
     this.workload = workload;
     Path file = Files.createDirectories(cache).resolve(workload + ".stats");
     if (!Files.exists(file)) {
@@ -60,7 +65,8 @@ final class LinkPlans {
     List<StatsMessage> stats = new ArrayList<>();
     try (InputStream in = new BufferedInputStream(Files.newInputStream(file))) {
       for (int id = 0; id < workload.switches(); id++) {
-        stats.add(StatsMessage.parseDelimitedFrom(in));
+        stats.add(
+            StatsMessage.parseDelimitedFrom(in).toBuilder().setRingRecords(ringRecords).build());
       }
     }
     admission.refresh(stats.stream().map(TrafficStatsCodec::decode).toList(), catalog(List.of()));

@@ -15,7 +15,9 @@ import org.highwater.admission.AdmissionSettings;
 import org.highwater.admission.cost.CostModel;
 import org.highwater.admission.decision.AdmissionPolicy;
 import org.highwater.agent.count.Meter;
+import org.highwater.agent.count.PreparedBatch;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.sample.BatchSampler;
 import org.highwater.aggregation.merge.LocalMerge;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.answer.Answer;
@@ -73,6 +75,9 @@ class InsideEnvelopeTest {
   private List<Row> burst = List.of();
 
   private int burstStep;
+
+  /** Whether measuring takes the time at which admission prices it, on one virtual thread. */
+  private boolean takesTime;
 
   @Test
   void theSameTrafficIsAnsweredAsAsked() {
@@ -327,20 +332,42 @@ class InsideEnvelopeTest {
   }
 
   @Test
+  void aFloodOfSmallPacketsIsCountedInTimeAsAsked() {
+    assertThat(degradedBySmallPackets(12_000_000)).isEmpty();
+    assertThat(admitted).hasSizeGreaterThan(5);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "S-102: no processor time is reserved for the small packets that an envelope allows",
+      value = "S-102: no time is reserved for over 2.5 million packets a second and thread",
       withExceptions = AssertionError.class)
-  void aSwitchHasTheTimeForSmallPacketsInsideEnvelopesOfBytes() {
+  void soIsOneThatComesInHalfASecond() {
+    burst = Collections.nCopies(12_000_000, Row.v4(1, 7, 40));
+    burstStep = STEPS - 1;
+
+    assertThat(degradedBySmallPackets(0)).isEmpty();
+  }
+
+  private List<String> degradedBySmallPackets(int packets) {
     admit(
         1,
         id -> rows(500_000, () -> Row.v4(random.nextLong(100), 7, 1_400)),
         withOwnFilters("SUM(bytes) > 1% WITHIN 10%"));
-    run(id -> Collections.nCopies(12_000_000, Row.v4(1, 7, 40)), 1);
-    checkPremise(merge.merge().stream().allMatch(this::isInside));
+    takesTime = true;
+    return degradedInside(id -> Collections.nCopies(packets, Row.v4(1, 7, 40)), 1);
+  }
 
-    var time = policyOnLastEpoch().capacity(catalog()).budgets().get(Budget.PROCESSOR.ordinal());
+  @Test
+  void anIdleNetworkPromisesNoMorePacketsThanASwitchHasTimeFor() {
+    admit(1, id -> List.of(), withOwnFilters("SUM(packets) > 90% WITHIN 1%").limit(18));
+    double least = admitted.stream().mapToDouble(one -> one.envelope().total()).min().orElseThrow();
+    takesTime = true;
 
-    assertThat(time.reserved()).isLessThanOrEqualTo(time.limit());
+    assertThat(admitted).hasSize(18);
+    assertThat(
+            degradedInside(
+                id -> Collections.nCopies((int) Math.min(least, 12e6), Row.v4(1, 7, 40)), 1))
+        .isEmpty();
   }
 
   @Test
@@ -505,6 +532,9 @@ class InsideEnvelopeTest {
     run(traffic, survivors);
     List<Answer> answers = merge.merge();
     assertThat(answers).hasSameSizeAs(admitted).allMatch(this::isInside);
+    if (takesTime) {
+      assertThat(meters.getFirst().stats().getThrottled()).as("sums that gave way").isZero();
+    }
     return answers.stream()
         .filter(answer -> answer.status() != Answer.Status.OK)
         .map(answer -> "epsilon " + answer.epsilon() + ": " + answer.reason())
@@ -532,6 +562,26 @@ class InsideEnvelopeTest {
     return step == 0 ? 0 : (int) Math.round(part * records);
   }
 
+  private void measure(Meter meter, List<Row> rows, int step) {
+    if (!takesTime) {
+      Pipeline.measure(meter, rows, null);
+      return;
+    }
+    BatchSampler sampler = new BatchSampler(random.split());
+    PreparedBatch prepared = new PreparedBatch();
+    long first = meter.records();
+    Pipeline.inBatches(
+        rows,
+        batch -> {
+          double steps = step + (double) (meter.records() - first) / rows.size();
+          meter.prepare(batch, sampler, prepared);
+          meter.measure(batch, 0, batch.size, prepared);
+          meter.spend(
+              39L * batch.size + 53L * prepared.selection.sumCount,
+              (int) (steps * Epochs.LENGTH_MS / STEPS));
+        });
+  }
+
   /** One epoch, at whose close all but the first so many switches die. */
   private void run(IntFunction<List<Row>> traffic, int survivors) {
     Catalog catalog = catalog();
@@ -547,10 +597,9 @@ class InsideEnvelopeTest {
         Meter meter = meters.get(id);
         int size = rows.get(id).size();
         meter.tune(tuning);
-        Pipeline.measure(
-            meter, rows.get(id).subList(before(step, size), before(step + 1, size)), null);
+        measure(meter, rows.get(id).subList(before(step, size), before(step + 1, size)), step);
         if (id == 0 && step == burstStep && !burst.isEmpty()) {
-          Pipeline.measure(meter, burst, null);
+          measure(meter, burst, step);
         }
         meter.observe(elapsedMs, 0);
         Progress progress = meter.progress(elapsedMs);

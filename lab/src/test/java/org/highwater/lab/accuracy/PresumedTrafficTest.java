@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fast links begin an epoch by the last one's traffic, and then get less. */
 @Tag("slow")
@@ -63,8 +62,7 @@ class PresumedTrafficTest {
     "that twentieth is nearly all at one link, 0.099, 0.001",
     "it falls further, 0.002, 0.002"
   })
-  void everyAnswerIsTrueAndIsOk(
-      String what, double first, double second) {
+  void everyAnswerIsTrueAndIsOk(String what, double first, double second) {
     List<Answer> answers = afterAFullEpoch(first, second);
 
     assertThat(answers).hasSize(2).allSatisfy(this::assertTrue);
@@ -82,7 +80,11 @@ class PresumedTrafficTest {
 
     assertThat(afterAFullEpoch(0.0002, 0.0002))
         .hasSize(2)
-        .allSatisfy(answer -> assertThat(answer.reason()).startsWith("a fast link's traffic fell to under a twentieth of the last epoch's:"));
+        .allSatisfy(
+            answer ->
+                assertThat(answer.reason())
+                    .startsWith(
+                        "a fast link's traffic fell to under a twentieth of the last epoch's:"));
   }
 
   private List<Answer> afterAFullEpoch(double... loads) {

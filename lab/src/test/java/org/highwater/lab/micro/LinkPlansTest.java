@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.SwitchHost;
 import org.highwater.agent.count.Meter;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("slow")
@@ -31,11 +34,15 @@ class LinkPlansTest {
   /** The most of a full link that a capture's rings hold. */
   private static final int RINGS_MS = 27;
 
+  private static final int RING_RECORDS = 324_000;
+
   private static Plan admitted;
+  private static Plan ofCaptures;
 
   @BeforeAll
   static void admitTheMix(@TempDir Path cache) throws IOException {
     admitted = new LinkPlans(FULL_LINKS, cache).admitted();
+    ofCaptures = new LinkPlans(FULL_LINKS, cache, RING_RECORDS).admitted();
   }
 
   @Test
@@ -48,17 +55,15 @@ class LinkPlansTest {
 
   /** The processor is virtual, so the test does not depend on real time. */
   @Test
-  @ExpectedToFail(
-      value = "K-46: admission prices an epoch's mean work, and not that of its start",
-      withExceptions = AssertionError.class)
   void whatWasAdmittedIsCountedBeforeTheRingsOverflow() {
+    assertThat(ofCaptures.queries()).hasSizeGreaterThan(100);
     SplittableRandom random = new SplittableRandom(1);
     Meter meter = new Meter((epoch, frame, last) -> {}, random.split(), false);
     BatchSampler sampler = new BatchSampler(random.split());
     PreparedBatch prepared = new PreparedBatch();
     RecordBatch batch = new RecordBatch();
     for (long epoch = 0; epoch < 2; epoch++) {
-      meter.open(epoch, admitted, new PlanCompiler().compile(admitted, epoch));
+      meter.open(epoch, ofCaptures, new PlanCompiler().compile(ofCaptures, epoch));
       double busyUntilMs = 0;
       double backlogMs = 0;
       int observedMs = 0;
@@ -78,8 +83,34 @@ class LinkPlansTest {
         }
       }
       meter.seal(InputQuality.EXACT);
+      assertThat(meter.stats().getThrottled()).isZero();
       assertThat(backlogMs).as("the longest backlog of epoch %d", epoch).isLessThan(RINGS_MS);
     }
+  }
+
+  @ParameterizedTest(name = "after {0} epochs without queries")
+  @ValueSource(ints = {0, 1})
+  void nothingGivesWayInTheFirstEpochOfASwitchOrOfItsQueries(int first) {
+    Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(1), false);
+    RecordBatch batch = new RecordBatch();
+    for (long epoch = 0; epoch <= first; epoch++) {
+      Plan plan = epoch < first ? new Plan(1, 1, 0, 77, 2, List.of()) : admitted;
+      meter.open(epoch, plan, new PlanCompiler().compile(plan, epoch));
+      int observedMs = 0;
+      try (RecordSource source = FULL_LINKS.source(0, epoch, epoch)) {
+        for (source.read(batch); batch.size > 0; source.read(batch)) {
+          meter.measure(batch, 0, batch.size);
+          int elapsedMs = (int) (batch.timeMs[batch.size - 1] - Epochs.startMs(epoch));
+          if (elapsedMs >= observedMs + 25) {
+            observedMs = elapsedMs;
+            meter.observe(elapsedMs, 0);
+          }
+        }
+      }
+      meter.seal(InputQuality.EXACT);
+    }
+
+    assertThat(meter.stats().getThrottled()).isZero();
   }
 
   /** A batch's time with every helper, at admission's prices. Labels and reports are left out. */

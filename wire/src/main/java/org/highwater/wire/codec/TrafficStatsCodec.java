@@ -143,7 +143,8 @@ public final class TrafficStatsCodec {
             stats.getBufferedBytes(),
             stats.getBufferLimitBytes(),
             stats.getEpochUnknownFields() & (UnknownFields.ALL | UnknownFields.ROUTING),
-            stats.getLackingFields() & (UnknownFields.ALL | UnknownFields.ROUTING)),
+            stats.getLackingFields() & (UnknownFields.ALL | UnknownFields.ROUTING),
+            stats.getRingRecords()),
         stats.getHelpers(),
         stats.getForecast(),
         new TrafficStats.LargeRecords(

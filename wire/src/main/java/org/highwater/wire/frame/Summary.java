@@ -14,7 +14,8 @@ package org.highwater.wire.frame;
  *     records
  * @param evictionThresholdCode a code that is not below the largest threshold at which it sampled
  *     evicted counts
- * @param startLevel for a distinct count, the sampling level at which it began the epoch; for a sum, its {@link Strain}
+ * @param startLevel for a distinct count, the sampling level at which it began the epoch; for a
+ *     sum, its {@link Strain}
  */
 public record Summary(
     long mass,
@@ -44,7 +45,8 @@ public record Summary(
   /** Of a sum. It has no sampling level, so that field has its strain. */
   @SuppressWarnings("EnumOrdinal")
   public Summary with(Strain strain) {
-    return new Summary(mass, slack, variance, recordThresholdCode, evictionThresholdCode, strain.ordinal());
+    return new Summary(
+        mass, slack, variance, recordThresholdCode, evictionThresholdCode, strain.ordinal());
   }
 
   /** From a switch that sampled no evicted counts. */

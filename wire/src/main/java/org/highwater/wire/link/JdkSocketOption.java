@@ -1,10 +1,10 @@
 package org.highwater.wire.link;
 
-import io.netty.util.internal.PlatformDependent;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import io.netty.util.internal.PlatformDependent;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -27,9 +27,15 @@ final class JdkSocketOption {
   /** Returns so many bytes, of which those that the kernel lacks are 0; null if it refuses. */
   static @Nullable ByteBuffer read(SelectableChannel socket, int level, int option, int bytes) {
     try (Arena memory = Arena.ofConfined()) {
-      int descriptor = PlatformDependent.getInt(socket, PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")));
+      int descriptor =
+          PlatformDependent.getInt(
+              socket,
+              PlatformDependent.objectFieldOffset(socket.getClass().getDeclaredField("fdVal")));
       MemorySegment value = memory.allocate(bytes);
-      int result = (int) GETSOCKOPT.invokeExact(descriptor, level, option, value, memory.allocateFrom(JAVA_INT, bytes));
+      int result =
+          (int)
+              GETSOCKOPT.invokeExact(
+                  descriptor, level, option, value, memory.allocateFrom(JAVA_INT, bytes));
       return result == 0 ? ByteBuffer.wrap(value.toArray(JAVA_BYTE)) : null;
     } catch (Error e) {
       throw e;

@@ -1,12 +1,10 @@
 package org.highwater.wire.link;
 
-import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelHandler;
-import java.net.InetSocketAddress;
-import java.io.IOException;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
@@ -19,16 +17,18 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.RawUnixChannelOption;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * Sockets that can say what TCP has done with their bytes, from Linux's {@code struct tcp_info}.
- * They use Netty's native transport where that can be loaded, and otherwise {@link JdkSocketOption}.
+ * They use Netty's native transport where that can be loaded, and otherwise {@link
+ * JdkSocketOption}.
  */
 public final class KernelSockets {
   private static final int SOL_TCP = 6;
@@ -43,7 +43,8 @@ public final class KernelSockets {
   private static final RawUnixChannelOption INFO =
       new RawUnixChannelOption("TCP_INFO", SOL_TCP, TCP_INFO, BYTES_RETRANS_AT + Long.BYTES);
 
-  private static final boolean TELLS = tells(System.getProperty("os.name"), System.getProperty("os.version"));
+  private static final boolean TELLS =
+      tells(System.getProperty("os.name"), System.getProperty("os.version"));
 
   private KernelSockets() {}
 
@@ -65,7 +66,9 @@ public final class KernelSockets {
             && !peer.getAddress().isLoopbackAddress()
             && transmissionOf(socket) == null
             && socket.isOpen()) {
-          context.fireExceptionCaught(new IOException("a switch needs Linux 4.6 or newer to keep its uplink's budget, unless its coordinators are on a loopback address"));
+          context.fireExceptionCaught(
+              new IOException(
+                  "a switch needs Linux 4.6 or newer to keep its uplink's budget, unless its coordinators are on a loopback address"));
         } else {
           context.fireChannelActive();
         }
@@ -120,7 +123,10 @@ public final class KernelSockets {
     long inFlight = segmentBytes * info.getInt(UNACKED_SEGMENTS_AT);
     if (info.getLong(BYTES_SENT_AT) == 0) {
       // Before 4.19, Linux counts only segments.
-      return new Connection.Transmission(info.getInt(NOTSENT_BYTES_AT), Math.toIntExact(inFlight), segmentBytes * info.getInt(RETRANS_SEGMENTS_AT));
+      return new Connection.Transmission(
+          info.getInt(NOTSENT_BYTES_AT),
+          Math.toIntExact(inFlight),
+          segmentBytes * info.getInt(RETRANS_SEGMENTS_AT));
     }
     long resent = info.getLong(BYTES_RETRANS_AT);
     // The SYN is among the acknowledged bytes, and not among those sent.

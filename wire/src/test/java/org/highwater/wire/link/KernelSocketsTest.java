@@ -1,15 +1,8 @@
 package org.highwater.wire.link;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import java.net.SocketAddress;
-import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.nio.NioIoHandler;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -18,15 +11,22 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KernelSocketsTest {
   private static final int BYTES = 60_000;
@@ -36,7 +36,9 @@ class KernelSocketsTest {
   @Timeout(60)
   @EnabledOnOs(OS.LINUX)
   void aSocketSaysWhatWaitsInItUntilTheOtherEndHasReadIt(boolean isNative) throws Exception {
-    EventLoopGroup threads = new MultiThreadIoEventLoopGroup(1, isNative ? KernelSockets.handlers() : NioIoHandler.newFactory());
+    EventLoopGroup threads =
+        new MultiThreadIoEventLoopGroup(
+            1, isNative ? KernelSockets.handlers() : NioIoHandler.newFactory());
     try (ServerSocket server = new ServerSocket()) {
       server.setReceiveBufferSize(4_096);
       server.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
@@ -85,7 +87,13 @@ class KernelSocketsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"Linux, 4.18.0-553.el8, true", "Linux, 6.1.0, true", "Linux, 4.4.0, false", "Linux, 3.10.0, false", "Mac OS X, 15.1, false"})
+  @CsvSource({
+    "Linux, 4.18.0-553.el8, true",
+    "Linux, 6.1.0, true",
+    "Linux, 4.4.0, false",
+    "Linux, 3.10.0, false",
+    "Mac OS X, 15.1, false"
+  })
   void onlyLinuxFrom46OnTells(String system, String release, boolean tells) {
     assertThat(KernelSockets.tells(system, release)).isEqualTo(tells);
   }

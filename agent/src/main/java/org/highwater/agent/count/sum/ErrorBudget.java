@@ -1,6 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import org.highwater.wire.frame.Summary.Strain;
 import java.util.function.IntSupplier;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToLongFunction;
@@ -17,6 +16,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.LogScale;
 import org.highwater.wire.frame.Block;
 import org.highwater.wire.frame.Summary;
+import org.highwater.wire.frame.Summary.Strain;
 
 /**
  * Keeps, for each sum measurement at this switch, an account of the error that it may add in this

@@ -229,8 +229,8 @@ public final class NetworkVolumeEstimate {
   }
 
   /**
-   * A switch that did not measure the last epoch, or began this one quietly, begins to presume as soon as this one's first
-   * moments show that it is fast enough.
+   * A switch that did not measure the last epoch, or began this one quietly, begins to presume as
+   * soon as this one's first moments show that it is fast enough.
    *
    * @param elapsedMs by the last record's time
    */
@@ -242,9 +242,7 @@ public final class NetworkVolumeEstimate {
             && own.records * Epochs.LENGTH_MS > PACE_MARGIN * PRESUMING_PACKETS * (elapsedMs + 1);
   }
 
-  /**
-   * Whether so many records would have come by now, if the traffic were as much as is presumed.
-   */
+  /** Whether so many records would have come by now, if the traffic were as much as is presumed. */
   boolean isOverdue(long records, long elapsedMs) {
     return records * Epochs.LENGTH_MS < presumed(ownLastEpochRecords) * elapsedMs;
   }
@@ -544,7 +542,9 @@ public final class NetworkVolumeEstimate {
     double least = EntryValue.MAX_SAMPLING_THRESHOLD;
     for (ErrorBudgetAllocator allocator : compiled.sums[slot].allowances()) {
       least =
-          Math.min(least, allocator.recordThreshold(thresholdAtLeast(slot, allocator, usesNetworkTraffic)));
+          Math.min(
+              least,
+              allocator.recordThreshold(thresholdAtLeast(slot, allocator, usesNetworkTraffic)));
     }
     return least;
   }

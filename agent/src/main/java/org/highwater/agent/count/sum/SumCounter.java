@@ -1,6 +1,5 @@
 package org.highwater.agent.count.sum;
 
-import org.highwater.agent.sample.SamplingRules;
 import java.util.SplittableRandom;
 import org.highwater.agent.count.account.CounterBudget;
 import org.highwater.agent.count.account.ReportWriter;
@@ -12,6 +11,7 @@ import org.highwater.agent.count.table.SumUpdates;
 import org.highwater.agent.plan.CompiledPlan;
 import org.highwater.agent.plan.SumSlot;
 import org.highwater.agent.sample.SampledBatch;
+import org.highwater.agent.sample.SamplingRules;
 import org.highwater.agent.sample.SamplingThresholds;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.plan.Budgets;

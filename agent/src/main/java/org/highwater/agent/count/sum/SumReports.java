@@ -280,7 +280,10 @@ final class SumReports {
       long mass = totals.matched(slots[slot]);
       if (closing != null && mass > 0) {
         int thresholdCode = closing.of(slot) > 1 ? LogScale.floor(closing.of(slot)) : 0;
-        Summary summary = errorBudget.summary(slot, mass, thresholdCode).with(errorBudget.strain(slot, closing.of(slot)));
+        Summary summary =
+            errorBudget
+                .summary(slot, mass, thresholdCode)
+                .with(errorBudget.strain(slot, closing.of(slot)));
         reporter.report(slots[slot].id(), block, quantum, summary);
       } else if (block.size() > 0) {
         reporter.report(slots[slot].id(), block, quantum, null);
