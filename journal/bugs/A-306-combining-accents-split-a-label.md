@@ -20,4 +20,4 @@ The fix of A-109 did not normalize.
 
 ## Cost
 
-A filter that spells such a label with combining accents must be edited after the next import.
+It caused [A-812](A-812-label-copied-from-the-file.md).

@@ -165,7 +165,7 @@ public final class TrafficSample {
     if (condition.labels().isEmpty()) {
       wanted.set(1, 1 + list.labelCount());
     }
-    list.numbersOf(Set.copyOf(condition.labels())).values().forEach(wanted::set);
+    list.numbersOf(list.labelsMeantBy(condition.labels())).values().forEach(wanted::set);
     LabelTable table = list.table();
     return row -> wanted.get(label(row, condition.field(), table));
   }

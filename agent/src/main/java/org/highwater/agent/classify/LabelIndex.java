@@ -1,5 +1,6 @@
 package org.highwater.agent.classify;
 
+import static java.util.Objects.requireNonNull;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -43,7 +44,8 @@ final class LabelIndex implements FieldIndex {
     Arrays.fill(intervalOfLabel, OTHER_LABEL);
     intervalOfLabel[LabelTable.NONE] = UNLISTED;
     Map<String, Integer> intervalOfName = new HashMap<>();
-    list.numbersOf(named)
+    Map<String, List<String>> spellings = list.spellingsOf(named);
+    list.numbersOf(spellings.values().stream().flatMap(List::stream).collect(Collectors.toSet()))
         .forEach(
             (label, number) -> {
               intervalOfLabel[number] = UNLISTED + 1 + intervalOfName.size();
@@ -55,14 +57,14 @@ final class LabelIndex implements FieldIndex {
       Filter own = filters.get(filter);
       edges[filter] =
           FieldIndex.without(
-              edgesOf(own.lists(), part, intervalOfName).orElse(FieldIndex.everywhere()),
-              edgesOf(own.not().lists(), part, intervalOfName).orElse(new int[0]));
+              edgesOf(own.lists(), part, spellings, intervalOfName).orElse(FieldIndex.everywhere()),
+              edgesOf(own.not().lists(), part, spellings, intervalOfName).orElse(new int[0]));
     }
   }
 
   /** Empty if none of the conditions is on this part. */
   private static Optional<int[]> edgesOf(
-      List<ListCondition> conditions, KeyPart part, Map<String, Integer> intervalOfName) {
+      List<ListCondition> conditions, KeyPart part, Map<String, List<String>> spellings, Map<String, Integer> intervalOfName) {
     return conditions.stream()
         .filter(condition -> condition.part().equals(part))
         .findAny()
@@ -72,7 +74,7 @@ final class LabelIndex implements FieldIndex {
                     ? new int[] {OTHER_LABEL, UNLISTED, UNLISTED + 1}
                     : FieldIndex.edges(
                         condition.labels().stream()
-                            .map(intervalOfName::get)
+                            .flatMap(label -> requireNonNull(spellings.get(label)).stream()).map(intervalOfName::get)
                             .filter(Objects::nonNull)
                             .mapToLong(at -> FieldIndex.run(at, at + 1))));
   }

@@ -213,6 +213,31 @@ class ClassifierTest {
     }
   }
 
+  @Test
+  void aLabelThatTheListLacksMeansThoseThatLookAlike() {
+    assertThat(named("Acme\u00a0Inc", "Acme Inc", "Globex")).containsExactly("Acme Inc");
+    assertThat(named("Télé", "Te\u0301le\u0301", "Tele")).containsExactly("Te\u0301le\u0301");
+    assertThat(named("A\u00a0B", "A B", "A\u00a0B")).containsExactly("A\u00a0B");
+    assertThat(named("A B", "A B", "A\u00a0B")).containsExactly("A B");
+    assertThat(named("acme", "Acme")).isEmpty();
+  }
+
+  /** Those of a list's labels whose traffic passes a filter on the written one. */
+  private List<String> named(String written, String... labels) {
+    Map<Prefix, String> entries = new HashMap<>();
+    RecordBatch batch = new RecordBatch();
+    for (int address = 0; address < labels.length; address++) {
+      entries.put(new Prefix(false, 0, address, 32), labels[address]);
+      batch.add(0, 0, 0, 0, address, Header.of(false, 0, 0, 0, 0), 1, 1);
+    }
+    Filter filter =
+        new Filter(List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), Map.of(),
+            List.of(new ListCondition(Field.DST_IP, "list", List.of(written))), Negations.NONE);
+    List<BitSet> found =
+        classify(new Classifier(List.of(filter), Map.of("list", PrefixList.of(entries))), batch);
+    return IntStream.range(0, labels.length).filter(row -> found.get(row).get(0)).mapToObj(row -> labels[row]).toList();
+  }
+
   private static Optional<String> label(
       Map<Prefix, String> entries, boolean v6, long high, long low) {
     return entries.keySet().stream()

@@ -1,5 +1,10 @@
 package org.highwater.aggregation.answer;
 
+import org.highwater.core.list.PrefixList;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -54,10 +59,13 @@ public record ListDoubt(
   static boolean changesWhatMatches(Filter filter, ListReading reading) {
     for (ListCondition condition : filter.listsRead()) {
       ListReading.Older older = reading.older().get(condition.list());
-      Predicate<String> passes = label -> passes(filter, condition.part(), label);
-      if (older != null
-          && older.change().moves().stream()
-              .anyMatch(move -> passes.test(move.from()) != passes.test(move.to()))) {
+      if (older == null) {
+        continue;
+      }
+      Passing passing = Passing.of(filter, condition.part(), older);
+      if (passing.differsForAKeptLabel()
+          || older.change().moves().stream()
+              .anyMatch(move -> passing.before(move) != passing.after(move))) {
         return true;
       }
     }
@@ -78,14 +86,13 @@ public record ListDoubt(
       KeyPart part = condition.part();
       int inKey = measurement.key().indexOf(part);
       boolean labelCounts = inKey >= 0 || measurement.measure().items().contains(part);
-      Predicate<String> passes = label -> passes(measurement.filter(), part, label);
-      boolean matters =
-          change.moves().stream()
-              .anyMatch(
-                  move ->
-                      passes.test(gains ? move.to() : move.from())
-                          && (labelCounts || !passes.test(gains ? move.from() : move.to())));
-      if (matters) {
+      Passing passing = Passing.of(measurement.filter(), part, older);
+      Predicate<ListChange.Move> counted = gains ? passing::after : passing::before;
+      Predicate<ListChange.Move> countedByTheOther = gains ? passing::before : passing::after;
+      if (passing.differsForAKeptLabel()) {
+        ways.add(_ -> true);
+      } else if (change.moves().stream()
+          .anyMatch(move -> counted.test(move) && (labelCounts || !countedByTheOther.test(move)))) {
         IntPredicate hasChanged = gains ? change::hasGrown : change::hasShrunk;
         ways.add(key -> inKey < 0 || hasChanged.test((Integer) key.get(inKey)));
       }
@@ -93,13 +100,53 @@ public record ListDoubt(
     return ways;
   }
 
-  /** Whether the filter's conditions on this part let an address with this label through. */
-  private static boolean passes(Filter filter, KeyPart part, String label) {
-    Predicate<ListCondition> isOfPart = each -> each.part().equals(part);
-    Predicate<ListCondition> holds =
-        each -> !label.isEmpty() && (each.labels().isEmpty() || each.labels().contains(label));
-    return filter.lists().stream().filter(isOfPart).allMatch(holds)
-        && filter.not().lists().stream().filter(isOfPart).noneMatch(holds);
+  /**
+   * The labels that a filter's conditions on one part let through, by each of two versions.
+   *
+   * @param differsForAKeptLabel which happens when one that looks alike comes or goes
+   */
+  private record Passing(
+      Predicate<String> used, Predicate<String> inForce, boolean differsForAKeptLabel) {
+    static Passing of(Filter filter, KeyPart part, ListReading.Older older) {
+      PrefixList earlier = requireNonNull(older.used().content());
+      PrefixList later = requireNonNull(older.inForce().content());
+      Predicate<String> used = by(earlier, filter, part);
+      Predicate<String> inForce = by(later, filter, part);
+      Set<String> differing =
+          Stream.of(earlier, later)
+              .flatMap(list -> labelsOf(filter.listsRead(), part, list).stream())
+              .flatMap(Set::stream)
+              .filter(label -> used.test(label) != inForce.test(label))
+              .collect(Collectors.toSet());
+      return new Passing(
+          used, inForce, !later.numbersOf(earlier.numbersOf(differing).keySet()).isEmpty());
+    }
+
+    boolean before(ListChange.Move move) {
+      return used.test(move.from());
+    }
+
+    boolean after(ListChange.Move move) {
+      return inForce.test(move.to());
+    }
+
+    private static Predicate<String> by(PrefixList list, Filter filter, KeyPart part) {
+      List<Set<String>> required = labelsOf(filter.lists(), part, list);
+      List<Set<String>> excluded = labelsOf(filter.not().lists(), part, list);
+      return label -> {
+        Predicate<Set<String>> holds =
+            labels -> !label.isEmpty() && (labels.isEmpty() || labels.contains(label));
+        return required.stream().allMatch(holds) && excluded.stream().noneMatch(holds);
+      };
+    }
+
+    private static List<Set<String>> labelsOf(
+        List<ListCondition> conditions, KeyPart part, PrefixList list) {
+      return conditions.stream()
+          .filter(each -> each.part().equals(part))
+          .map(each -> list.labelsMeantBy(each.labels()))
+          .toList();
+    }
   }
 
   /** A packet adds at most one item to a distinct count. */

@@ -1,5 +1,6 @@
 package org.highwater.core.list;
 
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -263,6 +264,40 @@ public final class PrefixList {
           });
     }
     return numbers;
+  }
+
+  /**
+   * The labels that each of these means in a filter: itself, unless the list lacks it and has others
+   * with the same {@link VisibleText}.
+   */
+  public Map<String, List<String>> spellingsOf(Set<String> written) {
+    Set<String> exact = numbersOf(written).keySet();
+    Map<String, List<String>> alike = new HashMap<>();
+    written.stream()
+        .filter(label -> !exact.contains(label))
+        .forEach(label -> alike.put(VisibleText.of(label), new ArrayList<>()));
+    if (!alike.isEmpty()) {
+      forEachLabel(
+          (label, _) -> {
+            List<String> found = alike.get(VisibleText.of(label));
+            if (found != null) {
+              found.add(label);
+            }
+          });
+    }
+    Map<String, List<String>> spellings = new HashMap<>();
+    for (String label : written) {
+      List<String> found = alike.getOrDefault(VisibleText.of(label), List.of());
+      spellings.put(label, exact.contains(label) || found.isEmpty() ? List.of(label) : found);
+    }
+    return spellings;
+  }
+
+  /** All the {@link #spellingsOf} one condition's labels. */
+  public Set<String> labelsMeantBy(List<String> written) {
+    Set<String> meant = new HashSet<>();
+    spellingsOf(Set.copyOf(written)).values().forEach(meant::addAll);
+    return meant;
   }
 
   /** How many addresses of one family have a label, or more if prefixes nest. */

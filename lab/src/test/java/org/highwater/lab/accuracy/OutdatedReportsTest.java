@@ -175,6 +175,23 @@ class OutdatedReportsTest {
             });
   }
 
+  /** In the last case no address moves, but the filter's own spelling has left the list. */
+  @ParameterizedTest
+  @CsvSource({"A\u00a0B, other, OK", "other, other, DEGRADED", "A B, A\u00a0B, DEGRADED"})
+  void anOlderListIsJudgedByWhatTheFiltersLabelMeantInIt(
+      String ofBusyBlock, String ofIdleBlock, Answer.Status status) {
+    traffic.get(0).addAll(Collections.nCopies(1_000, Row.v4(1 << 24, 1, 1_000)));
+    Plan old =
+        withLists(
+            planOf("SELECT src_ip WHERE src_ip@names = 'A\u00a0B' HAVING bytes > 100000 WITHIN 10%"),
+            version(1, 0, Map.of(block(false, 1), ofBusyBlock, block(false, 2), ofIdleBlock)));
+    Plan now = begun(old, version(2, EPOCH, Map.of(block(false, 1), "A B")));
+    LocalMerge merge = measured(now, old, 1, _ -> InputQuality.EXACT);
+
+    merge.merge();
+    assertThat(merge.merge()).extracting(Answer::status).containsExactly(status);
+  }
+
   /** The other query shows that the switch is lost only where no exact total exists. */
   @Test
   void aTotalOfExactInputIsExact() {
