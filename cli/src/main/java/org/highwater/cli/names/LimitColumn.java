@@ -31,6 +31,9 @@ final class LimitColumn {
   private static final Pattern BITS_A_SECOND =
       Pattern.compile("^(?i:([kmgt]))(?:b/s|(?i:bits?(?:/s)?))$");
 
+  /** As in {@code 10G}. */
+  private static final Pattern SCALED = Pattern.compile("(?i)(.*[0-9])\\h*([kmgt])");
+
   private static final Pattern LEADING_DIGITS = Pattern.compile("[0-9]([0-9.,'’\\h]*[0-9])?");
   private static final Pattern ONE_MARK = Pattern.compile("[1-9][0-9]{0,2}[.,][0-9]{3}");
   private static final Pattern GROUPED =
@@ -91,6 +94,7 @@ final class LimitColumn {
   /** By label, as the API takes them. A label needs its value in only one of its rows. */
   Map<String, String> values(List<Row> entries, int labelColumn) {
     Map<String, String> values = new LinkedHashMap<>();
+    String clearMarks = clearMarks(entries);
     for (Row row : entries) {
       if (row.cells().size() > headings.cells().size()) {
         throw sheet.wrong(
@@ -98,7 +102,7 @@ final class LimitColumn {
             "it has more cells than there are headings; put quotes around a value with a comma");
       }
       if (!row.cell(column).isEmpty()) {
-        String value = QueryText.printColumnValue(valueOf(row));
+        String value = QueryText.printColumnValue(valueOf(row, clearMarks));
         String other = values.put(row.cell(labelColumn), value);
         if (other != null && !other.equals(value)) {
           throw sheet.wrong(
@@ -109,14 +113,13 @@ final class LimitColumn {
     return values;
   }
 
-  private ColumnValue valueOf(Row row) {
+  private ColumnValue valueOf(Row row, String clearMarks) {
     String text = row.cell(column);
     Matcher digits = LEADING_DIGITS.matcher(text);
     if (digits.lookingAt()) {
-      text = plain(digits.group(), row) + text.substring(digits.end());
+      text = plain(digits.group(), row, clearMarks) + text.substring(digits.end());
     }
-    String withUnit =
-        Character.isDigit(text.charAt(text.length() - 1)) ? (text + " " + unit).strip() : text;
+    String withUnit = withUnit(text, row);
     return QueryText.parseColumnValue(withUnit)
         .orElseThrow(
             () ->
@@ -127,11 +130,64 @@ final class LimitColumn {
                         + "\" is not a positive number, or a rate such as 2 Gbps or 100 kpps"));
   }
 
+  /** A cell that states no unit has the heading's, and {@code 10G} has it at its own scale. */
+  private String withUnit(String text, Row row) {
+    if (Character.isDigit(text.charAt(text.length() - 1))) {
+      return (text + " " + unit).strip();
+    }
+    Matcher scaled = SCALED.matcher(text);
+    if (!scaled.matches()) {
+      return text;
+    } else if (!unit.matches("(?i)" + UNIT)) {
+      boolean mayBeARate =
+          unit.contains("sec") || WORD_BREAK.splitAsStream(unit).anyMatch(UNIT_LIKE.asMatchPredicate());
+      return mayBeARate ? text + " " + unit : text;
+    }
+    String unscaled = unit.replaceFirst("(?i)^[kmgt]", "");
+    if (scaled.group(2).equalsIgnoreCase("k") && !unscaled.equals(unit)) {
+      throw sheet.wrong(
+          row,
+          "%s may be k%s or thousands of %s; write its unit".formatted(text, unscaled, unit));
+    }
+    return scaled.group(1) + " " + scaled.group(2) + unscaled;
+  }
+
+  /**
+   * The marks that can be trusted before three digits: a point for decimals, and a comma for
+   * thousands. A file with commas between its cells mostly has those, but need not.
+   */
+  private String clearMarks(List<Row> entries) {
+    List<String> numbers =
+        entries.stream()
+            .map(row -> LEADING_DIGITS.matcher(row.cell(column)))
+            .filter(Matcher::lookingAt)
+            .map(Matcher::group)
+            .toList();
+    List<String> clear = numbers.stream().filter(ONE_MARK.asMatchPredicate().negate()).toList();
+    if (!sheet.separator().equals(",") || clear.stream().anyMatch(one -> showsDecimalMark(one, ",", "."))) {
+      return "";
+    }
+    // Decimals end in a zero only where every number is given as many.
+    boolean groupsThousands =
+        clear.stream().anyMatch(one -> showsDecimalMark(one, ".", ","))
+            || (!clear.isEmpty() && numbers.stream().anyMatch(one -> one.matches(".*,..0")));
+    return groupsThousands ? ".," : ".";
+  }
+
+  private static boolean showsDecimalMark(String number, String mark, String other) {
+    String ungrouped = ungrouped(number);
+    return ungrouped.contains(mark) || (number.contains(other) && !ungrouped.contains(other));
+  }
+
+  private static String ungrouped(String number) {
+    Matcher grouped = GROUPED.matcher(number);
+    return grouped.matches() ? number.replace(grouped.group(1), "") : number;
+  }
+
   /** Without marks for thousands, and with a decimal point. */
-  private String plain(String number, Row row) {
+  private String plain(String number, Row row, String clearMarks) {
     if (ONE_MARK.matcher(number).matches()) {
-      // Only where the decimal mark is a point do spreadsheets separate cells with commas.
-      if (!sheet.separator().equals(",")) {
+      if (clearMarks.indexOf(number.charAt(number.length() - 4)) < 0) {
         throw sheet.wrong(
             row,
             "the mark in "
@@ -140,7 +196,6 @@ final class LimitColumn {
       }
       return number.replace(",", "");
     }
-    Matcher grouped = GROUPED.matcher(number);
-    return (grouped.matches() ? number.replace(grouped.group(1), "") : number).replace(',', '.');
+    return ungrouped(number).replace(',', '.');
   }
 }

@@ -30,6 +30,9 @@ final class NamesCsv {
   private static final Pattern ATTEMPT =
       Pattern.compile("[0-9]\\w*|\\S*(\\.\\w+\\.[0-9]|:\\p{XDigit}*:)\\S*");
 
+  private static final Pattern ADDRESS =
+      Pattern.compile("([0-9]+\\.){3}[0-9]|\\p{XDigit}*::|\\p{XDigit}{4}:\\p{XDigit}+:");
+
   private final Spreadsheet sheet;
   private final String what;
   private final Function<String, Optional<String>> usualForm;
@@ -63,13 +66,32 @@ final class NamesCsv {
         above.reversed().stream()
             .filter(row -> row.cells().size() > 1)
             .findFirst()
-            .orElse(new Row(0, List.of()));
+            .orElse(new Row(0, List.of(), 0));
     thingColumn =
         chooseThings(columnsWhere(column -> isThing.test(entries.getFirst().cell(column))));
-    above.stream()
-        .filter(row -> ATTEMPT.matcher(row.cell(thingColumn)).matches())
-        .forEach(this::thingOf);
+    above.stream().filter(row -> isMistypedEntry(row, above)).forEach(this::thingOf);
+    for (Row comment : sheet.comments()) {
+      if (isThing.test(comment.cell(thingColumn))) {
+        throw sheet.wrong(
+            comment,
+            "it begins with #, so it may be an entry or a comment; put quotes around its first cell, or delete the line");
+      }
+    }
     nameColumn = chooseNames();
+  }
+
+  /** Whether a row above the first valid entry is neither a title nor the headings. */
+  private boolean isMistypedEntry(Row row, List<Row> above) {
+    String cell = row.cell(thingColumn);
+    if (ATTEMPT.matcher(cell).matches() || ADDRESS.matcher(cell).lookingAt()) {
+      return true;
+    }
+    return row.equals(headings)
+        && !cell.isEmpty()
+        && !THING_HEADING.matcher(cell).matches()
+        && (Character.isDigit(cell.charAt(0))
+            || ADDRESS.matcher(cell).find()
+            || above.stream().anyMatch(each -> THING_HEADING.matcher(each.cell(thingColumn)).matches()));
   }
 
   private List<Integer> columnsWhere(IntPredicate holds) {
@@ -134,8 +156,17 @@ final class NamesCsv {
   /** By thing, in the file's order. More than so many are refused. */
   Map<String, String> names(int most) {
     Map<String, String> names = new LinkedHashMap<>();
+    int width =
+        headings.width() > 0
+            ? headings.width()
+            : entries.stream().filter(row -> !row.cell(nameColumn).isEmpty()).mapToInt(Row::width).min().orElseThrow();
     for (Row row : entries) {
       String thing = thingOf(row);
+      boolean mayGoOn = nameColumn > thingColumn && !row.cell(nameColumn + 1).isEmpty();
+      if (mayGoOn && row.width() > width && sheet.separator().equals(",")) {
+        throw sheet.wrong(
+            row, "it has more cells than other rows; put quotes around a name with a comma");
+      }
       String name = row.cell(nameColumn);
       if (name.isEmpty()) {
         throw noName(row);

@@ -1,5 +1,6 @@
 package org.highwater.cli.names;
 
+import org.highwater.core.list.VisibleText;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -22,16 +23,12 @@ import org.highwater.cli.remote.ExitCodes;
 
 /**
  * A table as spreadsheets save it in UTF-8: CSV (RFC 4180) with commas, semicolons or tabs, or the
- * separator that a first line such as {@code sep=|} names. Rows without text, and lines that begin
- * with {@code #}, are left out. Titles and headings are rows like any other.
+ * separator that a first line such as {@code sep=|} names. Rows without text are left out. Titles and headings are rows like any other.
+ *
+ * @param comments the lines that begin with {@code #}, which are not among the rows
  */
-public record Spreadsheet(Path file, String separator, List<Row> rows) {
+public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row> comments) {
   private static final Pattern NAMED_SEPARATOR = Pattern.compile("\"?sep=(.)\"?(?=\\R)");
-
-  private static final Pattern SPACES = Pattern.compile("\\p{Z}");
-
-  /** Format characters, but for the two joiners that some scripts and emoji are spelt with. */
-  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cf}&&[^\\x{200C}\\x{200D}]]");
 
   /** What {@code --csv} puts before text that a spreadsheet would take for a formula. */
   private static final Pattern FORMULA_GUARD = Pattern.compile("^'(?='*[=+@-])");
@@ -39,8 +36,12 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
   /** The separator is chosen by the first rows, as telling a key can be slow. */
   private static final int ROWS_JUDGED = 1_000;
 
-  /** Cells have no spaces around them, and the last is not empty. */
-  public record Row(long line, List<String> cells) {
+  /**
+   * Cells have no spaces around them, and the last is not empty.
+   *
+   * @param width how many cells the file gives it, with the empty ones at its end
+   */
+  public record Row(long line, List<String> cells, int width) {
     /** Empty if the row is shorter. */
     public String cell(int column) {
       return column < cells.size() ? cells.get(column) : "";
@@ -57,13 +58,12 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
     String text = TextFiles.read(file);
     Matcher named = NAMED_SEPARATOR.matcher(text);
     boolean isNamed = named.lookingAt();
+    String table = text.substring(isNamed ? named.end() : 0);
     List<Spreadsheet> readings = new ArrayList<>();
     String mistake = null;
     for (String separator : isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t")) {
       try {
-        readings.add(
-            new Spreadsheet(
-                file, separator, parse(text.substring(isNamed ? named.end() : 0), separator)));
+        readings.add(new Spreadsheet(file, separator, parse(table, separator), commentsIn(table, separator)));
       } catch (UncheckedIOException e) {
         // Quotes are out of place with any separator but the right one.
         mistake = mistake == null ? requireNonNull(e.getCause()).getMessage() : mistake;
@@ -115,17 +115,33 @@ public record Spreadsheet(Path file, String separator, List<Row> rows) {
                 .toList()
                 .reversed();
         if (!cells.isEmpty()) {
-          rows.add(new Row(parser.getCurrentLineNumber(), cells));
+          rows.add(new Row(parser.getCurrentLineNumber(), cells, record.size()));
         }
       }
     }
     return rows;
   }
 
+  private static List<Row> commentsIn(String text, String separator) throws IOException {
+    List<Row> comments = new ArrayList<>();
+    List<String> lines = text.lines().toList();
+    for (int at = 0; at < lines.size(); at++) {
+      if (lines.get(at).startsWith("#")) {
+        try {
+          for (Row row : parse(" " + lines.get(at), separator)) {
+            comments.add(new Row(at + 1L, row.cells(), row.width()));
+          }
+        } catch (UncheckedIOException prose) {
+          // With its quotes out of place, it was not meant as a row.
+        }
+      }
+    }
+    return comments;
+  }
+
   /** Two cells that look alike must be equal, or a customer would be split in two. */
   private static String visibleText(String cell) {
-    String text = SPACES.matcher(INVISIBLE.matcher(cell).replaceAll("")).replaceAll(" ").strip();
-    return FORMULA_GUARD.matcher(Normalizer.normalize(text, Normalizer.Form.NFC)).replaceFirst("");
+    return FORMULA_GUARD.matcher(VisibleText.of(cell)).replaceFirst("");
   }
 
   private static CommandException malformed(Path file, String problem) {

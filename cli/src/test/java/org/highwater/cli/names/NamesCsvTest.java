@@ -1,5 +1,6 @@
 package org.highwater.cli.names;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
@@ -110,6 +111,91 @@ class NamesCsvTest {
     assertThat(
             open("prefix,label," + heading + "\n10.0.0.0/8,acme,40\n").limits(note -> {}).values())
         .containsExactly(Map.of("acme", "40 Gbps"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "203.0.113.0 /24",
+        "203.0.113.0 - 203.0.113.255",
+        "\"203.0.113.0/24, 2001:db8::/32\"",
+        "2001:db8::/32 (new)",
+        "net 203.0.113.0/24",
+        "10/8"
+      })
+  void aMistypedFirstEntryIsNotTakenForTheHeadings(String cell) {
+    for (String above : List.of("prefix,customer", "Netz,Kunde", "")) {
+      assertThatThrownBy(() -> read(above + "\n" + cell + ",Acme\n192.0.2.0/24,Globex\n"))
+          .hasMessageContaining("line 2: \"" + cell.replace("\"", "") + "\" is not a prefix");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          prefix,customer~to come,Acme~::2,b             | line 2: "to come" is not
+          customer,prefix~a,::1~#1 Hosting,::2           | line 3: it begins with #
+          prefix,customer~::1,a~::2,Acme, Inc.           | line 3: it has more cells
+          prefix,customer,note~::1,a,~::2,Acme, Inc.,    | line 3: it has more cells
+          ::1,Acme, Inc.~::2,b                           | line 1: it has more cells
+          """)
+  void noRowIsDroppedOrCutShortWithoutAWord(String lines, String message) {
+    assertThatThrownBy(() -> read(lines.replace('~', '\n'))).hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Customers in 10.0.0.0/8~2027-01-09 12:00:00,exported~prefix,customer~::1,#1 Hosting",
+        "#::2,Gone~# a,\"stray quote~::1,#1 Hosting",
+        "customer,prefix~\"#1 Hosting\",::1",
+        "prefix,customer,~::1,#1 Hosting,a note",
+        "prefix,customer~::1,#1 Hosting,,"
+      })
+  void titlesCommentsAndNotesAreStillPassedOver(String lines) throws IOException {
+    assertThat(read(lines.replace('~', '\n'))).containsExactly(entry("::1/128", "#1 Hosting"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Limit (bps)     | 10G     | 1     | 10 Gbps
+          Limit (Gbps)    | 500M    | 10    | 500 Mbps
+          Limit (pps)     | 500k    | 1     | 500 kpps
+          Limit (sources) | 5k      | 1k    | 5000
+          Limit (Mbps)    | "2,500" | 500   | 2.5 Gbps
+          Limit (Mbps)    | "3,125" | 0.5   | 3.125 Gbps
+          Limit (Gbps)    | 3.125   | 10    | 3.125 Gbps
+          """)
+  void aLimitIsReadByItsHeadingAndItsColumn(String heading, String cell, String other, String meant)
+      throws IOException {
+    assertThat(limits(heading, cell, other).get("limit")).containsEntry("a", meant);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Limit (Mbps) | 10k     | 1       | 10k may be kbps or thousands of Mbps
+          Limit (GB/s) | 10G     | 1G      | "10G GB/s" is not
+          Limit (Gbps) | "2,500" | "0,500" | the mark in 2,500 may be
+          Limit (Gbps) | "3,125" | "2,5"   | the mark in 3,125 may be
+          Limit (Gbps) | "3,125" | 10      | the mark in 3,125 may be
+          Limit (Gbps) | "2,500" | "1,000" | the mark in 2,500 may be
+          Limit (Mbps) | 2.500   | "0,5"   | the mark in 2.500 may be
+          """)
+  void aLimitWithTwoReadingsIsRefused(String heading, String cell, String other, String message) {
+    assertThatThrownBy(() -> limits(heading, cell, other)).hasMessageContaining("line 2: " + message);
+  }
+
+  private Map<String, Map<String, String>> limits(String heading, String ofA, String ofB)
+      throws IOException {
+    return open("prefix,label,%s\n::1,a,%s\n::2,b,%s\n".formatted(heading, ofA, ofB)).limits(note -> {});
   }
 
   private Map<String, String> read(String text) throws IOException {
