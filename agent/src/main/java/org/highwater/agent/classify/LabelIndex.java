@@ -1,6 +1,7 @@
 package org.highwater.agent.classify;
 
 import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -64,7 +65,10 @@ final class LabelIndex implements FieldIndex {
 
   /** Empty if none of the conditions is on this part. */
   private static Optional<int[]> edgesOf(
-      List<ListCondition> conditions, KeyPart part, Map<String, List<String>> spellings, Map<String, Integer> intervalOfName) {
+      List<ListCondition> conditions,
+      KeyPart part,
+      Map<String, List<String>> spellings,
+      Map<String, Integer> intervalOfName) {
     return conditions.stream()
         .filter(condition -> condition.part().equals(part))
         .findAny()
@@ -74,7 +78,8 @@ final class LabelIndex implements FieldIndex {
                     ? new int[] {OTHER_LABEL, UNLISTED, UNLISTED + 1}
                     : FieldIndex.edges(
                         condition.labels().stream()
-                            .flatMap(label -> requireNonNull(spellings.get(label)).stream()).map(intervalOfName::get)
+                            .flatMap(label -> requireNonNull(spellings.get(label)).stream())
+                            .map(intervalOfName::get)
                             .filter(Objects::nonNull)
                             .mapToLong(at -> FieldIndex.run(at, at + 1))));
   }

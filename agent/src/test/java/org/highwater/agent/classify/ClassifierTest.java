@@ -231,11 +231,24 @@ class ClassifierTest {
       batch.add(0, 0, 0, 0, address, Header.of(false, 0, 0, 0, 0), 1, 1);
     }
     Filter filter =
-        new Filter(List.of(), List.of(), List.of(), List.of(), List.of(), 0, 0, List.of(), Map.of(),
-            List.of(new ListCondition(Field.DST_IP, "list", List.of(written))), Negations.NONE);
+        new Filter(
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            List.of(),
+            Map.of(),
+            List.of(new ListCondition(Field.DST_IP, "list", List.of(written))),
+            Negations.NONE);
     List<BitSet> found =
         classify(new Classifier(List.of(filter), Map.of("list", PrefixList.of(entries))), batch);
-    return IntStream.range(0, labels.length).filter(row -> found.get(row).get(0)).mapToObj(row -> labels[row]).toList();
+    return IntStream.range(0, labels.length)
+        .filter(row -> found.get(row).get(0))
+        .mapToObj(row -> labels[row])
+        .toList();
   }
 
   private static Optional<String> label(

@@ -1,17 +1,18 @@
 package org.highwater.aggregation.answer;
 
-import org.highwater.core.list.PrefixList;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.list.ListChange;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListReading;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.PlannedQuery;

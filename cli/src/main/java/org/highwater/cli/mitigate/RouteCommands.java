@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
@@ -89,6 +90,9 @@ final class RouteCommands {
 
     abstract Set<String> goodStates();
 
+    /** Throws if the routes are not as was asked, though these decisions have taken effect. */
+    void confirm(HighwaterClient client, List<JsonNode> decided, Output output) {}
+
     @Override
     protected int run(HighwaterClient client, Output output) {
       // Announced routes go last, since the room that they leave would go to the others.
@@ -111,6 +115,7 @@ final class RouteCommands {
         if (isDone || Instant.now().isAfter(deadline)) {
           print(now, output);
           if (isDone) {
+            confirm(client, now, output);
             return 0;
           }
           throw new CommandException(
@@ -174,6 +179,31 @@ final class RouteCommands {
     @Override
     Set<String> goodStates() {
       return Set.of("withdrawn", "refused");
+    }
+
+    /** A route stays for as long as any alert asks for it. */
+    @Override
+    void confirm(HighwaterClient client, List<JsonNode> decided, Output output) {
+      Set<JsonNode> routes =
+          decided.stream()
+              .flatMap(one -> one.path("routes").valueStream())
+              .collect(Collectors.toSet());
+      String keepers =
+          read(client, one -> one.path("state").asText().equals("announced")).stream()
+              .filter(one -> one.path("routes").valueStream().anyMatch(routes::contains))
+              .map(
+                  one ->
+                      "'%s' of rule %s"
+                          .formatted(one.path("key").asText(), one.path("rule").asText()))
+              .collect(Collectors.joining(", "));
+      if (keepers.isEmpty()) {
+        return;
+      }
+      String problem = "the same route stays announced for " + keepers + "; withdraw that too";
+      if (rule == null) {
+        throw new CommandException(ExitCodes.ATTENTION, "the decision is saved, but " + problem);
+      }
+      output.note("Rule " + rule + " no longer asks for it, but " + problem + ".");
     }
   }
 }

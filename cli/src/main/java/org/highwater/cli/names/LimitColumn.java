@@ -140,14 +140,14 @@ final class LimitColumn {
       return text;
     } else if (!unit.matches("(?i)" + UNIT)) {
       boolean mayBeARate =
-          unit.contains("sec") || WORD_BREAK.splitAsStream(unit).anyMatch(UNIT_LIKE.asMatchPredicate());
+          unit.contains("sec")
+              || WORD_BREAK.splitAsStream(unit).anyMatch(UNIT_LIKE.asMatchPredicate());
       return mayBeARate ? text + " " + unit : text;
     }
     String unscaled = unit.replaceFirst("(?i)^[kmgt]", "");
     if (scaled.group(2).equalsIgnoreCase("k") && !unscaled.equals(unit)) {
       throw sheet.wrong(
-          row,
-          "%s may be k%s or thousands of %s; write its unit".formatted(text, unscaled, unit));
+          row, "%s may be k%s or thousands of %s; write its unit".formatted(text, unscaled, unit));
     }
     return scaled.group(1) + " " + scaled.group(2) + unscaled;
   }
@@ -164,7 +164,8 @@ final class LimitColumn {
             .map(Matcher::group)
             .toList();
     List<String> clear = numbers.stream().filter(ONE_MARK.asMatchPredicate().negate()).toList();
-    if (!sheet.separator().equals(",") || clear.stream().anyMatch(one -> showsDecimalMark(one, ",", "."))) {
+    if (!sheet.separator().equals(",")
+        || clear.stream().anyMatch(one -> showsDecimalMark(one, ",", "."))) {
       return "";
     }
     // Decimals end in a zero only where every number is given as many.

@@ -91,7 +91,8 @@ final class NamesCsv {
         && !THING_HEADING.matcher(cell).matches()
         && (Character.isDigit(cell.charAt(0))
             || ADDRESS.matcher(cell).find()
-            || above.stream().anyMatch(each -> THING_HEADING.matcher(each.cell(thingColumn)).matches()));
+            || above.stream()
+                .anyMatch(each -> THING_HEADING.matcher(each.cell(thingColumn)).matches()));
   }
 
   private List<Integer> columnsWhere(IntPredicate holds) {
@@ -159,7 +160,11 @@ final class NamesCsv {
     int width =
         headings.width() > 0
             ? headings.width()
-            : entries.stream().filter(row -> !row.cell(nameColumn).isEmpty()).mapToInt(Row::width).min().orElseThrow();
+            : entries.stream()
+                .filter(row -> !row.cell(nameColumn).isEmpty())
+                .mapToInt(Row::width)
+                .min()
+                .orElseThrow();
     for (Row row : entries) {
       String thing = thingOf(row);
       boolean mayGoOn = nameColumn > thingColumn && !row.cell(nameColumn + 1).isEmpty();

@@ -1,12 +1,10 @@
 package org.highwater.cli.names;
 
-import org.highwater.core.list.VisibleText;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -20,10 +18,12 @@ import org.apache.commons.csv.CSVRecord;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.input.TextFiles;
 import org.highwater.cli.remote.ExitCodes;
+import org.highwater.core.list.VisibleText;
 
 /**
  * A table as spreadsheets save it in UTF-8: CSV (RFC 4180) with commas, semicolons or tabs, or the
- * separator that a first line such as {@code sep=|} names. Rows without text are left out. Titles and headings are rows like any other.
+ * separator that a first line such as {@code sep=|} names. Rows without text are left out. Titles
+ * and headings are rows like any other.
  *
  * @param comments the lines that begin with {@code #}, which are not among the rows
  */
@@ -63,7 +63,9 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
     String mistake = null;
     for (String separator : isNamed ? List.of(named.group(1)) : List.of(",", ";", "\t")) {
       try {
-        readings.add(new Spreadsheet(file, separator, parse(table, separator), commentsIn(table, separator)));
+        readings.add(
+            new Spreadsheet(
+                file, separator, parse(table, separator), commentsIn(table, separator)));
       } catch (UncheckedIOException e) {
         // Quotes are out of place with any separator but the right one.
         mistake = mistake == null ? requireNonNull(e.getCause()).getMessage() : mistake;

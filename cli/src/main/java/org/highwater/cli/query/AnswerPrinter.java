@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.cli.print.Column;
@@ -59,6 +61,9 @@ final class AnswerPrinter {
   private final Output output;
   private final int top;
 
+  /** By id, the queries that were read again for their versions. */
+  private final Map<String, SavedQuery> reread = new HashMap<>();
+
   /** Null until an answer has a device in its key. */
   private @Nullable Map<Integer, String> deviceNames;
 
@@ -77,9 +82,11 @@ final class AnswerPrinter {
       return;
     }
     Answer answer = AnswerJson.parse(json);
-    Query query = queryOf(requireNonNull(saved));
+    Optional<Query> answered = versionOf(requireNonNull(saved), answer);
+    // No edit changes the key, the measure or the window.
+    Query query = answered.orElseGet(() -> queryOf(saved));
     Query covered = query.withWindowEpochs(answer.coveredEpochs());
-    output.say(heading(saved, query, answer));
+    output.say(heading(saved, finding(answered, answer), answer));
     warnings(query, answer).forEach(warning -> output.say("  ! " + warning));
     int keys = answer.keys().size();
     if (keys > 0) {
@@ -94,7 +101,7 @@ final class AnswerPrinter {
                   Column.rate("ESTIMATE", "estimate", covered),
                   Column.rate("LOWER", "lower", covered),
                   Column.rate("UPPER", "upper", covered)));
-      if (query.threshold().byLabel() != null) {
+      if (json.path("keys").path(0).has("threshold")) {
         columns.add(Column.rate("THRESHOLD", "threshold", query));
       }
       output.aligned(rows, columns, "  ");
@@ -102,7 +109,7 @@ final class AnswerPrinter {
     if (keys > top) {
       output.say("  and " + (keys - top) + " more (watch and history take --top 0 for all)");
     }
-    if (answer.unlistedUpper() != null && keys == query.limit()) {
+    if (answer.unlistedUpper() != null && (answered.isEmpty() || keys == query.limit())) {
       output.say(
           "  No key beyond the limit is above "
               + Rates.format(covered, answer.unlistedUpper())
@@ -122,6 +129,29 @@ final class AnswerPrinter {
       }
     }
     return QueryText.printKey(query, listed.key(), deviceNames == null ? Map.of() : deviceNames);
+  }
+
+  /** The version that an answer answers. Empty if the cluster does not tell it. */
+  Optional<Query> versionOf(SavedQuery saved, Answer answer) {
+    if (answer.version() == saved.json().path("version").asInt(1)) {
+      return Optional.of(queryOf(saved));
+    }
+    SavedQuery known = reread.getOrDefault(saved.id(), saved);
+    if (!known.json().has("versions") || answer.version() > known.json().path("version").asInt(1)) {
+      try {
+        known = client.query(saved.id());
+        reread.put(saved.id(), known);
+      } catch (UnavailableException noMajority) {
+        return Optional.empty();
+      }
+    }
+    return known
+        .json()
+        .path("versions")
+        .valueStream()
+        .filter(each -> each.path("version").asInt() == answer.version())
+        .findAny()
+        .map(each -> QueryJson.parse(each.path("query")));
   }
 
   static Query queryOf(SavedQuery saved) {
@@ -156,26 +186,32 @@ final class AnswerPrinter {
     return rows.isEmpty() ? List.of(head) : rows;
   }
 
-  private static String heading(SavedQuery saved, Query query, Answer answer) {
-    String finding =
-        answer.status() == Answer.Status.NO_DATA
-            ? "nothing is known"
-            : "%s%s over %s%s%s (%s)"
-                .formatted(
-                    query.hasLimit() && answer.keys().size() == query.limit() ? "the top " : "",
-                    Figures.count(answer.keys().size(), "key", "keys"),
-                    query.threshold().byLabel() == null
-                        ? Rates.format(
-                            answer.total() == null
-                                ? query
-                                : query.withWindowEpochs(answer.coveredEpochs()),
-                            answer.threshold())
-                        : query.threshold().byLabel(),
-                    query.measure().isDistinct() ? " distinct" : "",
-                    query.hasWindow() ? " in " + query.windowSeconds() + " s" : "",
-                    answer.epsilon() == 0
-                        ? "exact"
-                        : "within " + Figures.percent(answer.epsilon()));
+  private static String finding(Optional<Query> answered, Answer answer) {
+    if (answer.status() == Answer.Status.NO_DATA) {
+      return "nothing is known";
+    }
+    String keys = Figures.count(answer.keys().size(), "key", "keys");
+    String accuracy =
+        answer.epsilon() == 0 ? "exact" : "within " + Figures.percent(answer.epsilon());
+    if (answered.isEmpty()) {
+      return "%s listed by version %d (%s)".formatted(keys, answer.version(), accuracy);
+    }
+    Query query = answered.get();
+    return "%s%s over %s%s%s (%s)"
+        .formatted(
+            query.hasLimit() && answer.keys().size() == query.limit() ? "the top " : "",
+            keys,
+            query.threshold().byLabel() == null
+                ? Rates.format(
+                    answer.total() == null ? query : query.withWindowEpochs(answer.coveredEpochs()),
+                    answer.threshold())
+                : query.threshold().byLabel(),
+            query.measure().isDistinct() ? " distinct" : "",
+            query.hasWindow() ? " in " + query.windowSeconds() + " s" : "",
+            accuracy);
+  }
+
+  private static String heading(SavedQuery saved, String finding, Answer answer) {
     return "%s  %s  epoch %d: %s, from %d of %d switches%s"
         .formatted(
             Figures.time(Epochs.closeMs(answer.epoch())),

@@ -19,11 +19,9 @@ import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
-import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Rates;
 import org.highwater.core.time.Epochs;
-import org.highwater.language.KeyText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -84,13 +82,7 @@ final class HistoryCommand extends RemoteCommand {
             query.firstEpoch(),
             fromEpoch != null ? fromEpoch : to - (last.toMillis() - 1) / Epochs.LENGTH_MS);
     Query asked = AnswerPrinter.queryOf(query);
-    List<Object> wanted = key == null ? List.of() : KeyText.parse(asked, key).orElse(List.of());
-    // Only the listed keys can show where one label of a table's row ends and the next begins.
-    if (key != null
-        && wanted.isEmpty()
-        && asked.key().stream().filter(KeyPart::isLabel).count() < 2) {
-      throw malformedKey(asked);
-    }
+    WantedKey wanted = key == null ? null : new WantedKey(client, asked, key);
     AnswerPrinter printer = new AnswerPrinter(client, output, top);
     ObjectNode keyHistory = object();
     ArrayNode rows = keyHistory.putArray("epochs");
@@ -105,13 +97,19 @@ final class HistoryCommand extends RemoteCommand {
       }
       for (JsonNode answer : page.path("answers")) {
         foundAny = true;
-        if (key == null) {
+        if (wanted == null) {
           printer.print(query, answer);
         } else {
           Predicate<Answer.ListedKey> isWanted =
-              listed -> wanted.equals(listed.key()) || key.equals(printer.keyText(asked, listed));
-          ObjectNode row = rowOfKey(isWanted, asked, answer);
-          rows.add(output.isForPeople() ? withRates(row, asked, AnswerJson.parse(answer)) : row);
+              listed -> wanted.matches(listed.key(), printer.keyText(asked, listed));
+          Answer parsed = AnswerJson.parse(answer);
+          boolean hasOneThreshold =
+              printer
+                  .versionOf(query, parsed)
+                  .filter(one -> one.threshold().byLabel() == null)
+                  .isPresent();
+          ObjectNode row = rowOfKey(isWanted, hasOneThreshold, answer);
+          rows.add(output.isForPeople() ? withRates(row, asked, parsed) : row);
         }
       }
       from = page.path("next_epoch").asLong(Long.MAX_VALUE);
@@ -125,17 +123,13 @@ final class HistoryCommand extends RemoteCommand {
           "%s has no answer for that time; its first was for %s"
               .formatted(query.id(), Figures.epoch(query.firstEpoch())));
     }
-    if (key != null) {
-      if (wanted.isEmpty() && rows.findValue("estimate") == null) {
-        throw malformedKey(asked);
+    if (wanted != null) {
+      if (rows.findValue("estimate") == null) {
+        wanted.requirePossible();
       }
       output.table(keyHistory, rows, keyColumns());
     }
     return 0;
-  }
-
-  private static CommandException malformedKey(Query query) {
-    return QuerySources.malformed("--key " + KeyText.expectedBy(query));
   }
 
   /** While a window fills, each answer's figures are for another time. */
@@ -169,7 +163,7 @@ final class HistoryCommand extends RemoteCommand {
 
   /** Without figures where the key was not listed: it was small, not zero. */
   private static ObjectNode rowOfKey(
-      Predicate<Answer.ListedKey> isWanted, Query query, JsonNode answer) {
+      Predicate<Answer.ListedKey> isWanted, boolean hasOneThreshold, JsonNode answer) {
     List<ObjectNode> rows = AnswerPrinter.rows(answer);
     List<Answer.ListedKey> keys = AnswerJson.parse(answer).keys();
     for (int i = 0; i < keys.size(); i++) {
@@ -179,6 +173,6 @@ final class HistoryCommand extends RemoteCommand {
     }
     ObjectNode row = rows.get(0).remove(List.of("key", "estimate", "lower", "upper"));
     // Only a listed key states its own threshold.
-    return query.threshold().byLabel() == null ? row : row.remove(List.of("threshold"));
+    return hasOneThreshold ? row : row.remove(List.of("threshold"));
   }
 }

@@ -1,6 +1,5 @@
 package org.highwater.cli.names;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.query.Prefix;
@@ -190,12 +190,14 @@ class NamesCsvTest {
           Limit (Mbps) | 2.500   | "0,5"   | the mark in 2.500 may be
           """)
   void aLimitWithTwoReadingsIsRefused(String heading, String cell, String other, String message) {
-    assertThatThrownBy(() -> limits(heading, cell, other)).hasMessageContaining("line 2: " + message);
+    assertThatThrownBy(() -> limits(heading, cell, other))
+        .hasMessageContaining("line 2: " + message);
   }
 
   private Map<String, Map<String, String>> limits(String heading, String ofA, String ofB)
       throws IOException {
-    return open("prefix,label,%s\n::1,a,%s\n::2,b,%s\n".formatted(heading, ofA, ofB)).limits(note -> {});
+    return open("prefix,label,%s\n::1,a,%s\n::2,b,%s\n".formatted(heading, ofA, ofB))
+        .limits(note -> {});
   }
 
   private Map<String, String> read(String text) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.SavedQuery;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
@@ -95,6 +97,60 @@ class ReadingAnswersTest {
   @Test
   void labelsThatCouldBeSplitInTwoWaysAreNotShownAsUnlisted() {
     assertThatThrownBy(() -> historyOf("Acme Inc Globex")).hasMessageContaining("--key must");
+  }
+
+  @Test
+  void aMistypedLabelIsNotShownAsUnlistedAndAQuietOneIs() {
+    replies.put("/v1/lists/c", "{'entries': {'::1': 'Initech', '::2': 'Globex'}}");
+    assertThatThrownBy(() -> historyOf("Initec,Globex"))
+        .hasMessageContaining("no label \"Initec\"");
+    assertThat(historyOf("Initech,Globex").lines()).hasSize(3);
+  }
+
+  @Test
+  void aLabelIsFoundHoweverItsSpacesAreEncoded() {
+    assertThat(historyOf("Acme,\u00a0Inc Globex")).contains(" 8 kbps");
+  }
+
+  @Test
+  void aPastAnswerIsDescribedByItsOwnVersion() {
+    editFrom(QUERY + " LIMIT 1");
+    assertThat(historyOf(null)).contains("the top 1 key over");
+  }
+
+  @Test
+  void aKeyIsNotGivenAThresholdThatWasForOtherLabels() {
+    editFrom(QUERY.replace("> 100", "> dst_ip@c.limit ELSE 100"));
+    replies.put("/v1/lists/c", "{'entries': {'::1': 'Initech'}}");
+    assertThat(historyOf("Initech,Initech")).doesNotContain("bps");
+    assertThat(historyOf(null)).contains("1 key over dst_ip@c.limit");
+  }
+
+  @Test
+  void anAnswerWhoseVersionIsNoLongerShownClaimsNoThreshold() {
+    editFrom(QUERY);
+    replies.computeIfPresent(
+        "/v1/queries/q-1", (_, json) -> json.replace("'version': 1", "'version': 2"));
+    assertThat(historyOf(null)).contains("1 key listed by version 1").doesNotContain("key over");
+  }
+
+  @Test
+  void aWatchReadsTheVersionsThatItLacks() {
+    editFrom(QUERY + " LIMIT 1");
+    SavedQuery listed = client.query("q-1");
+    ((ObjectNode) listed.json()).remove("versions");
+    streamed = List.of(answer(10, 0), answer(11, 0));
+    new Watch(client, output(Output.Format.TABLE), List.of(listed), 0).run(10, 10);
+    assertThat(out.toString()).contains("the top 1 key over");
+  }
+
+  /** The answers are of the first version, which had this text. */
+  private void editFrom(String first) {
+    replies.put(
+        "/v1/queries/q-1",
+        "{'id': 'q-1', 'first_epoch': 10, 'version': 3, 'query': %s, 'versions': [{'version': 1, 'query': %s}]}"
+            .formatted(
+                QueryJson.write(QueryText.parse(QUERY)), QueryJson.write(QueryText.parse(first))));
   }
 
   private String historyOf(String key) {

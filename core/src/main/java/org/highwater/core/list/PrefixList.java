@@ -1,6 +1,5 @@
 package org.highwater.core.list;
 
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.BufferedInputStream;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,8 +267,8 @@ public final class PrefixList {
   }
 
   /**
-   * The labels that each of these means in a filter: itself, unless the list lacks it and has others
-   * with the same {@link VisibleText}.
+   * The labels that each of these means in a filter: itself, unless the list lacks it and has
+   * others with the same {@link VisibleText}.
    */
   public Map<String, List<String>> spellingsOf(Set<String> written) {
     Set<String> exact = numbersOf(written).keySet();

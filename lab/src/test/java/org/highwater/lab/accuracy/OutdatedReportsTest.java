@@ -183,7 +183,8 @@ class OutdatedReportsTest {
     traffic.get(0).addAll(Collections.nCopies(1_000, Row.v4(1 << 24, 1, 1_000)));
     Plan old =
         withLists(
-            planOf("SELECT src_ip WHERE src_ip@names = 'A\u00a0B' HAVING bytes > 100000 WITHIN 10%"),
+            planOf(
+                "SELECT src_ip WHERE src_ip@names = 'A\u00a0B' HAVING bytes > 100000 WITHIN 10%"),
             version(1, 0, Map.of(block(false, 1), ofBusyBlock, block(false, 2), ofIdleBlock)));
     Plan now = begun(old, version(2, EPOCH, Map.of(block(false, 1), "A B")));
     LocalMerge merge = measured(now, old, 1, _ -> InputQuality.EXACT);

@@ -1,0 +1,65 @@
+package org.highwater.cli.mitigate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import org.highwater.cli.print.Output;
+import org.highwater.client.HighwaterClient;
+import org.junit.jupiter.api.Test;
+
+/** A scripted coordinator, where rule a-1 has withdrawn a host's route, and a-2 announces one. */
+class RouteCommandsTest {
+  private static final String REPLY =
+      """
+      {"mitigations": [
+        {"id": "m1", "rule": "a-1", "key": "192.0.2.1", "state": "withdrawn", "routes": ["192.0.2.1/32"]},
+        {"id": "m2", "rule": "a-2", "key": "%1$s", "state": "announced", "routes": ["%1$s"]}]}
+      """;
+
+  private final StringWriter printed = new StringWriter();
+
+  @Test
+  void aWithdrawalFailsOnlyIfAnotherKeyKeepsItsRoute() throws IOException {
+    assertThat(withdrawBeside("192.0.2.2/32", null)).isZero();
+    assertThatThrownBy(() -> withdrawBeside("192.0.2.1/32", null))
+        .hasMessageContaining("stays announced for '192.0.2.1/32' of rule a-2");
+  }
+
+  @Test
+  void oneForASingleRuleSucceedsAndNamesTheOther() throws IOException {
+    assertThat(withdrawBeside("192.0.2.1/32", "a-1")).isZero();
+    assertThat(printed.toString()).contains("of rule a-2");
+  }
+
+  private int withdrawBeside(String announced, String rule) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            exchange.getRequestBody().readAllBytes();
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(REPLY.formatted(announced).getBytes(UTF_8));
+          }
+        });
+    server.start();
+    URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    try (HighwaterClient client = HighwaterClient.connect(List.of(address), "t")) {
+      RouteCommands.Withdraw command = new RouteCommands.Withdraw();
+      command.what = "192.0.2.1";
+      command.rule = rule;
+      PrintWriter writer = new PrintWriter(printed);
+      return command.run(client, new Output(Output.Format.TABLE, writer, writer));
+    } finally {
+      server.stop(0);
+    }
+  }
+}
