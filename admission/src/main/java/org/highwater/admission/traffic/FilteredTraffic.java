@@ -149,10 +149,11 @@ public final class FilteredTraffic {
 
   private volatile @Nullable List<HeavyRecords> heavyRecords;
 
-  /** What the large records that were sampled add up to, in the network and at one switch. */
-  private final double largeTotal;
+  /** What a filtered sum has matched in one of the last epochs, at least. */
+  private final EpochSample.Amount shown;
 
-  private final double largeBusiest;
+  /** The size of one more record that it may well have matched. */
+  private final double unseenRecord;
 
   FilteredTraffic(
       TrafficSnapshot snapshot, Measurement measurement, Map<String, PrefixList> lists) {
@@ -192,14 +193,25 @@ public final class FilteredTraffic {
             : keys;
     double[] sizes =
         measurement.measure().kind() == Measure.Kind.BYTES ? sample.bytes : sample.packets;
-    Supplier<MatchingLargeRecords> findLarge =
+    boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
+    IntPredicate includesSwitch = at -> snapshot.includesSwitch(filter, at);
+    EpochSample.Amount atLeast = EpochSample.Amount.NONE;
+    double unseen = 0;
+    for (EpochSample epoch :
+        distinct || unfiltered ? List.<EpochSample>of() : snapshot.lastEpochs) {
+      atLeast = atLeast.max(epoch.new Matching(filter, lists, includesSwitch).atLeast(inBytes));
+      unseen =
+          Math.max(unseen, epoch.largestUnseen(at -> partOfRecords(matches.sums(), at), inBytes));
+    }
+    shown = atLeast;
+    unseenRecord = unseen;
+    findHeavyRecords =
         () ->
-            new MatchingLargeRecords(
-                snapshot, filter, lists, measurement.measure().kind() == Measure.Kind.BYTES);
-    MatchingLargeRecords large = distinct || unfiltered ? null : findLarge.get();
-    largeTotal = large == null ? 0 : large.total;
-    largeBusiest = large == null ? 0 : large.busiest;
-    findHeavyRecords = () -> List.of(aboveMean(sizes, key), asHeavy(findLarge.get(), key));
+            List.of(
+                aboveMean(sizes, key),
+                asHeavy(
+                    snapshot.lastEpochs.getFirst().new Matching(filter, lists, includesSwitch),
+                    key));
     keyBytes = key.bytes(v6Share);
     keyDomain = key.domainWithin(filter);
     networkKeyDomain =
@@ -234,7 +246,6 @@ public final class FilteredTraffic {
       massSums = new double[mass.length];
       Arrays.setAll(massSums, at -> mass[at] * multiplicity[at]);
     } else {
-      boolean inBytes = measurement.measure().kind() == Measure.Kind.BYTES;
       estimated = matches;
       weights = new RecordWeights(inBytes ? sample.bytes : sample.packets, rows);
       SwitchFigure everywhere = inBytes ? snapshot.switchBytes : snapshot.switchPackets;
@@ -286,8 +297,13 @@ public final class FilteredTraffic {
     return found;
   }
 
-  private HeavyRecords asHeavy(MatchingLargeRecords large, KeyFields key) {
-    return new HeavyRecords(large.keys(key, v6Share), large.records());
+  private double partOfRecords(double[] sums, int atSwitch) {
+    int place = snapshot.groups.placeOf[atSwitch];
+    return sums[place] / Math.max(1, snapshot.switchRecords.sums[place]);
+  }
+
+  private HeavyRecords asHeavy(EpochSample.Matching large, KeyFields key) {
+    return new HeavyRecords(large.largeKeys(key, v6Share), large.largeRecords());
   }
 
   private HeavyRecords aboveMean(double[] sizes, KeyFields key) {
@@ -325,12 +341,11 @@ public final class FilteredTraffic {
       most = Math.max(most, withCountingError(total * (1 + error)));
       mostAtOne = Math.max(mostAtOne, withCountingError(busiest * (1 + error)));
     } else if (error > 0) {
-      double missed = missedOfSum(threshold);
+      double missed = Math.max(missedOfSum(threshold), growth * unseenRecord);
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
-      // Large records that have been seen are no estimate.
-      most = Math.max(most, growth * largeTotal);
-      mostAtOne = Math.max(mostAtOne, growth * largeBusiest);
+      most = Math.max(most, growth * shown.total());
+      mostAtOne = Math.max(mostAtOne, growth * shown.busiest());
     }
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
         .withSpread(busiest > 0 ? total / busiest : 1);

@@ -19,7 +19,6 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.bound.TransferRates;
 import org.highwater.core.flow.SampledRecord;
 import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.flow.TrafficStats.LargeRecords;
 import org.highwater.core.query.Filter;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -80,10 +79,8 @@ public final class TrafficSnapshot {
 
   final TrafficSample recordSample;
 
-  /** Of one epoch at each switch, and by switch the bytes that a smaller row stands for. */
-  final TrafficSample largeSample;
-
-  final double[] largeThresholdBytes;
+  /** Of each switch's last whole epoch, and then of the open one if any has forecast that. */
+  final List<EpochSample> lastEpochs;
 
   final TrafficSample flowSample;
   final PooledSample recordSamples;
@@ -176,9 +173,10 @@ public final class TrafficSnapshot {
     pairSamples = pool(bySwitch, longer, TrafficStats::pairSample, false);
     recordSample = recordSamples.recent().sample;
     flowSample = flowSamples.recent().sample;
-    List<LargeRecords> large = bySwitch.stream().map(TrafficSnapshot::newestLarge).toList();
-    largeSample = new TrafficSample(large.stream().map(LargeRecords::sample).toList());
-    largeThresholdBytes = large.stream().mapToDouble(LargeRecords::thresholdBytes).toArray();
+    lastEpochs =
+        bySwitch.stream().flatMap(List::stream).anyMatch(TrafficStats::forecast)
+            ? List.of(newestSample(bySwitch, false), newestSample(bySwitch, true))
+            : List.of(newestSample(bySwitch, false));
     pairCorrection = pairCorrection();
     packing = new KeyCompressionEstimate(bySwitch, groups.placeOf);
     growth = onlyExpected ? 1 : Math.max(settings.headroom(), growthTo(expected));
@@ -188,12 +186,16 @@ public final class TrafficSnapshot {
             .toArray();
   }
 
-  private static LargeRecords newestLarge(List<TrafficStats> own) {
-    return own.stream()
-        .map(TrafficStats::large)
-        .filter(each -> !each.sample().isEmpty())
-        .findFirst()
-        .orElse(LargeRecords.NONE);
+  private static EpochSample newestSample(List<List<TrafficStats>> bySwitch, boolean orForecast) {
+    return new EpochSample(
+        bySwitch.stream()
+            .map(
+                own ->
+                    own.stream()
+                        .filter(one -> !one.sample().isEmpty() && (orForecast || !one.forecast()))
+                        .findFirst()
+                        .orElse(own.getFirst()))
+            .toList());
   }
 
   private static List<TrafficStats> followedBy(List<TrafficStats> own, List<TrafficStats> earlier) {
