@@ -21,6 +21,5 @@ A model that had not written the code read the docs and journal of `43ab4b1a`, a
 | K-219 | other | A degraded sum's bound can be 400 times too wide. Untraced | journal/prompt-seals.md |
 | K-220 | other | A full link sends 278 to 410 kB where 190 are reserved, and one epoch in six needs 4,000 more counters. Both untraced | journal/the-mix-on-full-links.md |
 | K-221 | other | With 20,000 switches, answers are degraded because local thresholds dropped too much. Untraced | journal/twenty-thousand-switches.md |
-| K-222 | other | `fleet apply` makes two collectors of one spelt in two ways, passes full-width digits on, and refuses 7.0 or 4,096 | journal/runs/new-user-trial-of-the-package.md |
 | K-223 | test | `send-buffer` fails its own premise, so P42 is untested; 15 kinds of run, among them `mitigation` and all with five coordinators, gave no verdict on the new code | journal/runs/promises-on-the-new-paths.md |
 | K-224 | test | The systemd units, with the renewal timer and its write to /etc/highwater, were never run | journal/rolling-changes.md |

@@ -59,6 +59,7 @@ final class FleetFile {
       }
     }
     Map<String, Integer> idsByName = new HashMap<>();
+    Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (Spreadsheet.Row row : rows.subList(1, rows.size())) {
       Router router = router(row);
       if (routers.put(router.id(), router) != null) {
@@ -67,6 +68,10 @@ final class FleetFile {
       Integer other = idsByName.put(router.name(), router.id());
       if (other != null && !router.name().isEmpty()) {
         throw sheet.wrong(row, "router " + other + " is named " + router.name() + " too");
+      }
+      String earlier = spellings.putIfAbsent(router.collector(), router.collector());
+      if (earlier != null && !earlier.equals(router.collector())) {
+        throw sheet.wrong(row, "collector " + router.collector() + " is " + earlier + " further up");
       }
     }
   }

@@ -41,6 +41,7 @@ class FleetFileTest {
           id,name~7,a b | line 2: "a b" is not a name
           id,name~7,a,b | line 2: it has more cells
           id,name,name~7,a,b | two columns are headed name
+          id,collector,from~7,fra,a.ipfix~8,FRA,b.ipfix | line 3: collector FRA is fra further up
           id,collector~7,fra | collector and from go together
           id,collector,from~7,../x,- | is not a collector's name
           id,collector,from~7,fra,sflow://127.0.0.1:6343 | needs max_sampling_rate
