@@ -71,7 +71,8 @@ final class FleetFile {
       }
       String earlier = spellings.putIfAbsent(router.collector(), router.collector());
       if (earlier != null && !earlier.equals(router.collector())) {
-        throw sheet.wrong(row, "collector " + router.collector() + " is " + earlier + " further up");
+        throw sheet.wrong(
+            row, "collector " + router.collector() + " is " + earlier + " further up");
       }
     }
   }

@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
@@ -67,6 +68,7 @@ public final class Alerter implements AutoCloseable {
   private final Fleet fleet;
   private final AlertMeters meters;
   private final Notices notices = new Notices();
+  private final PeakTraffic peaks = new PeakTraffic();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final WebhookClient webhooks;
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
@@ -110,6 +112,7 @@ public final class Alerter implements AutoCloseable {
       MeterRegistry metrics) {
     Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, fleet, metrics);
     PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
+    PeriodicTask.start(alerter.thread, Epochs.LENGTH_MS, alerter::notePeaks);
     return alerter;
   }
 
@@ -144,6 +147,16 @@ public final class Alerter implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+  }
+
+  /** Whether it leads or not, since a new leader needs the last minutes too. */
+  private void notePeaks() {
+    for (Fleet.Device device : fleet.devices()) {
+      TrafficStats stats = device.stats();
+      if (stats != null) {
+        peaks.note(device.id(), stats);
+      }
+    }
   }
 
   private void poll() {
@@ -190,7 +203,7 @@ public final class Alerter implements AutoCloseable {
     notices.expire(Epochs.at(nowMs));
     Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
     if (reader == null || !reader.isCurrent(state.answers(), queries)) {
-      reader = new AnswerReader(state.answers(), notices, fleet::devices, queries);
+      reader = new AnswerReader(state.answers(), notices, fleet::devices, peaks, queries);
     }
     for (AlertDestination destination : destinations) {
       deliveries

@@ -46,6 +46,7 @@ final class AnswerReader {
   private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
   private final Supplier<List<Fleet.Device>> fleet;
+  private final PeakTraffic peaks;
   private @Nullable Map<Integer, Fleet.Device> devices;
   private long parsedBytes;
 
@@ -53,7 +54,12 @@ final class AnswerReader {
    * @param queries those that have rules
    */
   AnswerReader(
-      AnswerState answers, Notices notices, Supplier<List<Fleet.Device>> fleet, Set<Long> queries) {
+      AnswerState answers,
+      Notices notices,
+      Supplier<List<Fleet.Device>> fleet,
+      PeakTraffic peaks,
+      Set<Long> queries) {
+    this.peaks = peaks;
     this.fleet = fleet;
     this.notices = notices;
     this.answers = answers;
@@ -85,6 +91,10 @@ final class AnswerReader {
     }
     Fleet.Device device = devices.get(id);
     return device == null ? null : device.stats();
+  }
+
+  PeakTraffic peaks() {
+    return peaks;
   }
 
   boolean mayBeRevised(long epoch) {

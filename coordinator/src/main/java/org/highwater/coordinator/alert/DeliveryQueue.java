@@ -105,7 +105,11 @@ final class DeliveryQueue {
       resizeBatch(!AlertState.holdsLeases(destination) && result.trouble().isEmpty());
       if (result.trouble().isEmpty()) {
         batch.forEach(outbox -> outbox.noteRoutes(result));
+        boolean hasMoreRoom = batch.stream().anyMatch(RuleOutbox::hasFreedRoute);
         succeeded(nowMs);
+        if (hasMoreRoom) {
+          outboxes.values().forEach(RuleOutbox::retryRefusals);
+        }
       } else {
         failed(destination, result.trouble(), nowMs);
       }

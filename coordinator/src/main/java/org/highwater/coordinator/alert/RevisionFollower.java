@@ -54,6 +54,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
     /** Of the switch's last sealed epoch. */
     @Nullable TrafficStats statsOf(int device);
+
+    PeakTraffic peaks();
   }
 
   private record Revision(long epoch, int number) {}
@@ -272,6 +274,11 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   @Override
   public @Nullable TrafficStats statsOf(int device) {
     return stored.statsOf(device);
+  }
+
+  @Override
+  public PeakTraffic peaks() {
+    return stored.peaks();
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
@@ -23,6 +24,7 @@ import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.RouteDecision;
+import org.highwater.state.message.RouteReport;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
@@ -105,6 +107,19 @@ final class RuleOutbox {
       }
     }
     afterAlerts = progress.build();
+  }
+
+  /** Whether {@link #alerts} have ended a route. Call it after {@link #noteRoutes}. */
+  boolean hasFreedRoute() {
+    Map<String, RouteReport> now = requireNonNull(afterAlerts).getRoutesMap();
+    return delivered(alerts.getFirst().rule()).getRoutesMap().entrySet().stream()
+        .filter(before -> before.getValue().getState() == RouteReport.State.ANNOUNCED)
+        .anyMatch(before -> !before.getValue().equals(now.get(before.getKey())));
+  }
+
+  /** The destination may now have room for the routes that it has refused. */
+  void retryRefusals() {
+    owesRenewal |= delivered != null && delivered.getRefusalsCount() > 0;
   }
 
   /** The destination has accepted all of {@link #alerts}. */

@@ -30,6 +30,11 @@ final class StoredAnswers {
       }
 
       @Override
+      public PeakTraffic peaks() {
+        return reader.peaks();
+      }
+
+      @Override
       public @Nullable Coverage coverage(long epoch, int revision) {
         if (remembered.size() > MAX_REMEMBERED) {
           remembered.pollFirstEntry();

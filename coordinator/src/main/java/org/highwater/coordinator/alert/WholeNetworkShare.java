@@ -40,6 +40,8 @@ final class WholeNetworkShare {
 
     /** Of the switch's last sealed epoch; null if this coordinator has heard none. */
     @Nullable TrafficStats statsOf(int device);
+
+    PeakTraffic peaks();
   }
 
   /** Bounds the reading after a long outage. By judgement: the longest window, and 12 minutes. */
@@ -118,15 +120,16 @@ final class WholeNetworkShare {
     }
     // One that was left out for want of samples has next to none of a filter's traffic.
     DeviceSet unseen = own.sumsAllTraffic() ? strangers : strangers.minus(answer.leftOut());
-    double stated =
-        unseen.stream()
-            .mapToObj(history::statsOf)
-            .filter(
-                stats ->
-                    stats != null && stats.epoch() > answer.epoch() - TrafficStats.SILENT_EPOCHS)
-            .mapToDouble(this::trafficIn)
-            .sum();
+    double stated = unseen.stream().mapToDouble(this::peakOf).sum();
     return Math.max(stated, noted.intersect(strangers).isEmpty() ? 0 : absent.getTrafficPerEpoch());
+  }
+
+  private double peakOf(int device) {
+    TrafficStats newest = history.statsOf(device);
+    if (newest != null) {
+      history.peaks().note(device, newest);
+    }
+    return history.peaks().of(device, own.query().measure().kind(), answer.epoch());
   }
 
   private double statedTrafficOf(DeviceSet switches) {

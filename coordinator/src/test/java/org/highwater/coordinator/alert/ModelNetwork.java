@@ -137,6 +137,7 @@ final class ModelNetwork {
             0,
             false);
     published.stats.merge(device, stats, (old, fresh) -> old.epoch() > epoch ? old : fresh);
+    published.peaks().note(device, published.stats.get(device));
   }
 
   /** Each alert's epoch, key and state. */

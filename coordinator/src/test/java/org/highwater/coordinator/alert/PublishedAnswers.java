@@ -10,6 +10,7 @@ import org.highwater.core.query.Query;
 
 /** A query's answers, in memory. */
 final class PublishedAnswers implements RevisionFollower.Answers {
+  private final PeakTraffic peaks = new PeakTraffic();
   final Map<Integer, TrafficStats> stats = new HashMap<>();
   private final Map<List<Long>, Answer> answers = new HashMap<>();
   private final LongFunction<Query> versionAt;
@@ -21,6 +22,11 @@ final class PublishedAnswers implements RevisionFollower.Answers {
   @Override
   public TrafficStats statsOf(int device) {
     return stats.get(device);
+  }
+
+  @Override
+  public PeakTraffic peaks() {
+    return peaks;
   }
 
   void add(Answer answer) {

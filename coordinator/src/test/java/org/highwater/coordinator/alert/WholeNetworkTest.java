@@ -125,6 +125,16 @@ class WholeNetworkTest {
   }
 
   @Test
+  void norIsItBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes() {
+    ModelNetwork network = network("30%", epoch -> 20);
+    for (long epoch = 0; epoch < 120; epoch++) {
+      network.noteStats(1, epoch, epoch <= 40 ? 400 : 0);
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+    }
+    assertThat(network.news()).containsExactly("100 53 firing");
+  }
+
+  @Test
   void aFloodIsNotResolvedWhenOneOfItsSwitchesReturnsAndAnotherHasGone() {
     ModelNetwork network =
         new ModelNetwork("100", (device, epoch) -> Map.of(53, device < 2 ? 70L : 0));

@@ -115,6 +115,23 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
+  void aScrapeThatWaitsForADeadRouterStillHasAFloodElsewhere() throws IOException {
+    for (int epoch = 0; epoch < 4; epoch++) {
+      publish(answer(epoch, 0, "1-15"), 100);
+    }
+    publish(answer(0, 1, "0-15"), 17_000);
+    ObjectNode flood = answer(4, 0, "1-15");
+    ObjectNode key = flood.putArray("keys").addObject();
+    key.put("estimate", 2e12).put("lower", 1e12).put("upper", 3e12);
+    key.putArray("key").add("203.0.113.0/24");
+    publish(flood, 100);
+
+    assertThat(latestEpoch()).isZero();
+    assertThat(a.get("/v1/answers/metrics").raw().body())
+        .containsPattern("highwater_newest_key_lower_bps.*203.0.113.0/24.* 1.6E12");
+  }
+
+  @Test
   void aPauseBesideASwitchThatIsOutOfServiceSendsNothingBackInTime() throws IOException {
     for (int epoch = 0; epoch < 12; epoch++) {
       publish(answer(epoch, 0, epoch >= 1 && epoch <= 5 ? "2-15" : "1-15"), 100);

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -108,23 +109,46 @@ final class AnswerMetrics {
             .toList();
     Exposition text = new Exposition();
     int queriesLeft = wanted.size();
+    long share = Math.min(top, room / Math.max(1, queriesLeft));
     for (Current one : wanted) {
       Answer head = one.head();
       // Each query gets an equal part of the room, and leaves what it does not use to later ones.
       long most = Math.min(top, room / queriesLeft);
       long fullSize = text.size + (MAX_BYTES - text.size) / queriesLeft--;
-      byte[] json = backend.state().answers().read(head.query(), head.epoch(), head.revision());
-      if (json != null) {
-        room -=
-            add(
-                text,
-                one.query().query().withName(nameOf(one, names)),
-                AnswerJson.parse(json),
-                most,
-                fullSize);
+      Query query = one.query().query().withName(nameOf(one, names));
+      room -= whole(head).map(answer -> add(text, query, answer, most, fullSize)).orElse(0);
+      if (one.newest().epoch() > head.epoch()) {
+        whole(one.newest()).ifPresent(newest -> addNewest(text, query, newest, share, fullSize));
       }
     }
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
+  }
+
+  private Optional<Answer> whole(Answer head) {
+    return Optional.ofNullable(
+            backend.state().answers().read(head.query(), head.epoch(), head.revision()))
+        .map(AnswerJson::parse);
+  }
+
+  /**
+   * The current answer passes over epochs when its lag shrinks, and while a late router is awaited
+   * in vain. These series have every epoch of the switches that are on time.
+   */
+  private void addNewest(
+      Exposition text, Query query, Answer newest, long mostKeys, long fullSize) {
+    Query covered = query.withWindowEpochs(newest.coveredEpochs());
+    for (int i = 0; i < Math.min(mostKeys, newest.keys().size()) && text.size < fullSize; i++) {
+      ListedKey key = newest.keys().get(i);
+      text.add(
+          "newest_key_lower_" + unit(query.measure().kind()),
+          "The least that a key has by the newest answer, which lacks the late switches",
+          labelsOf(query, newest) + keyLabels(query, key),
+          Rates.perSecond(covered, key.lower()));
+    }
+  }
+
+  private static String labelsOf(Query query, Answer answer) {
+    return label("query", QueryIds.of(answer.query())) + "," + label("name", query.name());
   }
 
   private String nameOf(Current one, PublicNames names) {
@@ -134,8 +158,7 @@ final class AnswerMetrics {
 
   /** Returns how many keys it added, which it stops doing when the text has its full size. */
   private int add(Exposition text, Query query, Answer answer, long mostKeys, long fullSize) {
-    String id = QueryIds.of(answer.query());
-    String labels = label("query", id) + "," + label("name", query.name());
+    String labels = labelsOf(query, answer);
     for (Answer.Status status : Answer.Status.values()) {
       text.add(
           "answer_status",

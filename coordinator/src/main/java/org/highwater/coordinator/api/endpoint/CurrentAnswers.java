@@ -35,8 +35,9 @@ final class CurrentAnswers {
    *
    * @param head the answer without its keys
    * @param late the contributors that revision 0 lacked
+   * @param newest the head of its newest answer
    */
-  record Current(PlannedQuery query, Answer head, DeviceSet late) {}
+  record Current(PlannedQuery query, Answer head, DeviceSet late, Answer newest) {}
 
   private final Backend backend;
   private List<Current> cached = List.of();
@@ -129,7 +130,7 @@ final class CurrentAnswers {
                             ? 0
                             : one.missingInLastEpoch().intersect(awaited).size())
                 .thenComparingLong(one -> -one.epoch()))
-        .map(answer -> new Current(query, answer, lateIn(answer, heads)));
+        .map(answer -> new Current(query, answer, lateIn(answer, heads), newestFirst.getFirst()));
   }
 
   /**
