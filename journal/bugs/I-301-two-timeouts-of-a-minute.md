@@ -33,4 +33,4 @@ On real processes the first case is now `missing`, and its control is right with
 
 ## Cost
 
-Without the line, such a router is `missing` from the epochs that close up to 33 s after its first flow of 2 to 30 s is exported. That is once after each start of its switch, or of an exporter that changes its source port.
+Without the line, such a router is `missing` from the epochs that close up to 33 s after its first flow of 2 to 30 s is exported. That is once after each start of its switch, or of an exporter that changes its source port ([I-683](I-683-two-long-timeouts-start-late.md)).

@@ -13,10 +13,11 @@ It had no sample for one second. The samples that were expected in that gap came
 ## Fix
 
 They come from the pace of the last eight datagrams, if that is slower.
+The rerun lost three other epochs: one empty turn of the timer doubles the gap, so a millisecond of jitter decided whether it was over twice the usual. It must now be 250 ms over.
 
 ## Test
 
-`SflowHoldUpsTest.aQuietSecondIsNotJudgedByThePaceOfAFloodThatHasEnded`.
+`SflowHoldUpsTest.aQuietSecondIsNotJudgedByThePaceOfAFloodThatHasEnded` and `norIsItAStallForAMillisecondsJitter`.
 
 ## Cost
 

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** How long a router holds its flows comes from its statements, and never from its traffic. */
 class HeldFlowsTest extends ScriptedRouter {
@@ -263,6 +264,16 @@ class HeldFlowsTest extends ScriptedRouter {
           export(1, FLOWS, record.with(136, endReason));
           more.accept(ms);
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
+      withExceptions = AssertionError.class)
+  void aRouterThatCutsIdleFlowsCountsFromItsFirstEpoch() {
+    exportAnIdleFlowAtTheActiveTimeout(2, ms -> {});
+
+    assertThat(counted(14, OTHER)).isEqualTo(50);
   }
 
   private enum Successor {

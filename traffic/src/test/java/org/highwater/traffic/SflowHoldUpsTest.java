@@ -107,6 +107,16 @@ class SflowHoldUpsTest extends JudgedCollector {
   }
 
   @Test
+  void norIsItAStallForAMillisecondsJitter() {
+    startSflow();
+    int sequence = 0;
+    for (long ms = 100; ms <= 41_000; ms += ms == 22_100 ? 2_001 : 1_000) {
+      send(ms, Sflow.datagram(sequence++, Sflow.sample(7, 7, 100, 0, Sflow.RAW_TCP_V4)));
+    }
+    assertThat(complete).containsKeys(3L, 4L, 5L);
+  }
+
+  @Test
   void theGapsBetweenRandomSamplesAreNoStalls() {
     for (int meanGapMs : new int[] {20, 100, 200}) {
       startSflow();

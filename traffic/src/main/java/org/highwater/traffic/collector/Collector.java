@@ -184,9 +184,14 @@ public final class Collector {
         why,
         nowMs,
         () ->
-            why == Counter.CARD_MERGES
-                ? "the probe's card merges packets, which it counts as one. Run 'ethtool -K CARD gro off lro off' for it and any card beneath it, or use 'from: capture://CARD' in its place"
-                : "the probe on this host may have dropped packets. Enlarge its buffer and its card's, or use 'from: capture://CARD' in its place");
+            switch (why) {
+              case CARDS_STACKED ->
+                  "the probe captures on 'any', so it counts a packet again at each card that it passes. Have it name one card, or use 'from: capture://CARD' in its place";
+              case CARD_MERGES ->
+                  "the probe's card merges packets, which it counts as one. Run 'ethtool -K CARD gro off lro off' for it and any card beneath it, or use 'from: capture://CARD' in its place";
+              default ->
+                  "the probe on this host may have dropped packets. Enlarge its buffer and its card's, or use 'from: capture://CARD' in its place";
+            });
     epochs.markIncompleteUntil(nowMs + router.delay.ms(), why);
   }
 

@@ -152,11 +152,12 @@ final class SampleSilences {
     double pace = gapsMs.valuesPerMs();
     double missed = gapMs * Math.min(pace, 1 / gapEachMs) * samplesEach;
     boolean doubled = gapMs > 2 * usualMs;
-    boolean byTimer = usualMs * pace < 1.5;
+    // One turn without a sample doubles the gap, give or take the jitter.
+    boolean missedItsTimer = usualMs * pace < 1.5 && gapMs > 2 * usualMs + SHORTEST_MS;
     boolean beyondChance =
         missed >= FEWEST_MISSED_SAMPLES
             ? gapMs > usualMs + JITTER_MS
-            : doubled && (byTimer || gapMs > 2 * LONG_MS);
+            : doubled && (missedItsTimer || gapMs > 2 * LONG_MS);
     boolean isLong = gapMs > LONG_MS && beyondChance;
     return doubled || isLong ? new Gap(lastMs, nowMs, pace, missed, isLong) : null;
   }

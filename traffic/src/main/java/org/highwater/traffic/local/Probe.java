@@ -74,7 +74,10 @@ final class Probe {
     return ringBytes > 0 && !process.read("cmdline").isEmpty();
   }
 
-  /** Why it may have lost or merged packets since the last look; null if nothing shows that. */
+  /**
+   * Why it may have lost, merged or repeated packets since the last look; null if nothing shows
+   * that.
+   */
   @Nullable Counter look() throws IOException {
     CardTotals before = totals;
     totals = readTotals();
@@ -97,6 +100,10 @@ final class Probe {
     if (slept) {
       busyLooks = 0;
       unreadBytes = arrivedBytes;
+    }
+    if (cardIndexes.contains(0)) {
+      // On "any" it sees a packet again at each card that it passes.
+      return Counter.CARDS_STACKED;
     }
     if (overflowed) {
       return Counter.CAPTURE_BACKLOGS;

@@ -84,4 +84,12 @@ class ProbeTest {
     assertThat(look('S', 100)).isEqualTo(Counter.CARD_DROPS);
     assertThat(look('S', 100)).isNull();
   }
+
+  @Test
+  void oneOnAllCardsMayCountAPacketTwice() throws IOException {
+    Files.writeString(folder.resolve("net/packet"), "sk\n00ab 3 2 0003 0 1 0 0 77\n");
+    probe = new Probe(new LocalProcess(folder), index -> card);
+
+    assertThat(look('S', 100)).isEqualTo(Counter.CARDS_STACKED);
+  }
 }

@@ -1,0 +1,19 @@
+# I-683. A router with two long timeouts misses its first epochs
+
+**Open.** Without `cuts_idle_flows: true`, a healthy router whose timeouts add up to over 85 s is `missing` for up to a minute after its switch starts, or about 100 s after it reboots, and for as long as its active timeout cuts no idle flow.
+
+## How it showed
+
+Found by the model that fixed [I-301](I-301-two-timeouts-of-a-minute.md), in a survey of 60 random routers ([record](../runs/inputs-after-the-last-fixes.md)). Eleven had timeouts of 60 s and 60 s, and lost 45 more epochs among them than before. One that rebooted was in none of its 14.
+
+## Cause
+
+It is the price of that fix. A record that seems cut while idle is believed only after 122 s without a successor.
+
+## Fix
+
+None is known. Until then, a router that holds a flood of that flow for both timeouts has sent the same bytes at the same times. The line, which `source check` prints, ends the wait.
+
+## Test
+
+`HeldFlowsTest.aRouterThatCutsIdleFlowsCountsFromItsFirstEpoch` is marked. `aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows` is its twin.
