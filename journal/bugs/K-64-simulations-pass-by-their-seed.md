@@ -1,6 +1,6 @@
 # K-64. Simulations pass by their seed
 
-**Open.** Some simulated fault tests pass only for their seed: with other seeds, a leader that freezes amid stalls delays answers until up to 13 s after the close.
+**Open.** If the leader freezes while all coordinators stand still half of the time, about one simulated run in a hundred has an answer up to 0.3 s late.
 
 ## How it showed
 
@@ -10,12 +10,39 @@ Found by a model that reviewed the journal and the docs, and had not written the
 
 ## Cause
 
-The test asserts of one seed what the product keeps only in some. The late answers are [R-10](R-10-cold-switches-starve-coordinators.md)'s. The build also runs only variant 0 of each seed's delays.
+The test asserts of one seed what held only in some. Traces of the others showed five causes. Three were in the simulation's model of the log, which was far slower than the log itself:
+
+- Any voter's pause of 150 ms began an election anew. With two voters left, elections took up to 8 s. Three real logs under the same stalls, by `SIGSTOP`, committed 0.3 to 1.2 s after their leader froze (15 runs, without patience).
+- A process could win an election while it stood still, and was then deposed for that.
+- An entry reached a follower only if both ran at the same instant. A real one reads its socket when it wakes.
+
+Two were the product's:
+
+- A coordinator that stalled forgot all of a peer's silence. So amid stalls it took a frozen peer for reachable, for 5 s in seed 23.
+- The log's patience with a lost leader lasted about 3 s, and each failed election earned that leader another 990 ms of it.
 
 ## Fix
 
-None. More variants in the build would make it fail by chance until R-10 is fixed.
+In the model, a stall holds an election up, a winner must be running, and a follower that has stalled for under 750 ms is sent entries.
+
+Only the stalls themselves are now taken off a peer's silence (`Peer.excuseStall`). Patience ends once the leader has been unheard for 990 ms.
+
+| late runs, of seeds 1 to 100 | frozen leader | killed leader | stalls of up to 600 ms alone |
+| --- | ---: | ---: | ---: |
+| before | 28 | 25 | 27 |
+| only the model's elections held up | 1 | 0 | not run |
+| everything | 0 | 0 | 3 |
+
+So nearly all of the gain is the model's. On real logs, the shorter patience took the failovers of over 2.4 s from 4 of 30 to 2 of 30, which may be chance.
+Giving each round of votes 990 ms more was built too, and not kept: the median went from 508 to 434 ms in 15 runs each, within their spread.
+
+Four of seeds 101 to 400 are still late, by 5 to 225 ms. A frozen coordinator keeps its switches for 2.25 s, so the answer is proposed at the last resort, whose commit is allowed one stall and can meet three. That is [R-10](R-10-cold-switches-starve-coordinators.md).
 
 ## Test
 
-`ShortOfProcessorsTest.aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed` asks of 100 seeds the deadline that seed 7 keeps, and is marked as expected to fail. R-10's marked test has the same case, beside a killed leader.
+`ShortOfProcessorsTest.aLeaderThatIsKilledAmidStallsCostsNoDeadline` has 40 seeds, and was part of a marked test. `aLeaderThatIsLostAmidStallsIsReplaced` no longer excuses a killed leader's epoch. `PutBackPeerTest.aFrozenOneIsNoticedThoughItsPeersKeepStalling` has the silence.
+`aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed` is marked as expected to fail.
+
+## Cost
+
+None.

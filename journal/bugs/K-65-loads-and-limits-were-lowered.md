@@ -1,6 +1,6 @@
 # K-65. Loads and limits of several tests were lowered
 
-**Open.** Amid stalls of all coordinators an answer can miss its deadline, and distinct counts beyond their envelopes are thinned more than they once were.
+**Open.** While all coordinators stand still half of the time, for up to 600 ms each, about one simulated epoch in 250 is up to 0.4 s late.
 
 ## How it showed
 
@@ -12,19 +12,30 @@ Tests were changed with the product, or after they failed.
 
 ## Fix
 
-The old loads and limits are back, beside the eased tests, which still guard what the product does achieve. The product meets none of them, so each is marked as expected to fail.
+The old loads and limits are back.
 
-| what was eased | the marked test | what it gets |
+| what was eased | the restored test | now |
 | --- | --- | --- |
-| a deadline of 3.6 s, for 3 s | `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsAreNeverLate` | 9 of 30 seeds are late, by up to 698 ms |
-| a load of 1.03 uplinks, for 1.1 | `PairThrottleTest.allSpareRoomAfterTheCloseIsUsedBeyondTheEnvelope` | counts are thinned |
-| four halvings, for three | `PairThrottleTest.aSurgeAfterABacklogIsHalvedAtMostThreeTimes` | 3.6 halvings |
-| half of the coordinators' capacity, for what is left of it | `TunerTest.theRestOfAnEpochGetsOnlyTheRoomThatIsLeft` | 6.2 parts, where 4 are left |
-| 10 samples, for 1,000 | `InsideEnvelopeTest.aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked`, marked for [Q-9](Q-9-fallen-traffic-is-degraded.md) | an epsilon of 1.37, for 0.4 |
-| tasks of 110 ms, for 184 | `ShortOfProcessorsTest.verySlowMergesReviseASecondPausedSwitchInTime`, already marked for [R-10](R-10-cold-switches-starve-coordinators.md) | late revisions |
+| a load of 1.03 uplinks, for 1.1 | `PairThrottleTest.allSpareRoomAfterTheCloseIsUsedBeyondTheEnvelope` | passes: until some count is degraded, all may use the whole second after the close |
+| four halvings, for three | `PairThrottleTest.aSurgeAfterABacklogIsHalvedAtMostThreeTimes` | passes: degraded counts keep half of their part of the uplink, for a third |
+| tasks of 110 ms, for 184 | `ShortOfProcessorsTest.verySlowMergesReviseASecondPausedSwitchInTime` | passes: see below |
+| a deadline of 3.6 s, for 3 s | `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsAreNeverLate` | marked: 3 of 100 seeds are late, for 27 before [the model of the log was corrected](K-64-simulations-pass-by-their-seed.md) |
+| half of the coordinators' capacity, for what is left of it | `TunerTest.theRestOfAnEpochGetsOnlyTheRoomThatIsLeft` | marked: 6.2 parts, where 4 are left |
+| 10 samples, for 1,000 | `InsideEnvelopeTest.aShareOfSampledTrafficThatHasFallenIsAnsweredAsAsked` | see [Q-9](Q-9-fallen-traffic-is-degraded.md) |
+
+**The late revisions were not for lack of time.** `Workers` probes idle threads with empty tasks, which ranked above a revision's scans. Where a thread took long to wake, each one that did found a newer probe.
+One merge of 1.3 s took 14.8 s. Probes now rank last.
+
+**No design keeps the deadline under every such order of stalls.** A commit passes the proposer, the leader, a follower, the leader and the reader. Each may stand still for 600 ms as it comes, which is the whole 3 s. In seed 97 a commit took 1.4 s.
+
+**The tuner's two tests contradict each other,** on the same input. The older limits all reports of an epoch, and the newer those below the cut, which are all that a merge reads. Meeting the older would degrade answers further, and no promise asks for it.
 
 `c389ed96` is not undone. It lets `LastResortTest` accept held answers at the cutoff as well as at the last resort. The cutoff is the earlier, and the test still holds every answer to the deadline.
 
 ## Test
 
-Those of the table. The 3.6 s test is now named `coordinatorsThatAreAllShortOfProcessorsAreAtMost600MsLate`.
+Those of the table, and `WorkersTest.probesOfIdleWorkersDoNotTakeTheTurnOfARevision`. A test in `OutdatedReportsTest` that overfills an uplink now takes 45,000 pairs to do so, for 30,000.
+
+## Cost
+
+A switch that is a little beyond its envelopes may seal 1.06 s after the close, as one inside them may, and not 0.3 s. With degraded counts it may have 30 kB more to send.

@@ -46,12 +46,12 @@ At `254546e0`, [none of three runs of `wide`](../runs/cost-of-the-second-fixes.m
 The run with 4,000 switches in which a coordinator is killed was not repeated.
 
 Slow merges alone [can make a revision late](../runs/review-of-the-checks-fixes.md#a-further-reading), as they could at `fde09d94`. One that is under way at a close can take many seconds, and the epoch's next revision waits for its end.
-No fix was tried. Next, give up a revision that later reports have overtaken.
+[K-65](K-65-loads-and-limits-were-lowered.md) has the cause and the fix.
 
 ## Test
 
 `ShortOfProcessorsTest` and `PatienceIT` fail without the earlier cutoff and the log's patience, and pass with them. `KnownGapsTest.coordinatorsThatAreAllShortOfProcessorsAreAtMost600MsLate` now passes; it allows 3.6 s.
-`KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime`, `ShortOfProcessorsTest.aLeaderThatIsLostAmidStallsCostsNoDeadline` and its `verySlowMergesReviseASecondPausedSwitchInTime` are marked as expected to fail. The simulation does not model the cost of taking in a report, so no test shows the fourth cause or the priorities.
+`KnownGapsTest.coordinatorsThatKeepStandingStillHaveEverySwitchOnTime` is marked as expected to fail, and [K-64](K-64-simulations-pass-by-their-seed.md) has the lost leader. The simulation does not model the cost of taking in a report, so no test shows the fourth cause or the priorities.
 `ShortOfProcessorsTest.mergesThatCannotBeOnTimeLeaveTheProcessorsToTheLastResort` has the fifth, `MembershipViewTest` and `WorkersTest` the sixth, and `HeldBackDecodingTest` and `ShortageTest` the seventh.
 
 ## Cost

@@ -106,7 +106,7 @@ final class FailureDetector {
         peer.delay.excuse(now);
         if (gapMs > TimeBudget.PAUSE_TOLERANCE_MS / 2
             && peer.quietForMs(ranMs) <= budget.suspicionMs()) {
-          peer.ignoreSilenceUntil(now);
+          peer.excuseStall(gapMs, now);
         }
       }
     }
@@ -335,7 +335,8 @@ final class FailureDetector {
     if (urgent && !monitor.load().isOverload() && peer != null && peer.includedMs < judgedMs) {
       return 0;
     }
-    boolean alive = peer == null ? leader.equals(name) : peer.isOpen();
+    // The log's wait begins anew with each term, so a failed election would earn a leader another.
+    boolean alive = peer == null ? leader.equals(name) : peer.isOpen() && peer.wasHeardWithin(TimeBudget.OVERLOADED_ELECTION_MS, now);
     return alive && isSpared(leader, now)
         ? Math.min(TimeBudget.OVERLOADED_ELECTION_MS, monitor.load().patienceMs())
         : 0;

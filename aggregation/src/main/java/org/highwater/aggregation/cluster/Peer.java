@@ -199,9 +199,17 @@ final class Peer implements Connection.Listener {
     return Math.max(Math.min(acknowledgedMs, stalledMs), silenceIgnoredUntilMs);
   }
 
-  /** This node stood still, so the silence until now was its own. */
-  void ignoreSilenceUntil(long now) {
-    silenceIgnoredUntilMs = now;
+  /**
+   * This node stood still, so the silence until now was its own. If it has heard nothing since its
+   * last stall either, the time between the two counts, or stalls in a row would hide a dead peer.
+   */
+  void excuseStall(long gapMs, long now) {
+    silenceIgnoredUntilMs = heardMs < silenceIgnoredUntilMs ? silenceIgnoredUntilMs + gapMs : now;
+  }
+
+  /** Whether a heartbeat has come in so long, whoever stood still. */
+  boolean wasHeardWithin(int ms, long now) {
+    return now - heardMs < ms;
   }
 
   /** Adds this node's acknowledgements. */

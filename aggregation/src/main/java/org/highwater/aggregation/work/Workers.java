@@ -164,10 +164,11 @@ public final class Workers {
     if (submitted - ended - heldBack.size() < threads
         && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
       // An empty task, so that idle workers are judged too, and one long task proves nothing.
+      // It ranks last, or one after another would take the turns of a revision's tasks.
       run(
           new Task(
               Priority.OLDER_EPOCHS,
-              Integer.MAX_VALUE,
+              -1,
               submitted++,
               () -> owner.execute(() -> ended++)));
     }

@@ -52,6 +52,22 @@ class PutBackPeerTest {
     assertThat(restarts).containsExactly("a", "a");
   }
 
+  @Test
+  void aFrozenOneIsNoticedThoughItsPeersKeepStalling() {
+    MEMBERS.forEach(member -> start(member.name(), 0));
+    run(10_000, "");
+
+    meshes.remove("a");
+    for (int stall = 0; stall < 5; stall++) {
+      run(160, "");
+      nowMs += 150;
+    }
+    run(160, "");
+
+    assertThat(meshes.get("b").reaches("a")).isFalse();
+    assertThat(meshes.get("b").view().members()).containsExactly("b", "c");
+  }
+
   private void run(int ms, String behind) {
     for (long endMs = nowMs + ms; nowMs < endMs; nowMs += TimeBudget.HEARTBEAT_MS) {
       meshes.forEach(

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.work;
 
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -27,6 +29,19 @@ class WorkersTest {
         results.remove().run();
       }
     }
+  }
+
+  @Test
+  void probesOfIdleWorkersDoNotTakeTheTurnOfARevision() {
+    List<Boolean> done = new ArrayList<>();
+    workers.submit(Workers.Priority.OLDER_EPOCHS, 1, () -> true, done::add);
+    workers.isStarved(0);
+    workers.isStarved(50);
+    assertThat(pool).hasSize(2);
+
+    pool.remove().run();
+    results.remove().run();
+    assertThat(done).hasSize(1);
   }
 
   @Test

@@ -292,10 +292,9 @@ class OutdatedReportsTest {
 
   /** With the larger reservations, an uplink has room for only two measurements. */
   @ParameterizedTest
-  @CsvSource({"300000, true", "450000, false"})
+  @CsvSource({"30000, 300000, true", "45000, 450000, false"})
   void aSecondMeasurementGivesWayOnlyIfTheReservationsLeaveNoRoom(
-      int reservedBytes, boolean fitsTwice) {
-    int pairs = 30_000;
+      int pairs, int reservedBytes, boolean fitsTwice) {
     scan(0, 1, pairs);
     List<Query> queries =
         Stream.of("src_ip@names", "src_ip")

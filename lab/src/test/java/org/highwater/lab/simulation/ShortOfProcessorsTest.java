@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation;
 
+import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -144,11 +145,7 @@ class ShortOfProcessorsTest {
     }
   }
 
-  /** About half of the runs fail. */
   @Test
-  @ExpectedToFail(
-      value = "R-10: slow merges alone can make a second late switch's revision late",
-      withExceptions = AssertionError.class)
   void verySlowMergesReviseASecondPausedSwitchInTime() {
     for (long seed = 1; seed <= 10; seed++) {
       assertRevisedInTime(seed, 0, 184, 12_562, 15_441);
@@ -318,37 +315,32 @@ class ShortOfProcessorsTest {
     assertThat(cluster.seen.leaderless.ceiling(lostMs))
         .isLessThan(lostMs + TimeBudget.OVERLOADED_ELECTION_MS + TimeBudget.PAUSE_TOLERANCE_MS);
     assertThat(waitMs(FIRST + 3)).isPositive();
-    // The killed leader's own epoch is late: see the next case.
-    for (long epoch = killed ? FIRST + 4 : FIRST + 3; epoch < FIRST + 6; epoch++) {
+    for (long epoch = FIRST + 3; epoch < FIRST + 6; epoch++) {
       assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
     }
   }
 
-  /** About a third of the seeds fail, and which ones changes with any timing. */
   @Test
-  @ExpectedToFail(
-      value = "R-10: amid stalls, the epoch in which the leader is lost can be late",
-      withExceptions = AssertionError.class)
-  void aLeaderThatIsLostAmidStallsCostsNoDeadline() {
-    for (long seed = 1; seed <= 40; seed++) {
-      for (boolean killed : new boolean[] {true, false}) {
-        loseTheLeaderAmidStalls(seed, killed);
-        for (long epoch = FIRST + 3; epoch < FIRST + 6; epoch++) {
-          assertThat(waitMs(epoch)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
-        }
-      }
-    }
+  void aLeaderThatIsKilledAmidStallsCostsNoDeadline() {
+    assertThatLosingTheLeaderCostsNoDeadline(LongStream.rangeClosed(1, 40), true);
   }
 
-  /** Seed 7 passes this above, and about a third of the others fail. */
+  /** About one seed in a hundred fails, so those that have are tried first. */
   @Test
   @ExpectedToFail(
-      value = "K-64: a leader that freezes amid stalls costs no deadline only in some seeds",
+      value = "K-64: a leader that freezes amid stalls can cost its epoch the deadline",
       withExceptions = AssertionError.class)
   void aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed() {
-    for (long seed = 1; seed <= 100; seed++) {
-      loseTheLeaderAmidStalls(seed, false);
-      assertThat(waitMs(FIRST + 3)).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+    assertThatLosingTheLeaderCostsNoDeadline(
+        LongStream.concat(LongStream.of(135, 143, 222, 237), LongStream.rangeClosed(1, 1_000)), false);
+  }
+
+  private void assertThatLosingTheLeaderCostsNoDeadline(LongStream seeds, boolean killed) {
+    for (long seed : seeds.toArray()) {
+      loseTheLeaderAmidStalls(seed, killed);
+      for (long epoch = FIRST + 3; epoch < FIRST + 6; epoch++) {
+        assertThat(waitMs(epoch)).as("seed %d", seed).isLessThanOrEqualTo(Epochs.DEADLINE_MS);
+      }
     }
   }
 

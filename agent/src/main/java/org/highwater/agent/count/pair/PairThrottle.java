@@ -40,7 +40,7 @@ final class PairThrottle {
    * Of what counts beyond their envelope keep, degraded ones give up all but this for a prompt
    * close.
    */
-  private static final double DEGRADED_PART = 1.0 / 3;
+  private static final double DEGRADED_PART = 1.0 / 2;
 
   /**
    * A pack is begun up to this far beyond the limit. With that pack and a last full packer the
@@ -186,7 +186,9 @@ final class PairThrottle {
         1 - (double) (writer.roomUntilClose() - slots.queuedBytes()) / Math.max(1, drainedBytes()),
         () -> {
           long closing = Math.min(slots.closingBytes(false), Budgets.CLOSING_BYTES);
-          return (double) (writer.promptRoom() - closing - slots.queuedBytes());
+          // A prompt close is not worth the first degraded answer.
+          long room = sum(slot -> 1 - slots.keptPart(slot)) > 0 ? writer.promptRoom() : writer.room();
+          return (double) (room - closing - slots.queuedBytes());
         },
         () ->
             (double)

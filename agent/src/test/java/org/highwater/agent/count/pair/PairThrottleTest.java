@@ -89,13 +89,6 @@ class PairThrottleTest {
     assertThat(levels).containsOnly(0);
   }
 
-  @Test
-  void thoseBeyondItAreThinnedNoMoreThanTheRoomCallsFor() {
-    backlogAtClose((ms, slot) -> slot == 0 ? 60 : 0.8, 2_000_000);
-
-    assertThat(levels[0]).isBetween(1, 4 * PairSampling.LEVELS_PER_HALVING);
-  }
-
   /** As when entry points have moved, and every query's busiest switch is now this one. */
   @ParameterizedTest
   @ValueSource(doubles = {2, 5, 100})
@@ -127,18 +120,6 @@ class PairThrottleTest {
   }
 
   @Test
-  void spareRoomAfterTheCloseIsUsedBeyondTheEnvelopeToo() {
-    envelopeBytes = 1;
-    closingBytes = 10_000;
-    backlogAtClose(ms -> 1.03);
-
-    assertThat(levels).containsOnly(0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K-65: counts beyond their envelope leave most of the room after the close unused",
-      withExceptions = AssertionError.class)
   void allSpareRoomAfterTheCloseIsUsedBeyondTheEnvelope() {
     envelopeBytes = 1;
     closingBytes = 10_000;
@@ -148,9 +129,6 @@ class PairThrottleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-65: a count beyond its envelope is thinned further than the uplink needs",
-      withExceptions = AssertionError.class)
   void aSurgeAfterABacklogIsHalvedAtMostThreeTimes() {
     backlogAtClose((ms, slot) -> slot == 0 ? 60 : 0.8, 2_000_000);
 

@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.core.time.TimeBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -131,7 +132,9 @@ public final class ConsensusModel {
     List<Host> candidates =
         voters.stream().filter(each -> canLead(each, UNNOTICED_PAUSE_MS)).toList();
     if (candidates.isEmpty()) {
-      electionEndsMs = Long.MAX_VALUE;
+      // A stall holds an election up. Only a longer absence makes it begin anew.
+      boolean isHeldUp = electionEndsMs != Long.MAX_VALUE && voters.stream().anyMatch(each -> canLead(each, ELECTION_TIMEOUT_MS));
+      electionEndsMs = isHeldUp ? electionEndsMs + WATCH_MS : Long.MAX_VALUE;
     } else if (electionEndsMs == Long.MAX_VALUE) {
       electionEndsMs =
           timeline.nowMs()
@@ -139,10 +142,14 @@ public final class ConsensusModel {
                   ? LONGEST_ELECTION_MS
                   : random.nextInt(SHORTEST_ELECTION_MS, LONGEST_ELECTION_MS));
     } else if (timeline.nowMs() >= electionEndsMs) {
-      leader =
+      Host winner =
           candidates.contains(successor)
               ? successor
               : candidates.get(random.nextInt(candidates.size()));
+      if (!requireNonNull(winner).isRunning()) {
+        return;
+      }
+      leader = winner;
       successor = null;
       term++;
       timeline.tell(() -> leader + " leads the log");
@@ -171,10 +178,15 @@ public final class ConsensusModel {
     return leader != null && talk(host, leader);
   }
 
+  /** A follower that has just stalled reads them when it wakes, whether or not the leader runs. */
+  private boolean isSentEntries(Host host) {
+    return leader != null && leader.isRunning() && host.ranWithin(TimeBudget.SILENCE_MS) && network.connects(host, leader);
+  }
+
   private void replicate() {
     replicas.forEach(
         (host, replica) -> {
-          if (replica.offered < entries.size() && follows(host)) {
+          if (replica.offered < entries.size() && isSentEntries(host)) {
             int size = entries.size();
             replica.offered = size;
             long lagMs = transitMs(requireNonNull(leader), host) + random.nextInt(20);
