@@ -1,5 +1,8 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.core.query.Query;
+import java.util.Comparator;
+import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
@@ -112,12 +115,24 @@ public final class Observations {
         .orElse(asked);
   }
 
-  /** The epochs with which the query's edits begin. */
-  public Set<Long> editEpochs(long query) {
-    return edits.values().stream()
-        .filter(edit -> edit.number() == query && !edit.isPendingEdit())
-        .map(PlannedQuery::firstEpoch)
-        .collect(Collectors.toSet());
+  /** The first epochs of those edits of the query with which its window may restart. */
+  public Set<Long> restartEpochs(PlannedQuery first) {
+    Set<Long> epochs = new HashSet<>();
+    Query before = first.query();
+    for (PlannedQuery edit : edits.values().stream()
+        .filter(each -> each.number() == first.number() && !each.isPendingEdit())
+        .sorted(Comparator.comparingInt(PlannedQuery::queryVersion)).toList()) {
+      Query after = edit.query();
+      if (!after.filter().equals(before.filter())
+          || after.threshold().basis() != before.threshold().basis()
+          || after.threshold().value() < before.threshold().value()
+          || after.epsilon() < before.epsilon()
+          || after.delta() < before.delta()) {
+        epochs.add(edit.firstEpoch());
+      }
+      before = after;
+    }
+    return epochs;
   }
 
   /** By source, its label in this epoch. */

@@ -36,7 +36,7 @@ final class CountedOnce implements Invariant {
         WindowRules.faults(
             planned.query(),
             planned.firstEpoch(),
-            run.seen.editEpochs(planned.number()),
+            run.seen.restartEpochs(planned),
             revisions);
     findings.require(faults.isEmpty(), () -> faults.get(0));
   }

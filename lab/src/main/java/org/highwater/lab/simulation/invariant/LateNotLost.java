@@ -58,12 +58,12 @@ final class LateNotLost implements Invariant {
   static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
     List<Fault> stopping =
         faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
-    // A drain cannot end before the log has a leader again.
-    long firstMs = stopping.stream().mapToLong(Fault::startMs).min().orElse(run.endMs);
-    long lastMs = stopping.stream().mapToLong(Fault::endMs).max().orElse(run.endMs);
+    // A drain cannot end before the log has a leader again, so it lasts through a fault that it meets.
     int drained =
-        run.faults.during(firstMs, lastMs).stream()
-                .anyMatch(f -> f.kind() == FaultKind.DRAIN_TWO_COORDINATORS)
+        stopping.stream()
+                .filter(fault -> fault.failures() > 0)
+                .flatMap(fault -> run.faults.during(fault.startMs(), fault.endMs()).stream())
+                .anyMatch(fault -> fault.kind() == FaultKind.DRAIN_TWO_COORDINATORS)
             ? 2
             : 0;
     boolean allStopped = Faults.failures(stopping) + drained >= run.cluster.coordinators.size();

@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.invariant;
 
+import org.highwater.core.time.Epochs;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.lab.simulation.cluster.Scenario;
@@ -21,6 +22,8 @@ final class OkInsideEnvelope implements Invariant {
   private static boolean isWidenedByAnOutdatedReport(Evidence run, Answer answer) {
     return run.cluster.scenario == Scenario.CHANGES
         && answer.revision() > 0
+        && String.valueOf(answer.reason()).contains("had not heard of")
+        && !run.faults.during(Epochs.startMs(answer.windowStartEpoch()), Epochs.closeMs(answer.epoch())).isEmpty()
         && Stream.of("a pair may have been counted", "by an older version of a prefix list")
             .anyMatch(String.valueOf(answer.reason())::contains);
   }
