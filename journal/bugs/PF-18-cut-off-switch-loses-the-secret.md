@@ -1,6 +1,6 @@
 # PF-18. A switch that was cut off for minutes came back to sums, but not to distinct counts
 
-**Open.** A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded`, and a window that it would degrade keeps a gap for it.
+**Open.** A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded` and count a pair twice within its bound; a window that it would degrade, or a share of matching traffic whose total it would spoil, goes without it.
 
 ## How it showed
 
@@ -18,7 +18,7 @@ Each minute's secret is derived from a secret of the day, which is announced a d
 
 Such a report is now [counted with a bound that allows for it](../../docs/accuracy.md#outdated-reports), in a revision after the answer over the other switches. So no first answer is any wider, and a flood at that switch is no longer lost.
 
-- Pairs under two secrets count once or twice. Epsilon goes by the keys that are really in doubt, so the revision is `ok` if there are none.
+- Pairs under two secrets count once or twice, which breaks the promise that a pair counts once, though the bound allows for it. Epsilon goes by the keys that are really in doubt, so the revision is `ok` if there are none.
 - Labels are renumbered by their text as frames are decoded. Only a label that gained or lost addresses gets a margin, so a change of limits costs nothing. The state keeps superseded versions for this.
 
 A pane goes into the first answers of up to five minutes. Counting every such report there would degrade those, and lower the intervals that alerts go by. So a window takes it only if a window of such epochs would be `ok`.

@@ -1,6 +1,6 @@
 # PF-304. Lowering a threshold during a switch's cut loses that switch's late reports
 
-**Open.** A switch that is cut off during an edit stays missing if the edit changes the filter or a distinct count's duplicate filter. After a large tightening its revision is `degraded`, and a window keeps a gap for it.
+**Open.** A switch that is cut off during an edit stays missing if the new filter matches other traffic there, or if the query has a window and gets a new measurement. After other large edits its revision can be `degraded`.
 
 ## How it showed
 
@@ -17,16 +17,20 @@ A switch was cut off for 20 s, and a share went from 0.01 to 0.0099. Seven queri
 A report of the same measurement now counts whatever the edit asked, in a revision after the answer over the other switches ([PF-18](PF-18-cut-off-switch-loses-the-secret.md) has the rule). Each switch declares its own error, so the bound needs nothing new.
 `ReportFit` finds the version that the switch ran among those that the state keeps, so this holds after a long cut too.
 
-## What remains, and why no fix is possible
+Some edits bring another measurement of the same traffic: a distinct count's new duplicate filter, or a filter that differs only in `device`. Coordinators now decode the earlier measurement too (`Plan.asMeasuredEarlier`).
+They merge its switches alone, under its own bound, and [extend the answer](../../docs/accuracy.md#extending-an-answer) by them. That needs no bound for a mix of filters. A switch that the new filter leaves out counts with no traffic, whatever it measured.
 
-An epoch cannot be measured twice. A switch that filtered for TCP has counted nothing of UDP, and one that sampled for a threshold of 2,000 has not sampled enough for 500. To be ready for every edit it would have to keep every packet.
-A distinct count whose threshold or epsilon moves far gets another duplicate filter, which makes it another measurement. No bound for a mix of filters has been worked out, so that part is not shown to be impossible.
+## What remains
+
+It is forced by a plan that the switch could not have heard of. An epoch cannot be measured twice. A switch that filtered for TCP has counted nothing of UDP, and one that sampled for a threshold of 2,000 has not sampled enough for 500. To be ready for every edit it would have to keep every packet.
+
+A window takes no report of an earlier measurement. Its panes hold observations and not intervals, so another filter's coupons cannot join them. For a filter that differs only in `device` they could, and that was not built.
 
 ## Test
 
-`OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle`, which was marked as expected to fail, and the first three of `OutdatedReportsTest`.
+`OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle`, `soIsOneThatRanAnotherDuplicateFilter`, `soIsOneThatMissedAFilterWhichOnlyLeavesOutASwitch`, and the first three of `OutdatedReportsTest`.
 `OutdatedReportsTest.aSwitchThatMissedANewFilterIsCounted` is marked as expected to fail.
 
 ## Cost
 
-One more revision of each such epoch.
+One more revision of each such epoch, and a few merges that find nothing. `MergeRequest` has a new field.

@@ -37,6 +37,7 @@ public final class AnswerExtension {
   private final Answer base;
   private final Query query;
   private final Finding late;
+  private final OutdatedReports outdated;
   private final KeyThresholds thresholds;
   private final ThresholdRange threshold;
 
@@ -47,6 +48,7 @@ public final class AnswerExtension {
     base = requireNonNull(question.wanted().base());
     query = question.wanted().query().query();
     this.late = late;
+    outdated = question.basis().outdated();
     this.thresholds = thresholds;
     threshold = thresholdOfBoth(question);
   }
@@ -125,7 +127,7 @@ public final class AnswerExtension {
     }
     double epsilon = Math.max(ofListed, ofUnlisted);
     return new Finding(
-        epsilon <= query.epsilon() ? null : DegradedReasons.ofExtension(base),
+        epsilon <= query.epsilon() ? null : DegradedReasons.ofExtension(base, outdated),
         epsilon,
         listed,
         unlistedUpper);

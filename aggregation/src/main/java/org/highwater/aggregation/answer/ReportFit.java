@@ -71,7 +71,7 @@ public final class ReportFit {
       return Fit.UNUSABLE;
     }
     if (lacksEdit(seal)) {
-      return measuredByEarlierVersion(seal) ? Fit.OUTDATED : Fit.UNUSABLE;
+      return measuredByEarlierVersion(from) ? Fit.OUTDATED : Fit.UNUSABLE;
     }
     Fit ofLists = fitsOfLists.computeIfAbsent(seal.lists(), ids -> ofLists(planned, ids));
     return ofLists == Fit.CURRENT && lacksSecret(seal) ? Fit.OUTDATED : ofLists;
@@ -121,13 +121,18 @@ public final class ReportFit {
         && seal.secretVersion() != plan.secrets().inForce(epoch).version();
   }
 
-  /** Whether the newest version of the query that the switch had makes the same measurement. */
-  private boolean measuredByEarlierVersion(EpochTrailer seal) {
+  /** Whether the newest version of the query that the switch had makes the same measurement, or none is needed there. */
+  private boolean measuredByEarlierVersion(Contributor from) {
+    EpochTrailer seal = from.seal();
+    boolean isNeeded = query.filter().includesDevice(from.device());
+    if (isNeeded != planned.measurement().filter().includesDevice(from.device())) {
+      return false;
+    }
     versions = versions == null ? plan.versionsOf(planned.number()) : versions;
     return versions.stream()
         .filter(each -> each.addedVersion() <= seal.planVersion())
         .reduce((older, newer) -> newer)
-        .filter(had -> had.measurement().id() == planned.measurement().id())
+        .filter(had -> !isNeeded || had.measurement().id() == planned.measurement().id())
         .filter(had -> had.firstEpoch() <= epoch && ofLists(had, seal.lists()) != Fit.UNUSABLE)
         .isPresent();
   }

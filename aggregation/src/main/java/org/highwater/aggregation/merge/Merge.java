@@ -104,10 +104,19 @@ final class Merge {
     }
     catalog.plan().activeIn(request.getEpoch()).forEach(each -> queries.put(each.number(), each));
     queries.keySet().retainAll(new HashSet<>(request.getQueriesList()));
+    long ofMeasurements = 0;
+    if (request.getEarlierMeasurementsCount() > 0) {
+      for (PlannedQuery each : catalog.plan().asMeasuredEarlier(request.getEpoch())) {
+        if (each.measurement().id() == request.getEarlierMeasurementsOrDefault(each.number(), -1)) {
+          queries.put(each.number(), each);
+          ofMeasurements += each.measurement().id();
+        }
+      }
+    }
     premises =
         queries.values().stream()
             .mapToLong(query -> Premises.digest(catalog.plan(), query, request.getEpoch()))
-            .sum();
+            .reduce(ofMeasurements, Long::sum);
     if (!request.getProvisional()) {
       released.complete(null);
     }
@@ -156,11 +165,19 @@ final class Merge {
     if (published.isEmpty() || !host.log().catalog().plan().equals(catalog.plan())) {
       return List.of();
     }
+    List<Contributor> reports = whole.stream().map(Contributor::of).toList();
+    answers
+        .byContributors(catalog.plan().asMeasuredEarlier(request.getEpoch()), reports, _ -> _ -> true)
+        .forEach(
+            (eligible, alike) -> {
+              DeviceSet added = AnswerBuilder.Basis.of(eligible).devices();
+              alike.forEach(query -> published.computeIfPresent(query.number(), (_, ids) -> ids.minus(added)));
+            });
     BitSet misfits = new BitSet();
     answers
         .byContributors(
             List.copyOf(queries.values()),
-            whole.stream().map(Contributor::of).toList(),
+            reports,
             _ -> _ -> true)
         .forEach(
             (eligible, alike) -> {

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.publish;
 
+import org.highwater.aggregation.publish.OwedRevision.Reports;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -94,7 +95,7 @@ public final class MergeScheduler {
     List<String> participants;
 
     @SuppressWarnings("NullAway.Init")
-    BitSet switches;
+    Reports reports;
 
     /** By query, the revision that it makes of each window. */
     final Map<Long, Integer> windows = new HashMap<>();
@@ -118,8 +119,8 @@ public final class MergeScheduler {
      */
     boolean windowsWait;
 
-    /** Switches that improved no answer. One with an old plan is missing from some for good. */
-    final Set<BitSet> switchesThatImprovedNothing = new HashSet<>();
+    /** A switch with an old plan is missing from some answers for good. */
+    final Set<Reports> reportsThatImprovedNothing = new HashSet<>();
 
     /** How many switches the view had whole when last seen, and since when. */
     int available;
@@ -271,7 +272,7 @@ public final class MergeScheduler {
       if (!windows.isEmpty()
           && (timing.trigger(epoch, catalog, available) != null
               || mesh.sinceOutageMs() >= ExpectedSwitches.RECONNECT_MS)) {
-        start(epoch, state, Trigger.OVERDUE, windows, available, epoch - 1, now);
+        start(epoch, state, Trigger.OVERDUE, windows, new Reports(available), epoch - 1, now);
       }
     }
   }
@@ -401,7 +402,7 @@ public final class MergeScheduler {
         && isQuiet()
         && (!isShort() || hasRoom())) {
       state.windowsWait = earlier > 0;
-      start(epoch, state, owed.trigger(), ready, owed.switches(), earlier, now);
+      start(epoch, state, owed.trigger(), ready, owed.reports(), earlier, now);
     } else {
       state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;
     }
@@ -447,7 +448,7 @@ public final class MergeScheduler {
 
     Attempt ahead =
         state.attempts.stream()
-            .filter(each -> each.switches.equals(available) && isInView(each))
+            .filter(each -> each.reports.switches().equals(available) && isInView(each))
             .findAny()
             .orElse(null);
     Trigger trigger = timing.trigger(epoch, catalog, available);
@@ -459,10 +460,10 @@ public final class MergeScheduler {
       if (timing.isLarge(epoch)) {
         endProvisional(state);
       }
-      start(epoch, state, trigger, unanswered(epoch, catalog), available, epoch - 1, now);
+      start(epoch, state, trigger, unanswered(epoch, catalog), new Reports(available), epoch - 1, now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
       start(
-          epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), available, epoch - 1, now);
+          epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), new Reports(available), epoch - 1, now);
     }
   }
 
@@ -509,7 +510,7 @@ public final class MergeScheduler {
 
   private OwedRevision owedRevision(long epoch, Catalog catalog, BitSet available) {
     EpochState state = epochs.get(epoch);
-    Set<BitSet> inVain = state == null ? Set.of() : state.switchesThatImprovedNothing;
+    Set<Reports> inVain = state == null ? Set.of() : state.reportsThatImprovedNothing;
     return OwedRevision.of(host.log(), catalog.plan(), epoch, available, inVain);
   }
 
@@ -521,17 +522,19 @@ public final class MergeScheduler {
       EpochState state,
       Trigger trigger,
       List<PlannedQuery> queries,
-      BitSet switches,
+      Reports reports,
       long earlier,
       long now) {
+    BitSet switches = reports.switches();
+    boolean isExtension = trigger == Trigger.EXTENSION || trigger == Trigger.MISSED_EDIT;
     Attempt attempt = new Attempt();
     attempt.id = random.nextLong();
     attempt.startedMs = now;
-    attempt.isRevision = trigger == Trigger.REVISION || trigger == Trigger.EXTENSION;
+    attempt.isRevision = trigger == Trigger.REVISION || isExtension;
     attempt.isProvisional = trigger == Trigger.PROVISIONAL;
     Map<String, BitSet> shares = shares(epoch, switches);
     attempt.participants = List.copyOf(shares.keySet());
-    attempt.switches = switches;
+    attempt.reports = reports;
     attempt.groupsLeft = MergeDispatcher.GROUPS;
     attempt.size = sizeOf(epoch, queries.size(), switches.cardinality());
     List<Attempt> others = state.attempts.stream().filter(each -> !each.isProvisional).toList();
@@ -551,7 +554,7 @@ public final class MergeScheduler {
             .setGroups(attempt.groupsLeft)
             .setProvisional(attempt.isProvisional)
             .setRevision(attempt.isRevision)
-            .setExtension(trigger == Trigger.EXTENSION)
+            .setExtension(isExtension).putAllEarlierMeasurements(reports.earlierMeasurements())
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     for (PlannedQuery query : queries) {
@@ -648,9 +651,9 @@ public final class MergeScheduler {
     // A merge of first answers may have left switches out for lack of time, and been overtaken.
     boolean inVain = attempt.isRevision && attempt.answers == 0 && !state.windowsWait;
     if (inVain) {
-      state.switchesThatImprovedNothing.add(attempt.switches);
+      state.reportsThatImprovedNothing.add(attempt.reports);
     } else {
-      state.switchesThatImprovedNothing.clear();
+      state.reportsThatImprovedNothing.clear();
     }
     // The log's decision takes a moment to reach this node's own state.
     state.restUntilMs = now + TimeBudget.PAUSE_TOLERANCE_MS;

@@ -9,5 +9,7 @@ enum Trigger {
   REVISION,
 
   /** A revision that adds late switches to answers of which some report is no longer held. */
-  EXTENSION
+  EXTENSION,
+  /** An extension of an answer that lacks a switch, and whose query once had another measurement. */
+  MISSED_EDIT
 }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.rows;
 
+import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -59,7 +60,9 @@ public final class Schema {
     partitioner = partitionerOf(plan, epoch);
     couponSeed = Hashing.draw(partitioner.seed(), -1);
     indexes.defaultReturnValue(-1);
-    for (PlannedQuery query : plan.activeIn(epoch)) {
+    List<PlannedQuery> measured = new ArrayList<>(plan.activeIn(epoch));
+    measured.addAll(plan.asMeasuredEarlier(epoch));
+    for (PlannedQuery query : measured) {
       if (indexes.putIfAbsent(query.measurement().id(), measurements.size()) < 0) {
         measurements.add(query.measurement());
         layouts.add(new KeyLayout(query.measurement().key()));
@@ -92,7 +95,7 @@ public final class Schema {
   boolean covers(Plan plan, long epoch) {
     return partitioner.equals(partitionerOf(plan, epoch))
         && listsOf(this.plan).equals(listsOf(plan))
-        && plan.activeIn(epoch).stream().allMatch(query -> indexOf(query.measurement().id()) >= 0);
+        && Stream.concat(plan.activeIn(epoch).stream(), plan.asMeasuredEarlier(epoch).stream()).allMatch(query -> indexOf(query.measurement().id()) >= 0);
   }
 
   /** The ids of the versions that its measurements are by. */

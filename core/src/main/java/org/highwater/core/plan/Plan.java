@@ -1,5 +1,9 @@
 package org.highwater.core.plan;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -83,6 +87,33 @@ public record Plan(
     return Stream.concat(superseded.queries().stream(), queries.stream())
         .filter(entry -> entry.number() == number)
         .toList();
+  }
+
+  /**
+   * The epoch's queries as they are measured by switches that have missed an edit: one entry for
+   * each earlier measurement that differs only in its duplicate filter, or in its switches. A
+   * window has none, since its panes cannot mix measurements.
+   */
+  public List<PlannedQuery> asMeasuredEarlier(long epoch) {
+    Map<Long, PlannedQuery> edited = new HashMap<>();
+    activeIn(epoch).stream()
+        .filter(each -> each.queryVersion() > 1 && !each.query().hasWindow())
+        .forEach(each -> edited.put(each.number(), each));
+    List<PlannedQuery> found = new ArrayList<>();
+    Set<List<Long>> seen = new HashSet<>();
+    for (PlannedQuery had : Stream.concat(superseded.queries().stream(), queries.stream()).toList()) {
+      PlannedQuery now = edited.get(had.number());
+      Measurement earlier = had.measurement();
+      if (now != null
+          && had.queryVersion() < now.queryVersion()
+          && earlier.id() != now.measurement().id()
+          && seen.add(List.of(had.number(), earlier.id()))
+          && earlier.filter().onAnyDevice().equals(now.measurement().filter().onAnyDevice())) {
+        // No plan measures this version in that way, so no report is current for it.
+        found.add(now.withMeasurement(earlier).measuredSince(Long.MAX_VALUE));
+      }
+    }
+    return found;
   }
 
   /** The versions that hold in an epoch and that some query of that epoch uses. */

@@ -1,5 +1,12 @@
 package org.highwater.lab.simulation.cluster;
 
+import static java.util.Objects.requireNonNull;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.Filter;
+import java.util.function.IntPredicate;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -327,6 +334,55 @@ class OutagesTest {
     assertThat(missingAfterAnEditInACut(epochs, query -> query.withThreshold(0.099))).isEmpty();
   }
 
+  /** These thresholds need a lossy, a compact and an exact filter. */
+  @ParameterizedTest
+  @CsvSource({"2000, 200", "2000, 10", "200, 10", "10, 200", "10, 2000"})
+  void soIsOneThatRanAnotherDuplicateFilter(int before, int after) {
+    start(Scenario.STANDARD);
+    submitJson(Question.PAIRS.json().replace(":10}", ":" + before + "}"), before == 2000);
+    submit("src_ip");
+
+    // Another switch comes later still, when no merge of all reports can have both.
+    timeline.at(Epochs.startMs(EPOCH + 4), () -> cluster.switches.get(1).pause(18_000));
+    assertThat(missingAfterTheFirstQueryIsEditedInACut(4, query -> query.withThreshold(after))).isEmpty();
+    assertThat(cluster.seen.plan().queries()).noneMatch(each -> each.measurement().id() == 1);
+    assertThat(cluster.seen.revisions(1, EPOCH + 3).getLast().committedMs())
+        .isLessThan(Epochs.closeMs(EPOCH + 4) + Epochs.REVISION_MS);
+    assertThat(cluster.seen.revisions(2, EPOCH + 4)).allMatch(each -> each.answer().status() == Answer.Status.OK);
+    assertThat(cluster.seen.revisions(1, EPOCH + 4))
+        .hasSize(3)
+        .allSatisfy(each -> assertThatItIsTrue(Question.PAIRS, each.answer(), _ -> true));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soIsOneThatMissedAFilterWhichOnlyLeavesOutASwitch(int leftOut) {
+    Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + leftOut)).orElseThrow();
+
+    assertThat(missingAfterAnEditInACut(4, query -> query.withFilter(others))).isEmpty();
+    assertThatItIsTrue(Question.SOURCES, cluster.seen.revisions(1, EPOCH + 4).getLast().answer(), id -> id != leftOut);
+  }
+
+  @Test
+  void butNotOneThatItsOldFilterLeftOut() {
+    assertThat(missingAfterAnEditInACut(4, ", 'filter': {'device': [[1, 99]]}", query -> query.withFilter(Filter.ALL)))
+        .hasSize(3)
+        .allMatch(each -> each.endsWith("lacks 0"));
+  }
+
+  private void assertThatItIsTrue(Question question, Answer answer, IntPredicate inFilter) {
+    Map<Long, Long> unlisted =
+        new HashMap<>(question.count(answer.contributors().stream().filter(inFilter).boxed()
+            .flatMap(id -> cluster.traffic.flows(id, answer.epoch()).stream()).toList()).values());
+    assertThat(unlisted).isNotEmpty();
+    for (Answer.ListedKey key : answer.keys()) {
+      assertThat((double) requireNonNull(unlisted.remove(Question.keyOf(key))))
+          .isBetween(key.lower(), key.upper())
+          .isGreaterThanOrEqualTo((1 - answer.epsilon()) * answer.threshold());
+    }
+    assertThat(unlisted.values()).allMatch(value -> value <= (1 + answer.epsilon()) * answer.threshold());
+  }
+
   @Test
   void aBusySwitchLosesNoEpochInACutThatItsSendBufferBridges() {
     assertThat(missingAfterABusySwitchIsCutOffFor(6_000)).isEmpty();
@@ -383,15 +439,23 @@ class OutagesTest {
       int epochs, String moreFields, UnaryOperator<Query> edit) {
     start(Scenario.STANDARD);
     submit("src_ip", moreFields);
+    return missingAfterTheFirstQueryIsEditedInACut(epochs, edit);
+  }
+
+  private List<String> missingAfterTheFirstQueryIsEditedInACut(int epochs, UnaryOperator<Query> edit) {
     timeline.runUntil(Epochs.startMs(EPOCH));
     List<Host> away = cluster.switches.subList(0, 1);
     cut(away, cluster.coordinatorHosts(), 1);
     cut(cluster.coordinatorHosts(), away, 1);
     PlannedQuery base = cluster.seen.plan().queries().getFirst();
-    commit(
-        AdmissionCodec.editKeepingReservation(
-                base, edit.apply(base.query()), cluster.seen.plan().version())
-            .setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
+    Query edited = edit.apply(base.query());
+    Command.Builder command = AdmissionCodec.editKeepingReservation(base, edited, cluster.seen.plan().version());
+    if (!Planner.measurementFor(edited, 0, cluster.seen.plan()).equals(base.measurement())) {
+      Submit.Builder assessed = command.getEdit().getSubmit().toBuilder()
+          .setLossyFilter(Planner.wantsLossyFilter(edited)).setEnvelopeTotal(1e9).setEnvelopeBusiestSwitch(1e9);
+      command = AdmissionCodec.edit(base, Command.newBuilder().setSubmit(assessed));
+    }
+    commit(command.setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
     long last = EPOCH + epochs;
     timeline.runUntil(Epochs.closeMs(last));
     cut(away, cluster.coordinatorHosts(), -1);
@@ -1257,11 +1321,16 @@ class OutagesTest {
   }
 
   private void submitJson(String json) {
+    submitJson(json, false);
+  }
+
+  private void submitJson(String json, boolean lossyFilter) {
     commit(
         Command.newBuilder()
             .setSubmit(
                 Submit.newBuilder()
                     .setQueryJson(ByteString.copyFromUtf8(json.replace('\'', '"')))
+                    .setLossyFilter(lossyFilter)
                     .setAssessedPlanVersion(Timeline.START_MS)
                     .setEnvelopeTotal(1e9)
                     .setEnvelopeBusiestSwitch(1e9)));
