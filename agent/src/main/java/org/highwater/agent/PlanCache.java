@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The plan that a switch holds, and whether it is fit to begin an epoch with. An epoch cannot be
  * measured twice, so a query that is missing at its start is missing for good. A switch therefore
  * waits a little for a coordinator to send the plan watermark, which normally comes a second ahead.
+ * It waits longer for an epoch through whose close it has slept.
  */
 final class PlanCache {
   /**
@@ -129,6 +130,11 @@ final class PlanCache {
     if ((isWholeFor(epoch) && hasListsFor(epoch)) || (live && lateMs < Epochs.LENGTH_MS)) {
       return false;
     }
-    return Math.min(lateMs, clock.monotonicMs() - wokeMs) < PATIENCE_MS;
+    long awakeMs = clock.monotonicMs() - wokeMs;
+    // Without a watermark nobody is likely to be merging, and a whole backlog is at stake.
+    if (!live && !isWholeFor(epoch) && lateMs - awakeMs >= Epochs.LENGTH_MS) {
+      return awakeMs < Epochs.LATE_REPORT_MS;
+    }
+    return Math.min(lateMs, awakeMs) < PATIENCE_MS;
   }
 }

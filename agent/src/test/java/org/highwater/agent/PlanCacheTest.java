@@ -49,8 +49,20 @@ class PlanCacheTest {
     pollUntil(nowMs + 100);
     assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();
 
-    pollUntil(nowMs + PlanCache.PATIENCE_MS);
+    pollUntil(nowMs + Epochs.LATE_REPORT_MS);
     assertThat(replayed.isWorthWaitingFor(EPOCH + 1)).isFalse();
+    assertThat(replayed.isWorthWaitingFor(EPOCH + 4)).isFalse();
+  }
+
+  @Test
+  void thatWaitOutlastsAShortOutageAndEndsWithIt() {
+    nowMs = Epochs.startMs(EPOCH + 3);
+    pollUntil(nowMs + 20_000);
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isTrue();
+    assertThat(live.isWorthWaitingFor(EPOCH)).isFalse();
+
+    sendWatermark(EPOCH + 7);
+    assertThat(replayed.isWorthWaitingFor(EPOCH)).isFalse();
   }
 
   @Test

@@ -50,7 +50,9 @@ public final class DegradedReasons {
 
   static String ofExtension(Answer base, OutdatedReports outdated) {
     if (!outdated.devices().isEmpty()) {
-      return format("%s, so the late switches were added to the bounds of revision %d", outdated.describe(), base.revision());
+      return format(
+          "%s, so the late switches were added to the bounds of revision %d",
+          outdated.describe(), base.revision());
     }
     return format(
         "a report of the %d contributors to revision %d was no longer held, so the late switches were"

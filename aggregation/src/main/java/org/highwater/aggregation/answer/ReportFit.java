@@ -121,7 +121,10 @@ public final class ReportFit {
         && seal.secretVersion() != plan.secrets().inForce(epoch).version();
   }
 
-  /** Whether the newest version of the query that the switch had makes the same measurement, or none is needed there. */
+  /**
+   * Whether the newest version of the query that the switch had makes the same measurement, or none
+   * is needed there.
+   */
   private boolean measuredByEarlierVersion(Contributor from) {
     EpochTrailer seal = from.seal();
     boolean isNeeded = query.filter().includesDevice(from.device());

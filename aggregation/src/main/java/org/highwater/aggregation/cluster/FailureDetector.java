@@ -336,7 +336,10 @@ final class FailureDetector {
       return 0;
     }
     // The log's wait begins anew with each term, so a failed election would earn a leader another.
-    boolean alive = peer == null ? leader.equals(name) : peer.isOpen() && peer.wasHeardWithin(TimeBudget.OVERLOADED_ELECTION_MS, now);
+    boolean alive =
+        peer == null
+            ? leader.equals(name)
+            : peer.isOpen() && peer.wasHeardWithin(TimeBudget.OVERLOADED_ELECTION_MS, now);
     return alive && isSpared(leader, now)
         ? Math.min(TimeBudget.OVERLOADED_ELECTION_MS, monitor.load().patienceMs())
         : 0;

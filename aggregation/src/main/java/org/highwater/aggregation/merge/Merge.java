@@ -167,18 +167,18 @@ final class Merge {
     }
     List<Contributor> reports = whole.stream().map(Contributor::of).toList();
     answers
-        .byContributors(catalog.plan().asMeasuredEarlier(request.getEpoch()), reports, _ -> _ -> true)
+        .byContributors(
+            catalog.plan().asMeasuredEarlier(request.getEpoch()), reports, _ -> _ -> true)
         .forEach(
             (eligible, alike) -> {
               DeviceSet added = AnswerBuilder.Basis.of(eligible).devices();
-              alike.forEach(query -> published.computeIfPresent(query.number(), (_, ids) -> ids.minus(added)));
+              alike.forEach(
+                  query ->
+                      published.computeIfPresent(query.number(), (_, ids) -> ids.minus(added)));
             });
     BitSet misfits = new BitSet();
     answers
-        .byContributors(
-            List.copyOf(queries.values()),
-            reports,
-            _ -> _ -> true)
+        .byContributors(List.copyOf(queries.values()), reports, _ -> _ -> true)
         .forEach(
             (eligible, alike) -> {
               BitSet counted = new BitSet();

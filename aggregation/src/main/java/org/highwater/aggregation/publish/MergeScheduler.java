@@ -1,6 +1,5 @@
 package org.highwater.aggregation.publish;
 
-import org.highwater.aggregation.publish.OwedRevision.Reports;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -23,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.merge.MergeDispatcher;
+import org.highwater.aggregation.publish.OwedRevision.Reports;
 import org.highwater.aggregation.window.Windows;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
@@ -460,10 +460,23 @@ public final class MergeScheduler {
       if (timing.isLarge(epoch)) {
         endProvisional(state);
       }
-      start(epoch, state, trigger, unanswered(epoch, catalog), new Reports(available), epoch - 1, now);
+      start(
+          epoch,
+          state,
+          trigger,
+          unanswered(epoch, catalog),
+          new Reports(available),
+          epoch - 1,
+          now);
     } else if (ahead == null && timing.takeProvisionalTurn(epoch, available)) {
       start(
-          epoch, state, Trigger.PROVISIONAL, unanswered(epoch, catalog), new Reports(available), epoch - 1, now);
+          epoch,
+          state,
+          Trigger.PROVISIONAL,
+          unanswered(epoch, catalog),
+          new Reports(available),
+          epoch - 1,
+          now);
     }
   }
 
@@ -554,7 +567,8 @@ public final class MergeScheduler {
             .setGroups(attempt.groupsLeft)
             .setProvisional(attempt.isProvisional)
             .setRevision(attempt.isRevision)
-            .setExtension(isExtension).putAllEarlierMeasurements(reports.earlierMeasurements())
+            .setExtension(isExtension)
+            .putAllEarlierMeasurements(reports.earlierMeasurements())
             .setWithinMs(attempt.isRevision ? 0 : timing.timeToDecodeMs(epoch));
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     for (PlannedQuery query : queries) {

@@ -1,15 +1,15 @@
 package org.highwater.aggregation.publish;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.plan.Plan;
@@ -41,7 +41,8 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
       AnswerLog log, Plan plan, long epoch, BitSet available, Set<Reports> inVain) {
     DeviceSet held = DeviceSet.copyOf(available);
     Map<Reports, OwedRevision> extensions = new LinkedHashMap<>();
-    OwedRevision whole = new OwedRevision(Trigger.REVISION, new ArrayList<>(), new Reports(available));
+    OwedRevision whole =
+        new OwedRevision(Trigger.REVISION, new ArrayList<>(), new Reports(available));
     // Thousands of answers share a few sets.
     IdentityHashMap<DeviceSet, List<PlannedQuery>> byContributors = new IdentityHashMap<>();
     for (PlannedQuery query : plan.activeIn(epoch)) {
@@ -69,15 +70,21 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
     extensions.keySet().removeAll(inVain);
     return extensions.values().stream()
         .findFirst()
-        .or(() -> afterEdits(log, plan, epoch, held).filter(each -> !inVain.contains(each.reports)).findFirst())
+        .or(
+            () ->
+                afterEdits(log, plan, epoch, held)
+                    .filter(each -> !inVain.contains(each.reports))
+                    .findFirst())
         .orElseGet(() -> adding(new Reports(new BitSet())));
   }
 
   /**
    * A report of an earlier measurement can only extend an answer, and after that so can any other.
-   * Only their seals show which measurement the lacking switches have made, so each is tried in turn.
+   * Only their seals show which measurement the lacking switches have made, so each is tried in
+   * turn.
    */
-  private static Stream<OwedRevision> afterEdits(AnswerLog log, Plan plan, long epoch, DeviceSet held) {
+  private static Stream<OwedRevision> afterEdits(
+      AnswerLog log, Plan plan, long epoch, DeviceSet held) {
     record Turn(DeviceSet lacking, int number) {}
     Map<Turn, List<PlannedQuery>> turns = new LinkedHashMap<>();
     Map<DeviceSet, List<PlannedQuery>> byOwn = new LinkedHashMap<>();
@@ -85,7 +92,9 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
     for (PlannedQuery query : plan.asMeasuredEarlier(epoch).reversed()) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
       if (latest != null && !latest.contributors().containsAll(held)) {
-        Turn turn = new Turn(held.minus(latest.contributors()), counts.merge(query.number(), 1, Integer::sum));
+        Turn turn =
+            new Turn(
+                held.minus(latest.contributors()), counts.merge(query.number(), 1, Integer::sum));
         turns.computeIfAbsent(turn, _ -> new ArrayList<>()).add(query);
         if (turn.number == 1) {
           byOwn.computeIfAbsent(turn.lacking, _ -> new ArrayList<>()).add(query);
@@ -93,14 +102,24 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
       }
     }
     Stream.Builder<OwedRevision> all = Stream.builder();
-    turns.forEach((turn, queries) -> all.add(afterEdit(queries, turn.lacking,
-        queries.stream().collect(Collectors.toMap(PlannedQuery::number, each -> each.measurement().id())))));
+    turns.forEach(
+        (turn, queries) ->
+            all.add(
+                afterEdit(
+                    queries,
+                    turn.lacking,
+                    queries.stream()
+                        .collect(
+                            Collectors.toMap(
+                                PlannedQuery::number, each -> each.measurement().id())))));
     byOwn.forEach((lacking, queries) -> all.add(afterEdit(queries, lacking, Map.of())));
     return all.build();
   }
 
-  private static OwedRevision afterEdit(List<PlannedQuery> queries, DeviceSet lacking, Map<Long, Long> measurements) {
-    return new OwedRevision(Trigger.MISSED_EDIT, queries, new Reports(lacking.toBitSet(), measurements));
+  private static OwedRevision afterEdit(
+      List<PlannedQuery> queries, DeviceSet lacking, Map<Long, Long> measurements) {
+    return new OwedRevision(
+        Trigger.MISSED_EDIT, queries, new Reports(lacking.toBitSet(), measurements));
   }
 
   private static OwedRevision adding(Reports reports) {

@@ -1,6 +1,5 @@
 package org.highwater.aggregation.rows;
 
-import java.util.stream.Stream;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.Header;
 import org.highwater.core.plan.ListReading;
@@ -95,7 +95,8 @@ public final class Schema {
   boolean covers(Plan plan, long epoch) {
     return partitioner.equals(partitionerOf(plan, epoch))
         && listsOf(this.plan).equals(listsOf(plan))
-        && Stream.concat(plan.activeIn(epoch).stream(), plan.asMeasuredEarlier(epoch).stream()).allMatch(query -> indexOf(query.measurement().id()) >= 0);
+        && Stream.concat(plan.activeIn(epoch).stream(), plan.asMeasuredEarlier(epoch).stream())
+            .allMatch(query -> indexOf(query.measurement().id()) >= 0);
   }
 
   /** The ids of the versions that its measurements are by. */

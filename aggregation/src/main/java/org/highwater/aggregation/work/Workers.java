@@ -165,12 +165,7 @@ public final class Workers {
         && nowMs - progressMs >= TimeBudget.HEARTBEAT_MS) {
       // An empty task, so that idle workers are judged too, and one long task proves nothing.
       // It ranks last, or one after another would take the turns of a revision's tasks.
-      run(
-          new Task(
-              Priority.OLDER_EPOCHS,
-              -1,
-              submitted++,
-              () -> owner.execute(() -> ended++)));
+      run(new Task(Priority.OLDER_EPOCHS, -1, submitted++, () -> owner.execute(() -> ended++)));
     }
     // Threads that are all at work may only be slow, and leaving the view would add to the work.
     boolean busy = running.get() >= threads;

@@ -1,12 +1,12 @@
 package org.highwater.core.plan;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
@@ -101,7 +101,8 @@ public record Plan(
         .forEach(each -> edited.put(each.number(), each));
     List<PlannedQuery> found = new ArrayList<>();
     Set<List<Long>> seen = new HashSet<>();
-    for (PlannedQuery had : Stream.concat(superseded.queries().stream(), queries.stream()).toList()) {
+    for (PlannedQuery had :
+        Stream.concat(superseded.queries().stream(), queries.stream()).toList()) {
       PlannedQuery now = edited.get(had.number());
       Measurement earlier = had.measurement();
       if (now != null

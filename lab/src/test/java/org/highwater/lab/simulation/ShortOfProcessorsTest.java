@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation;
 
-import java.util.stream.LongStream;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.cluster.Observations.Revision;
@@ -332,7 +332,8 @@ class ShortOfProcessorsTest {
       withExceptions = AssertionError.class)
   void aLeaderThatFreezesAmidStallsIsReplacedInTimeInEverySeed() {
     assertThatLosingTheLeaderCostsNoDeadline(
-        LongStream.concat(LongStream.of(135, 143, 222, 237), LongStream.rangeClosed(1, 1_000)), false);
+        LongStream.concat(LongStream.of(135, 143, 222, 237), LongStream.rangeClosed(1, 1_000)),
+        false);
   }
 
   private void assertThatLosingTheLeaderCostsNoDeadline(LongStream seeds, boolean killed) {

@@ -187,7 +187,8 @@ final class PairThrottle {
         () -> {
           long closing = Math.min(slots.closingBytes(false), Budgets.CLOSING_BYTES);
           // A prompt close is not worth the first degraded answer.
-          long room = sum(slot -> 1 - slots.keptPart(slot)) > 0 ? writer.promptRoom() : writer.room();
+          long room =
+              sum(slot -> 1 - slots.keptPart(slot)) > 0 ? writer.promptRoom() : writer.room();
           return (double) (room - closing - slots.queuedBytes());
         },
         () ->

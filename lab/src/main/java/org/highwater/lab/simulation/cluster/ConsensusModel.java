@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.core.time.TimeBudget;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
@@ -133,7 +133,9 @@ public final class ConsensusModel {
         voters.stream().filter(each -> canLead(each, UNNOTICED_PAUSE_MS)).toList();
     if (candidates.isEmpty()) {
       // A stall holds an election up. Only a longer absence makes it begin anew.
-      boolean isHeldUp = electionEndsMs != Long.MAX_VALUE && voters.stream().anyMatch(each -> canLead(each, ELECTION_TIMEOUT_MS));
+      boolean isHeldUp =
+          electionEndsMs != Long.MAX_VALUE
+              && voters.stream().anyMatch(each -> canLead(each, ELECTION_TIMEOUT_MS));
       electionEndsMs = isHeldUp ? electionEndsMs + WATCH_MS : Long.MAX_VALUE;
     } else if (electionEndsMs == Long.MAX_VALUE) {
       electionEndsMs =
@@ -180,7 +182,10 @@ public final class ConsensusModel {
 
   /** A follower that has just stalled reads them when it wakes, whether or not the leader runs. */
   private boolean isSentEntries(Host host) {
-    return leader != null && leader.isRunning() && host.ranWithin(TimeBudget.SILENCE_MS) && network.connects(host, leader);
+    return leader != null
+        && leader.isRunning()
+        && host.ranWithin(TimeBudget.SILENCE_MS)
+        && network.connects(host, leader);
   }
 
   private void replicate() {

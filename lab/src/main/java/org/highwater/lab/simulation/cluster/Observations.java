@@ -1,15 +1,14 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.core.query.Query;
-import java.util.Comparator;
-import java.util.HashSet;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +24,7 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Query;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -119,9 +119,11 @@ public final class Observations {
   public Set<Long> restartEpochs(PlannedQuery first) {
     Set<Long> epochs = new HashSet<>();
     Query before = first.query();
-    for (PlannedQuery edit : edits.values().stream()
-        .filter(each -> each.number() == first.number() && !each.isPendingEdit())
-        .sorted(Comparator.comparingInt(PlannedQuery::queryVersion)).toList()) {
+    for (PlannedQuery edit :
+        edits.values().stream()
+            .filter(each -> each.number() == first.number() && !each.isPendingEdit())
+            .sorted(Comparator.comparingInt(PlannedQuery::queryVersion))
+            .toList()) {
       Query after = edit.query();
       if (!after.filter().equals(before.filter())
           || after.threshold().basis() != before.threshold().basis()

@@ -34,10 +34,7 @@ final class CountedOnce implements Invariant {
             .toList();
     List<String> faults =
         WindowRules.faults(
-            planned.query(),
-            planned.firstEpoch(),
-            run.seen.restartEpochs(planned),
-            revisions);
+            planned.query(), planned.firstEpoch(), run.seen.restartEpochs(planned), revisions);
     findings.require(faults.isEmpty(), () -> faults.get(0));
   }
 }

@@ -58,7 +58,8 @@ final class LateNotLost implements Invariant {
   static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
     List<Fault> stopping =
         faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
-    // A drain cannot end before the log has a leader again, so it lasts through a fault that it meets.
+    // A drain cannot end before the log has a leader again, so it lasts through a fault that it
+    // meets.
     int drained =
         stopping.stream()
                 .filter(fault -> fault.failures() > 0)

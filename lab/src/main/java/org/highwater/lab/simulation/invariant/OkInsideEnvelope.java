@@ -1,8 +1,8 @@
 package org.highwater.lab.simulation.invariant;
 
-import org.highwater.core.time.Epochs;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Scenario;
 
 /** While the traffic is inside the envelope, no fault may widen a bound beyond what was asked. */
@@ -23,7 +23,9 @@ final class OkInsideEnvelope implements Invariant {
     return run.cluster.scenario == Scenario.CHANGES
         && answer.revision() > 0
         && String.valueOf(answer.reason()).contains("had not heard of")
-        && !run.faults.during(Epochs.startMs(answer.windowStartEpoch()), Epochs.closeMs(answer.epoch())).isEmpty()
+        && !run.faults
+            .during(Epochs.startMs(answer.windowStartEpoch()), Epochs.closeMs(answer.epoch()))
+            .isEmpty()
         && Stream.of("a pair may have been counted", "by an older version of a prefix list")
             .anyMatch(String.valueOf(answer.reason())::contains);
   }

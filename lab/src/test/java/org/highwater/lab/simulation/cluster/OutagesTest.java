@@ -1,29 +1,28 @@
 package org.highwater.lab.simulation.cluster;
 
 import static java.util.Objects.requireNonNull;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.highwater.core.planner.Planner;
-import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.query.Filter;
-import java.util.function.IntPredicate;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.planner.Planner;
+import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
@@ -38,6 +37,7 @@ import org.highwater.state.model.AdmissionCodec;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -344,11 +344,13 @@ class OutagesTest {
 
     // Another switch comes later still, when no merge of all reports can have both.
     timeline.at(Epochs.startMs(EPOCH + 4), () -> cluster.switches.get(1).pause(18_000));
-    assertThat(missingAfterTheFirstQueryIsEditedInACut(4, query -> query.withThreshold(after))).isEmpty();
+    assertThat(missingAfterTheFirstQueryIsEditedInACut(4, query -> query.withThreshold(after)))
+        .isEmpty();
     assertThat(cluster.seen.plan().queries()).noneMatch(each -> each.measurement().id() == 1);
     assertThat(cluster.seen.revisions(1, EPOCH + 3).getLast().committedMs())
         .isLessThan(Epochs.closeMs(EPOCH + 4) + Epochs.REVISION_MS);
-    assertThat(cluster.seen.revisions(2, EPOCH + 4)).allMatch(each -> each.answer().status() == Answer.Status.OK);
+    assertThat(cluster.seen.revisions(2, EPOCH + 4))
+        .allMatch(each -> each.answer().status() == Answer.Status.OK);
     assertThat(cluster.seen.revisions(1, EPOCH + 4))
         .hasSize(3)
         .allSatisfy(each -> assertThatItIsTrue(Question.PAIRS, each.answer(), _ -> true));
@@ -360,27 +362,40 @@ class OutagesTest {
     Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + leftOut)).orElseThrow();
 
     assertThat(missingAfterAnEditInACut(4, query -> query.withFilter(others))).isEmpty();
-    assertThatItIsTrue(Question.SOURCES, cluster.seen.revisions(1, EPOCH + 4).getLast().answer(), id -> id != leftOut);
+    assertThatItIsTrue(
+        Question.SOURCES,
+        cluster.seen.revisions(1, EPOCH + 4).getLast().answer(),
+        id -> id != leftOut);
   }
 
   @Test
   void butNotOneThatItsOldFilterLeftOut() {
-    assertThat(missingAfterAnEditInACut(4, ", 'filter': {'device': [[1, 99]]}", query -> query.withFilter(Filter.ALL)))
+    assertThat(
+            missingAfterAnEditInACut(
+                4, ", 'filter': {'device': [[1, 99]]}", query -> query.withFilter(Filter.ALL)))
         .hasSize(3)
         .allMatch(each -> each.endsWith("lacks 0"));
   }
 
   private void assertThatItIsTrue(Question question, Answer answer, IntPredicate inFilter) {
     Map<Long, Long> unlisted =
-        new HashMap<>(question.count(answer.contributors().stream().filter(inFilter).boxed()
-            .flatMap(id -> cluster.traffic.flows(id, answer.epoch()).stream()).toList()).values());
+        new HashMap<>(
+            question
+                .count(
+                    answer.contributors().stream()
+                        .filter(inFilter)
+                        .boxed()
+                        .flatMap(id -> cluster.traffic.flows(id, answer.epoch()).stream())
+                        .toList())
+                .values());
     assertThat(unlisted).isNotEmpty();
     for (Answer.ListedKey key : answer.keys()) {
       assertThat((double) requireNonNull(unlisted.remove(Question.keyOf(key))))
           .isBetween(key.lower(), key.upper())
           .isGreaterThanOrEqualTo((1 - answer.epsilon()) * answer.threshold());
     }
-    assertThat(unlisted.values()).allMatch(value -> value <= (1 + answer.epsilon()) * answer.threshold());
+    assertThat(unlisted.values())
+        .allMatch(value -> value <= (1 + answer.epsilon()) * answer.threshold());
   }
 
   @Test
@@ -442,17 +457,22 @@ class OutagesTest {
     return missingAfterTheFirstQueryIsEditedInACut(epochs, edit);
   }
 
-  private List<String> missingAfterTheFirstQueryIsEditedInACut(int epochs, UnaryOperator<Query> edit) {
+  private List<String> missingAfterTheFirstQueryIsEditedInACut(
+      int epochs, UnaryOperator<Query> edit) {
     timeline.runUntil(Epochs.startMs(EPOCH));
     List<Host> away = cluster.switches.subList(0, 1);
     cut(away, cluster.coordinatorHosts(), 1);
     cut(cluster.coordinatorHosts(), away, 1);
     PlannedQuery base = cluster.seen.plan().queries().getFirst();
     Query edited = edit.apply(base.query());
-    Command.Builder command = AdmissionCodec.editKeepingReservation(base, edited, cluster.seen.plan().version());
+    Command.Builder command =
+        AdmissionCodec.editKeepingReservation(base, edited, cluster.seen.plan().version());
     if (!Planner.measurementFor(edited, 0, cluster.seen.plan()).equals(base.measurement())) {
-      Submit.Builder assessed = command.getEdit().getSubmit().toBuilder()
-          .setLossyFilter(Planner.wantsLossyFilter(edited)).setEnvelopeTotal(1e9).setEnvelopeBusiestSwitch(1e9);
+      Submit.Builder assessed =
+          command.getEdit().getSubmit().toBuilder()
+              .setLossyFilter(Planner.wantsLossyFilter(edited))
+              .setEnvelopeTotal(1e9)
+              .setEnvelopeBusiestSwitch(1e9);
       command = AdmissionCodec.edit(base, Command.newBuilder().setSubmit(assessed));
     }
     commit(command.setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
