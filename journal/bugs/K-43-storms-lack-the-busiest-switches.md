@@ -1,6 +1,6 @@
 # K-43. In a storm, first answers lack the busiest switches
 
-**Open.** In a storm with no fault, revision 0 can lack the busiest switches, which only a revision adds.
+**Open.** Where many switches share cores that a storm fills, revision 0 can lack the busiest, which only a revision adds.
 
 ## How it showed
 
@@ -10,16 +10,37 @@ In three runs of `lab bench storm-up` with 4,000 switches at `0f1b7579`, revisio
 
 ## Cause
 
-Why the busiest switches first miss the cutoff is not traced. The generators share the switches' cores, so some of it may be their load.
+A build was made to log, for each switch and epoch, when it opened, sealed and had sent everything, with its processor time and its updates of sums. On 32 idle cores:
 
-A switch that missed three cutoffs is then awaited for only 570 ms, if at most 1% of the fleet is like it (`ExpectedSwitches.areAlwaysLate`). That 1% counts switches and not traffic. So a busy switch that is on time again misses one more first answer.
+| | calm | the storm's first epoch | its later epochs |
+| --- | ---: | ---: | ---: |
+| a busy switch's processor time, s | 0.85 | 1.4 | 1.1 to 1.4 |
+| its seal, s after the close (mean, by process) | 0.1 | 4 to 16 | up to 15 |
+| a light switch's updates for each record | 4.7 | 12 to 15 | 3.3 to 7 |
+| idle processor time, of 160 s | 65 | 3 | 1 |
+
+So a busy switch needs under a third of a core, and did not get it. The generators took 4 to 6% of the switches' time. There were five causes.
+
+1. **A growing duplicate filter ended the flow cache,** though both had room. In a storm's first epoch every filter grows, before any sampling threshold has risen. That cost the fleet about 45 s more.
+2. **A busy switch had one turn in each round of its thread,** of at most 32,768 records, while each of the 58 others caught up wholly in its own. It needs 92 turns an epoch. So it bore all of any shortage.
+3. The thread read its sockets only between rounds. Acknowledgements then came too seldom for a full uplink.
+4. With one device filter in the plan, each switch worked out its own plan in each epoch, under a lock that the whole process shares.
+5. A switch that had missed three cutoffs was awaited for only 570 ms, even once it had caught up.
 
 ## Fix
 
-None has been tried. Proposed: weigh the 1% by traffic, and await a switch whose progress shows that it is on time.
+1. The cache ends only if it no longer fits (`PreAggregation.fitsIn`).
+2. `PollQueue` gives heavy switches two thirds of a thread while others are due too, unless those are 700 ms overdue.
+3. It turns to the sockets every 5 ms.
+4. `PlanCompiler` keeps an epoch's plans by which device filters apply.
+5. A switch's own statuses say whether it is always late, so one timely status has it awaited again (`SwitchSession.keepsUp`). The history of missed cutoffs is gone.
+
+These were tried, each on one switch process of a run, and gained under 5%: huge pages, a heap touched in advance, the parallel collector, eight times as many records in a poll, and sampling by the network's traffic where a switch stands alone.
 
 ## Test
 
-`KnownGapsTest.aBusySwitchThatMissedThreeCutoffsIsAwaitedUntilTheNext` is marked as expected to fail. A switch with half of the traffic seals 900 ms after the close, and is left out. After only two missed cutoffs it is included, as the test beside it shows.
+`PreAggregationTest.goesOnWhenADuplicateFilterGrows`, `PollQueueTest`, and `KnownGapsTest.aBusySwitchThatMissedThreeCutoffsIsAwaitedUntilTheNext`.
 
-That is only the second cause. Simulated counting takes no time, so the simulation does not show the first: with a clock 240 ms slow and no stand-in for counting, the busy switch was in revision 0 in all 24 threefold and tenfold storms that were tried.
+## Cost
+
+A switch that counts on time but never gets its frames through, as on a link of under 2 Mbps, now has every answer wait for the cutoff. A light switch that shares a busy thread can seal up to 700 ms later.

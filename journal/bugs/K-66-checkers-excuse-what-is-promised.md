@@ -1,32 +1,34 @@
-# K-66. The checkers excuse what is promised
+# K-66. The checkers excused what is promised
 
-**Open.** A busy switch can miss revision 0 of an epoch that closes over 5 s after an outage has ended, and the fault checkers excuse that.
+**Fixed.** The simulation asks for every healthy switch wherever it asks for the deadline, and the miss that it had excused is gone.
 
 ## How it showed
 
 Found by a model that reviewed the journal and the docs, and had not written the code.
 
-- `HealthySwitchesContribute` skips an epoch that has two faults, or that began before an outage's 5 s of recovery were over.
-- `lab check` skips the contributors of an epoch that began without a majority (`Conditions.hasMajorityThroughout`).
-- `SimulationTest` lets full links cost contributors and revisions' times.
+`HealthySwitchesContribute` skipped an epoch that had two faults, or that began before an outage's 5 s of recovery were over.
+Without those excuses, a busy switch missed revision 0 of an epoch that closed over 5 s after an outage had ended. That happened in 8 of seeds 81 to 280 of `FULL_UPLINKS`, with outages only.
 
 ## Cause
 
-Each excuse is wider than the contract. Why a switch with a full uplink then misses the answer is not traced.
+After an outage, a switch sent the epoch that had just closed until its deadline, 3 s after the close, even if it had too much left for the cutoff. The next epoch's frames waited meanwhile.
+A full uplink cannot make up 3 s, so that epoch's seal left 1.8 s or more after its close. Both epochs were missed, where one could have been on time.
 
 ## Fix
 
-`Invariant.ofContributorsWithoutExcuses` asks for every healthy switch wherever the deadline holds. The product is unchanged.
+A closed epoch that cannot leave by the latest cutoff gives way once 354 kB of the next are waiting, which is what the uplink makes up after a close (`Sender.givesWayToNext`).
 
-| excuse removed | runs | seeds that fail only without it |
-| --- | --- | --- |
-| two faults | `STANDARD`, seeds 1 to 1,000; `FULL_UPLINKS`, 1 to 100 | none |
-| both | `STANDARD` with outages only, 1 to 200 | none |
-| both | `FULL_UPLINKS` with outages only, 1 to 40 | 2 and 10 |
+At first it gave way as soon as it could not meet the cutoff. That cured the same 8 seeds, and harmed seed 155: first answers wait longer after an outage, so the closed epoch would still have been in them. It joined the backlog, which a storm leaves no room for.
 
-The sweeps keep both excuses. The first was tried in only one variant of the delays, which does not show that the build would never fail by chance. `lab check` is unchanged.
+Both excuses are gone from every sweep. `lab check` is unchanged. It asks for contributors in each epoch that closes 5 s or more after the majority's return, which is now the simulation's rule too.
+No more can be asked of a full uplink, which needs those 5 s to send an epoch again.
+
+`SimulationTest` still lets full links cost contributors. That is [PF-4](PF-4-healthy-switch-misses-revision-0.md), whose marked tests have no such excuse.
 
 ## Test
 
-`KnownGapsTest.healthySwitchesContributeWithoutExcuses` is marked as expected to fail. Its seed 10 failed in all four variants that were tried.
-Full links already have marked tests, for [PF-4](PF-4-healthy-switch-misses-revision-0.md) and [K-17](K-17-eased-tests.md).
+`KnownGapsTest.anEpochThatAnOutageMadeLateCostsNoSwitchInTheNext`, and the sweeps of `SimulationTest`.
+
+## Cost
+
+The rest of the epoch that gave way is sent as a backlog, so its revision comes later.

@@ -65,6 +65,11 @@ final class PollSchedule {
     return Math.max(recordsLastEpoch, records) >= TrafficStats.BUSY_RECORDS;
   }
 
+  /** Whether it needs several times as many polls as a light switch. */
+  boolean isHeavy(long records) {
+    return Math.max(recordsLastEpoch, records) >= ReportSchedule.HEAVY_RECORDS;
+  }
+
   long opensAfterMs() {
     if (live || prompt) {
       return Math.min(EARLIEST_OPEN_MS, liveStepMs(0) - 1);

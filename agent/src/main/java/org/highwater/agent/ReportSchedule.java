@@ -28,7 +28,7 @@ public final class ReportSchedule {
           .toArray();
 
   private static final int FULL_LINK_RECORDS = 10_000_000;
-  private static final int HEAVY_RECORDS = 600_000;
+  static final int HEAVY_RECORDS = 600_000;
 
   /** A forecast is divided by this, so that a steady switch keeps its schedule. */
   private static final int SURGE_MARGIN = 2;

@@ -203,6 +203,10 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     return Math.min(pause, Math.max(PollSchedule.FASTEST_POLL_MS, uplink.poll()));
   }
 
+  boolean isHeavy() {
+    return pollSchedule.isHeavy(meter.records());
+  }
+
   private void send(long frameEpoch, byte[] frame, boolean sealed) {
     if (sealed && holdsSeal) {
       heldSeals.put(frameEpoch, frame);

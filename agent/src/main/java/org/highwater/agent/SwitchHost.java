@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ public final class SwitchHost implements AutoCloseable {
   public static final int MAX_HELPERS = 3;
 
   private final EventLoopGroup threads;
-  private final List<EventLoop> loops;
+  private final List<Loop> loops;
   private final Clock clock = Clock.SYSTEM;
   private final PlanCompiler compiler = new PlanCompiler();
   private final ConnectionLog dials = new ConnectionLog();
@@ -61,9 +62,43 @@ public final class SwitchHost implements AutoCloseable {
   private final Map<Path, ReceiptFile> receiptFiles = new ConcurrentHashMap<>();
   private final Executor receiptWriter = CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS);
 
+  /** One thread, and the turns of its switches. */
+  private final class Loop {
+    private final EventLoop thread = threads.next();
+    private final PollQueue turns = new PollQueue(clock);
+    private Future<?> timer = CompletableFuture.completedFuture(0);
+
+    void add(Hosted hosted, long pauseMs) {
+      thread.execute(
+          () -> {
+            turns.add(hosted, pauseMs);
+            timer.cancel(false);
+            awaitTurn();
+          });
+    }
+
+    private void run() {
+      try {
+        turns.runSlice();
+      } finally {
+        awaitTurn();
+      }
+    }
+
+    private void awaitTurn() {
+      if (turns.dueNanos() < Long.MAX_VALUE && !thread.isShuttingDown()) {
+        // Even with no pause, a scheduled task lets the sockets go first.
+        timer =
+            thread.schedule(
+                this::run, turns.dueNanos() - clock.monotonicNanos(), TimeUnit.NANOSECONDS);
+      }
+    }
+  }
+
   /** One switch, with its sockets and its timers. */
-  private final class Hosted {
+  private final class Hosted implements PollQueue.Polled {
     private final int id;
+    private final Loop loop;
     private final EventLoop thread;
     private final TlsDialer dialer;
     private final Switch node;
@@ -71,7 +106,8 @@ public final class SwitchHost implements AutoCloseable {
 
     Hosted(SwitchSettings settings) throws IOException {
       id = settings.id();
-      thread = loops.get(id % loops.size());
+      loop = loops.get(id % loops.size());
+      thread = loop.thread;
       SocketCounter counter = new SocketCounter();
       dialer = new TlsDialer(id, settings.credentials(), thread, counter, dials);
       node =
@@ -94,22 +130,25 @@ public final class SwitchHost implements AutoCloseable {
     }
 
     void start(long pauseMs) {
-      after(pauseMs, this::poll);
+      loop.add(this, pauseMs);
       after(pauseMs, this::followCertificate);
     }
 
     private void after(long pauseMs, Runnable task) {
       if (!thread.isShuttingDown()) {
-        // Even with no pause, a scheduled task lets the sockets and the other switches go first.
         thread.schedule(task, pauseMs, TimeUnit.MILLISECONDS);
       }
     }
 
-    private void poll() {
+    @Override
+    public boolean isHeavy() {
+      return node.isHeavy();
+    }
+
+    @Override
+    public long poll() {
       try {
-        if (!stopped) {
-          after(node.poll(), this::poll);
-        }
+        return stopped ? -1 : Math.max(0, node.poll());
       } catch (RuntimeException | Error e) {
         stop();
         if (running.isEmpty()) {
@@ -119,6 +158,7 @@ public final class SwitchHost implements AutoCloseable {
         } else {
           LOG.error("Switch {} stopped", id, e);
         }
+        return -1;
       }
     }
 
@@ -145,7 +185,7 @@ public final class SwitchHost implements AutoCloseable {
    */
   public SwitchHost(int threadCount) {
     threads = new MultiThreadIoEventLoopGroup(threadCount, KernelSockets.handlers());
-    loops = Stream.generate(threads::next).limit(threadCount).toList();
+    loops = Stream.generate(Loop::new).limit(threadCount).toList();
   }
 
   /** Starts all of these, or none. None may be running. */

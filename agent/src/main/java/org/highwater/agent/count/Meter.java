@@ -247,6 +247,7 @@ public final class Meter {
   /** Sets counters aside for what other threads select. Once only, in an open epoch. */
   public void makeRoomForHelpers() {
     helped = true;
+    preAggregation.end(rules);
     int counters = countersForHelpers();
     shrinkSumsTo(budget.pool() - budget.filters() - counters);
     budget.setAside(counters);
@@ -324,7 +325,9 @@ public final class Meter {
   }
 
   private void shrinkSumsTo(int limit) {
-    preAggregation.end(rules);
+    if (!preAggregation.fitsIn(limit - budget.lent())) {
+      preAggregation.end(rules);
+    }
     sums.shrinkTo(limit - budget.lent());
   }
 

@@ -1,7 +1,5 @@
 package org.highwater.agent.plan;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import java.lang.ref.WeakReference;
 import java.util.HashMap;
@@ -57,8 +55,12 @@ public final class PlanCompiler {
   private long compiledBaseVersion;
   private @Nullable Plan lastPlan;
   private long lastEpoch;
-  private @Nullable CompiledPlan lastCompiled;
-  private boolean lastSuitsEverySwitch;
+  private boolean lastUsesLists;
+
+  /** That epoch's queries with a device filter, and its compiled plans by which of them apply. */
+  private List<PlannedQuery> lastByDevice = List.of();
+
+  private final Map<List<Boolean>, CompiledPlan> lastCompiled = new HashMap<>();
 
   /** For switches that move to another cluster, whose versions and ids may mean other things. */
   public synchronized PlanCompiler forCluster(String cluster) {
@@ -128,10 +130,27 @@ public final class PlanCompiler {
       compiledBaseVersion = plan.baseVersion();
       compiledPlans.clear();
     }
-    if (plan == lastPlan && epoch == lastEpoch && lastSuitsEverySwitch) {
-      return requireNonNull(lastCompiled);
+    if (plan != lastPlan || epoch != lastEpoch) {
+      lastPlan = plan;
+      lastEpoch = epoch;
+      lastByDevice =
+          plan.activeIn(epoch).stream()
+              .filter(each -> !each.query().filter().device().isEmpty())
+              .toList();
+      lastUsesLists = plan.activeIn(epoch).stream().anyMatch(each -> !each.listNames().isEmpty());
+      lastCompiled.clear();
     }
+    return lastUsesLists
+        ? compileFor(plan, epoch, device, contentOf)
+        : lastCompiled.computeIfAbsent(
+            lastByDevice.stream()
+                .map(each -> each.query().filter().includesDevice(device))
+                .toList(),
+            _ -> compileFor(plan, epoch, device, contentOf));
+  }
 
+  private CompiledPlan compileFor(
+      Plan plan, long epoch, int device, Function<ListVersion, @Nullable PrefixList> contentOf) {
     List<ListVersion> lists = withContents(plan.listsUsedIn(epoch), contentOf);
     List<ListVersion> pending = withContents(ListAlternatives.pendingIn(plan, epoch), contentOf);
     List<PlannedQuery> active = plan.withLists(lists).activeIn(epoch);
@@ -148,22 +167,17 @@ public final class PlanCompiler {
             entryIdsOf(own),
             Stream.concat(lists.stream(), pending.stream()).map(ListVersion::id).toList(),
             plan.switches());
-    lastCompiled = compiledPlans.containsKey(contents) ? compiledPlans.get(contents).get() : null;
-    if (lastCompiled == null) {
+    CompiledPlan compiled =
+        compiledPlans.containsKey(contents) ? compiledPlans.get(contents).get() : null;
+    if (compiled == null) {
       // Sampling levels follow from all of the queries, so that every switch has the same.
-      lastCompiled =
+      compiled =
           new ListAlternatives(own, lists, pending)
               .compile(levels.within(active, plan.switches()), plan.switches());
-      compiledPlans.values().removeIf(compiled -> compiled.refersTo(null));
-      compiledPlans.put(contents, new WeakReference<>(lastCompiled));
+      compiledPlans.values().removeIf(each -> each.refersTo(null));
+      compiledPlans.put(contents, new WeakReference<>(compiled));
     }
-    lastPlan = plan;
-    lastEpoch = epoch;
-    lastSuitsEverySwitch =
-        active.stream()
-            .allMatch(
-                each -> each.query().filter().device().isEmpty() && each.listNames().isEmpty());
-    return lastCompiled;
+    return compiled;
   }
 
   /**

@@ -183,14 +183,13 @@ final class Sender {
    */
   boolean wouldMissTheCutoffWith(Downstream probeAnswer, int cutoffMs) {
     long closed = firstTimelyEpoch();
-    long leftMs = Math.max(0, Epochs.closeMs(closed) + cutoffMs - clock.unixMs());
+    long dueMs = Epochs.closeMs(closed) + cutoffMs;
     long lackedBytes =
         buffer.bytesLackedBy(probeAnswer, closed) - buffer.bytesLackedBy(probeAnswer, closed + 1);
-    long unsentBytes = buffer.unsentBytes(closed) - buffer.unsentBytes(closed + 1);
     return closed <= sealedEpoch
-        && leftMs > 0
-        && lackedBytes > unsentBytes + bytesInFlight
-        && lackedBytes > Budgets.CLOSING_BYTES * (1 + leftMs / TimeBudget.UPLINK_WINDOW_MS);
+        && clock.unixMs() < dueMs
+        && lackedBytes > unsentBytesOf(closed) + bytesInFlight
+        && !canLeaveBy(dueMs, lackedBytes);
   }
 
   boolean isAllHeldBy(Downstream probeAnswer) {
@@ -256,7 +255,7 @@ final class Sender {
         boolean timely = unfinished.held.epoch >= firstTimelyEpoch();
         epoch = timely || next == null ? unfinished.held.epoch : epoch;
       }
-      bytes += buffer.unsentBytes(epoch) - buffer.unsentBytes(epoch + 1);
+      bytes += unsentBytesOf(epoch);
       purpose.setEpoch(epoch);
       purpose.setTrafficBytes(epoch < newestEpoch ? formerTrafficBytes : newestTrafficBytes);
     }
@@ -269,7 +268,32 @@ final class Sender {
   }
 
   private SendBuffer.@Nullable Held nextToSend(long firstTimely) {
-    return buffer.next(firstTimely, isNearClose(clock.unixMs()) || backfillCredit <= 0);
+    return buffer.next(
+        givesWayToNext(firstTimely) ? firstTimely + 1 : firstTimely,
+        isNearClose(clock.unixMs()) || backfillCredit <= 0);
+  }
+
+  /**
+   * An epoch that will miss its cutoff anyway must not make the next miss its own. It gives way
+   * only when more of that one is waiting than can be made up after its close, since first answers
+   * wait longer after an outage, and a full uplink has little room for late frames.
+   */
+  private boolean givesWayToNext(long epoch) {
+    TimeBudget budget = TimeBudget.DEFAULT;
+    return unsentBytesOf(epoch + 1) > (long) Budgets.REPORT_BYTES_PER_MS * budget.cutoffMs()
+        && !canLeaveBy(
+            Epochs.closeMs(epoch) + budget.extendedCutoffMs(false), unsentBytesOf(epoch));
+  }
+
+  private long unsentBytesOf(long epoch) {
+    return buffer.unsentBytes(epoch) - buffer.unsentBytes(epoch + 1);
+  }
+
+  /** At best: one window of the pacer at once, and another after each window's time. */
+  private boolean canLeaveBy(long unixMs, long bytes) {
+    long leftMs = unixMs - clock.unixMs();
+    return leftMs > 0
+        && bytes <= Budgets.CLOSING_BYTES * (1 + leftMs / TimeBudget.UPLINK_WINDOW_MS);
   }
 
   private boolean sendFrames(Route home, long now) {

@@ -76,6 +76,7 @@ public final class Ingest implements Connection.Listener {
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
 
   private final Consumer<StatsMessage> recentStats;
+  private final TimeBudget budget;
   private final Clock clock;
   private final DownstreamSchedule schedule;
   private final DownstreamSender downstream;
@@ -119,6 +120,7 @@ public final class Ingest implements Connection.Listener {
     this.receipts = receipts;
     laterReceipts = new LaterReceipts(receipts);
     this.recentStats = recentStats;
+    this.budget = budget;
     this.clock = clock;
     unjudged = new UnjudgedFrames(store);
     incarnations = new Incarnations(mesh::totalSteadyMs);
@@ -620,6 +622,7 @@ public final class Ingest implements Connection.Listener {
     mesh.link().onDated(session.delay, status.getUnixMs(), session.heardMs);
     session.lateBytes = status.getBackfillBytes();
     session.clockOffsetMs = status.getUnixMs() - mesh.time().nowMs();
+    session.noteLag(status.getBehindMs() - session.clockOffsetMs, budget.cutoffMs());
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
     if (status.getCarriedUnixMs() > 0) {

@@ -31,9 +31,6 @@ final class SessionTable {
   private static final int IS_SLOW_AT_HOME = 7;
   private static final int COLUMNS = 8;
 
-  /** A switch is waited for if it is not silent, and is at most this far behind. */
-  private static final int KEEPING_UP_BEHIND_MS = 2_000;
-
   /** Each at its {@link SwitchSession#place}. */
   private final List<SwitchSession> sessions = new ArrayList<>();
 
@@ -65,11 +62,10 @@ final class SessionTable {
     rows[row + LOOK_AT_MS] = Math.min(rows[row + LOOK_AT_MS], session.dueMs);
     SwitchStatus status = session.status;
     if (status != null) {
-      boolean keepsUp = status.getBehindMs() - session.clockOffsetMs < KEEPING_UP_BEHIND_MS;
       rows[row + DEVICE] = session.device;
       rows[row + HEARD_UNTIL_MS] = session.heardUntilMs();
       rows[row + KEEPING_UP_UNTIL_MS] =
-          keepsUp ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
+          session.keepsUp() ? session.heardMs + TimeBudget.SILENCE_MS : Long.MIN_VALUE;
       rows[row + OLDEST_UNDELIVERED_EPOCH] = status.getOldestUndeliveredEpoch();
       rows[row + UNIX_LESS_MONOTONIC_MS] = session.unixLessMonotonicMs;
       rows[row + IS_SLOW_AT_HOME] = status.getHome() && status.getIsSlow() ? 1 : 0;

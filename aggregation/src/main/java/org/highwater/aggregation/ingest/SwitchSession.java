@@ -16,6 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One switch's connection to this coordinator. */
 final class SwitchSession {
+  /** A switch that is further behind cannot catch up by the cutoff. */
+  private static final int KEEPING_UP_BEHIND_MS = 2_000;
+
+  /** One fault can span two cutoffs, so it takes three epochs to call a switch always late. */
+  private static final int ALWAYS_LATE_MS = 3 * Epochs.LENGTH_MS;
+
   final Connection connection;
   final Identity identity;
   final int device;
@@ -28,6 +34,12 @@ final class SwitchSession {
 
   long heardMs;
   long clockOffsetMs;
+
+  /** How far its measuring was behind the cluster's time, by its last status. */
+  private long lagMs;
+
+  /** Since then every status has shown a lag with which it would miss the cutoff. */
+  private long tooLateSinceMs = Long.MAX_VALUE;
 
   /** The voters' time when its last status arrived; 0 if that was not known. */
   long statusVotersMs;
@@ -113,6 +125,19 @@ final class SwitchSession {
     return heardMs
         + (isHome() ? TimeBudget.HOME_STATUS_MS : Epochs.LENGTH_MS)
         + TimeBudget.SILENCE_MS;
+  }
+
+  void noteLag(long newLagMs, int cutoffMs) {
+    lagMs = newLagMs;
+    tooLateSinceMs = lagMs < cutoffMs ? Long.MAX_VALUE : Math.min(tooLateSinceMs, heardMs);
+  }
+
+  /**
+   * Whether first answers wait for it, unless it is silent. One that is always late, as with a slow
+   * clock, would delay every answer and be in none. A single timely status has it awaited again.
+   */
+  boolean keepsUp() {
+    return lagMs < KEEPING_UP_BEHIND_MS && tooLateSinceMs > heardMs - ALWAYS_LATE_MS;
   }
 
   boolean isHome() {

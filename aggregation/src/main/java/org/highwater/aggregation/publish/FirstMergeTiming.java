@@ -78,9 +78,6 @@ final class FirstMergeTiming {
     if (mesh.areLinksPaced()) {
       return budget.pacedCutoffMs();
     }
-    if (expected.areAlwaysLate(awaited, epoch, catalog)) {
-      return budget.earliestCutoffMs();
-    }
     int lost = catalog.aggregators().size() - mesh.view().members().size();
     return lost > 0 && !isLarge(epoch) && expected.isAnySending(awaited)
         ? budget.extendedCutoffMs(lost < mesh.holders() - 1)

@@ -129,12 +129,10 @@ public final class MergeScheduler {
   }
 
   private final MergeDispatcher.Host host;
-  private final TimeBudget budget;
   private final PeerMesh mesh;
   private final MergeDispatcher merges;
   private final ReportLocations locations;
   private final EpochWatermark watermark;
-  private final ExpectedSwitches expected;
   private final FirstMergeTiming timing;
   private final SplittableRandom random;
   private final MeterRegistry metrics;
@@ -166,12 +164,11 @@ public final class MergeScheduler {
       SplittableRandom random,
       MeterRegistry metrics) {
     this.host = host;
-    this.budget = budget;
     this.mesh = mesh;
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
-    expected = new ExpectedSwitches(mesh, locations, keepingUp);
+    ExpectedSwitches expected = new ExpectedSwitches(mesh, locations, keepingUp);
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     this.random = random;
     this.metrics = metrics;
@@ -194,9 +191,6 @@ public final class MergeScheduler {
     long lastClosed = Epochs.at(mesh.time().nowMs()) - 1;
     // If another node answered in its place, a provisional merge would only hold the rows.
     epochs.subMap(lastClosed - 1, lastClosed).values().forEach(this::endProvisional);
-    if (mesh.isServing() && sinceCloseMs(lastClosed) >= budget.cutoffMs()) {
-      expected.onCutoff(lastClosed, catalog, () -> reported(lastClosed, catalog));
-    }
     if (!isFirst()) {
       return;
     }
@@ -484,13 +478,6 @@ public final class MergeScheduler {
     return catalog.plan().activeIn(epoch).stream()
         .filter(query -> isAnswerable(query, epoch))
         .toList();
-  }
-
-  /** An epoch whose answers have every switch is no longer held, so both sources are needed. */
-  private BitSet reported(long epoch, Catalog catalog) {
-    BitSet reported = locations.whole(epoch, mesh.view().members());
-    reported.or(watermark.contributors(catalog, epoch));
-    return reported;
   }
 
   /** The switches that the view has whole, less those that are retired and in no answer. */

@@ -88,6 +88,25 @@ class PreAggregationTest {
     }
   }
 
+  /** In a storm's first epoch that happens at every switch, before any threshold has risen. */
+  @Test
+  void goesOnWhenADuplicateFilterGrows() {
+    List<Query> queries = unfilteredSums(0.1);
+    Measure targets = Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));
+    queries.add(query(Field.SRC_IP, targets, Filter.ALL, Threshold.absolute(10), 0.1));
+    Plan plan = Pipeline.planOf(queries, any -> new Envelope(1, 1), 1, 1);
+    Meter meter = new Meter((epoch, frame, last) -> {}, new SplittableRandom(1), false);
+    meter.open(Pipeline.EPOCH, plan, new PlanCompiler().compile(plan, Pipeline.EPOCH));
+    List<Row> rows = new ArrayList<>();
+    for (int flow = 0; flow < 5_000; flow++) {
+      rows.add(Row.v4(flow, flow, 100));
+    }
+
+    Pipeline.measure(meter, rows, null);
+
+    assertThat(meter.rules().cached).isTrue();
+  }
+
   private static List<Query> unfilteredSums(double epsilon) {
     List<Query> queries = new ArrayList<>();
     for (Measure measure : List.of(Measure.BYTES, Measure.PACKETS)) {

@@ -106,8 +106,12 @@ public final class PreAggregation {
 
   /** Whether the next records may not fit. */
   public boolean isAboutToOverflow() {
-    return cached
-        && cache.size() + RecordBatch.CAPACITY > MAX_PART * (budget.pool() - budget.filters());
+    return cached && !fitsIn(budget.pool() - budget.filters());
+  }
+
+  /** Whether it could take the next records, if the sums had only so many counters. */
+  public boolean fitsIn(int counters) {
+    return cache.size() + RecordBatch.CAPACITY <= MAX_PART * counters;
   }
 
   /** Has the sums count all that waits. Flows come as they began, and so heavy ones early. */

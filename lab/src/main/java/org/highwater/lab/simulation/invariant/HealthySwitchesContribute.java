@@ -7,21 +7,15 @@ import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 
-/** With no failure, a single one, or two of five, revision 0 has every switch that was not hit. */
+/** Wherever the deadline holds, revision 0 has every switch that was not hit. */
 final class HealthySwitchesContribute implements Invariant {
-  private final boolean withExcuses;
-
-  HealthySwitchesContribute(boolean withExcuses) {
-    this.withExcuses = withExcuses;
-  }
-
   @Override
   public void check(Evidence run, Findings findings) {
     for (Evidence.Expected expected : run.expected()) {
       List<Fault> faults =
           run.faults.during(
               Epochs.startMs(expected.epoch()), expected.closeMs() + Epochs.DEADLINE_MS);
-      if (expected.revisions().isEmpty() || !isPromised(run, expected.closeMs(), faults)) {
+      if (expected.revisions().isEmpty() || !isPromised(run, expected.closeMs())) {
         continue;
       }
       DeviceSet contributors = expected.revisions().get(0).contributors();
@@ -35,15 +29,8 @@ final class HealthySwitchesContribute implements Invariant {
     }
   }
 
-  private boolean isPromised(Evidence run, long closeMs, List<Fault> faults) {
-    if (!withExcuses) {
-      return leaveMajority(run, run.faults.during(closeMs, closeMs + Epochs.DEADLINE_MS));
-    }
-    return faults.size() <= 1
-        && (leaveMajority(run, faults) || faults.getFirst().kind().isSingle());
-  }
-
-  private static boolean leaveMajority(Evidence run, List<Fault> faults) {
+  private static boolean isPromised(Evidence run, long closeMs) {
+    List<Fault> faults = run.faults.during(closeMs, closeMs + Epochs.DEADLINE_MS);
     return Faults.failures(faults) <= run.cluster.coordinators.size() / 2;
   }
 }

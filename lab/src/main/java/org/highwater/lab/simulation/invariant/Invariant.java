@@ -17,15 +17,6 @@ public interface Invariant {
     return List.of(new LateReportsRevised(), new LateNotLost());
   }
 
-  /**
-   * The contract's terms for revision 0 wherever the deadline holds. The one in {@link #all}
-   * excuses an epoch that has two faults, or began without a majority: see
-   * journal/bugs/K-66-checkers-excuse-what-is-promised.md.
-   */
-  static List<Invariant> ofContributorsWithoutExcuses() {
-    return List.of(new HealthySwitchesContribute(false));
-  }
-
   /** Those of every run, and those that only this scenario puts to the test. */
   static List<Invariant> of(Scenario scenario) {
     return scenario.hasFloods()
@@ -44,7 +35,7 @@ public interface Invariant {
         new OkInsideEnvelope(),
         new WithinBudgets(),
         new PlanArrives(),
-        new HealthySwitchesContribute(true),
+        new HealthySwitchesContribute(),
         new LateReportsRevised(),
         new LateNotLost(),
         new NothingDamaged());
