@@ -1,6 +1,6 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** If every seat gets an old disk back, all reboot, and most switches have lost their receipts too, later queries are lost, though a replaced seat's later disk may exist.
+**Open.** If every seat gets an old disk back, all reboot, and most switches have lost their receipts too or are away while a stale one runs, later queries are lost, though a replaced seat's later disk may exist.
 
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
@@ -93,7 +93,7 @@ A cluster that loses a disk in a power cut now waits for one switch.
 
 A model that tested the fix showed on real processes that an old log which saves as many entries as it lost, such as changes of destinations, overtook the receipts, since they were compared by index (T-702).
 Terms would not tell either, since both histories begin the same next term. So a receipt now carries the claim of the log's `Trail`, by which coordinators already tell that their logs have parted.
-A switch keeps a receipt that the log contradicts until the time is proven. `HistoriesIT.soDoSwitchesThatBootAfterTheRollCall` has the old log save 100 changes first.
+A switch keeps a receipt that the log contradicts. `HistoriesIT.soDoSwitchesThatBootAfterTheRollCall` has the old log save 100 changes first.
 
 ## What remains
 
@@ -103,4 +103,6 @@ It [stops if the switches return](L-601-late-switches-are-ignored.md) with later
 Changes that name no epoch are still saved meanwhile, since retiring switches, and a token to do that with, are the operator's way out of the wait.
 
 If the switches have lost their receipts too, there is no fix. Every running process then has the bytes that it had at the earlier moment, so it does what it would have done after a power cut then, and there promise 2 has it go on.
+The same holds while most switches are away, if one that was cut off since before the copies has kept running. It proves the time, as it must after a reboot of the voters at that moment, and the old log publishes until [most switches return](O-812-a-carrier-of-the-time-ends-the-guard.md).
+By a reading, a receipt also shows nothing if the copies lack only a few entries of their last term, and the old log has since taken a snapshot and restarted: a saved trail has only each term's first command.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -18,11 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the latest {@link Receipt} of a process's switches across its restarts. Safe for any
+ * Keeps the {@link Receipt}s of a process's switches across its restarts. Safe for any
  * thread.
  *
- * <p>The file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The
- * trail follows, after a byte with its length, and then a CRC-32C of it all. The file is written in
+ * <p>For each, the file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The
+ * trail follows, after a byte with its length, and then a CRC-32C of all so far. The file is written in
  * place and never synced, since a lost receipt only makes for one witness fewer.
  */
 final class ReceiptFile {
@@ -32,7 +33,7 @@ final class ReceiptFile {
   private final Path file;
   private final Executor writer;
   private final AtomicBoolean isDue = new AtomicBoolean();
-  private volatile Receipt latest;
+  private volatile List<Receipt> held;
   private boolean hasFailed;
 
   /**
@@ -41,31 +42,34 @@ final class ReceiptFile {
   ReceiptFile(Path file, Executor writer) {
     this.file = file;
     this.writer = writer;
-    latest = read(file);
+    held = read(file);
   }
 
-  Receipt latest() {
-    return latest;
+  List<Receipt> held() {
+    return held;
   }
 
   void keep(Receipt receipt) {
-    latest = receipt;
+    held = receipt.keptWith(held);
     if (!isDue.getAndSet(true)) {
       writer.execute(this::write);
     }
   }
 
-  private static Receipt read(Path file) {
+  private static List<Receipt> read(Path file) {
+    List<Receipt> sound = new ArrayList<>();
     try {
-      ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
-      long cluster = in.getLong();
-      long term = in.getLong();
-      long index = in.getLong();
-      requireChecksum(in);
-      return new Receipt(cluster, term, index, in.hasRemaining() ? readTrail(in) : List.of());
+      for (ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file)); in.hasRemaining(); ) {
+        long cluster = in.getLong();
+        long term = in.getLong();
+        long index = in.getLong();
+        requireChecksum(in);
+        sound.add(new Receipt(cluster, term, index, in.hasRemaining() ? readTrail(in) : List.of()));
+      }
     } catch (IOException | BufferUnderflowException absentOrDamaged) {
-      return Receipt.NONE;
+      LOG.debug("{} has {} sound receipts", file, sound.size());
     }
+    return List.copyOf(sound);
   }
 
   private static List<Long> readTrail(ByteBuffer in) throws IOException {
@@ -82,13 +86,17 @@ final class ReceiptFile {
 
   private synchronized void write() {
     isDue.set(false);
-    Receipt receipt = latest;
-    ByteBuffer out = ByteBuffer.allocate(FIXED_BYTES + receipt.trail().size() * Long.BYTES);
-    out.putLong(receipt.cluster()).putLong(receipt.term()).putLong(receipt.index());
-    out.putInt(checksum(out)).put((byte) receipt.trail().size());
-    receipt.trail().forEach(out::putLong);
+    List<Receipt> all = held;
+    ByteBuffer out =
+        ByteBuffer.allocate(all.stream().mapToInt(one -> FIXED_BYTES + one.trail().size() * Long.BYTES).sum());
+    for (Receipt receipt : all) {
+      out.putLong(receipt.cluster()).putLong(receipt.term()).putLong(receipt.index());
+      out.putInt(checksum(out)).put((byte) receipt.trail().size());
+      receipt.trail().forEach(out::putLong);
+      out.putInt(checksum(out));
+    }
     try {
-      Files.write(file, out.putInt(checksum(out)).array(), CREATE, WRITE);
+      Files.write(file, out.array(), CREATE, WRITE);
       hasFailed = false;
     } catch (IOException e) {
       if (!hasFailed) {

@@ -102,7 +102,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private final TrafficStatsReporter stats;
   private final ClockSteps clockSteps;
   private final ClusterClock clusterClock;
-  private Receipt receipt = Receipt.NONE;
+  private List<Receipt> receipts = List.of();
   private Consumer<Receipt> keepReceipt = unused -> {};
 
   /**
@@ -569,9 +569,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     revocations.keepIn(known);
   }
 
-  /** Keeps its receipt across restarts. Call it before the first poll. */
+  /** Keeps its receipts across restarts. Call it before the first poll. */
   void keepReceiptsIn(ReceiptFile file) {
-    receipt = file.latest();
+    receipts = file.held();
     keepReceipt = file::keep;
   }
 
@@ -581,8 +581,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   @Override
-  public Receipt receipt() {
-    return receipt;
+  public List<Receipt> receipts() {
+    return receipts;
   }
 
   /** Refuses coordinators that hold these certificates, beside those that it is told of. */
@@ -601,7 +601,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     plan.hear(news);
     clusterClock.hear(news);
     if (news.hasReceipt()) {
-      receipt = ReceiptCodec.read(news.getReceipt());
+      Receipt receipt = ReceiptCodec.read(news.getReceipt());
+      receipts = receipt.keptWith(receipts);
       keepReceipt.accept(receipt);
     }
     if (news.hasEarlyTuning()) {

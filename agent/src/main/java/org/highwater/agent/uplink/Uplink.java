@@ -71,8 +71,8 @@ public final class Uplink implements Connection.Listener {
     }
 
     /** The last one that the switch was given. */
-    default Receipt receipt() {
-      return Receipt.NONE;
+    default List<Receipt> receipts() {
+      return List.of();
     }
 
     /** The switch works for another cluster from now on, and must drop the last one's plan. */
@@ -428,8 +428,8 @@ public final class Uplink implements Connection.Listener {
 
   private void sendStatus(Route route, boolean probe, long now) {
     SwitchStatus.Builder draft = statusFor(route).setProbe(probe);
-    if (!route.serving && !owner.receipt().equals(Receipt.NONE)) {
-      draft.setReceipt(ReceiptCodec.write(owner.receipt()));
+    if (!route.serving) {
+      owner.receipts().forEach(held -> draft.addReceipts(ReceiptCodec.write(held)));
     }
     if (!route.heard) {
       draft.setRunningMs(now - beganMs).setHasRival(hasRival);

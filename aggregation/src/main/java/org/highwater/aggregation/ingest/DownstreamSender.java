@@ -147,9 +147,8 @@ final class DownstreamSender {
     Receipt latest = receipts.latest();
     if (!latest.equals(session.toldReceipt)
         && !latest.equals(Receipt.NONE)
-        && !session.shownReceipt.isBeyond(latest)
-        // Until most switches have been heard, this log may be the wrong one.
-        && (mesh.time().hasPassed() || !receipts.lacks(session.shownReceipt))) {
+        && receipts.lackedAmong(session.shownReceipts).isEmpty()) {
+      session.shownReceipts = List.of();
       session.toldReceipt = latest;
       news.setReceipt(ReceiptCodec.write(latest));
     }

@@ -1,5 +1,7 @@
 package org.highwater.aggregation.ingest;
 
+import org.highwater.core.catalog.Receipt;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -268,15 +270,15 @@ public final class Ingest implements Connection.Listener {
 
   /**
    * Refuses the switches that know of a commit which this log lacks, and takes the time that the
-   * others have carried. Returns how many switches are still ahead of the log.
+   * others have carried.
    */
-  public int refuseThoseAheadOfTheLog() {
+  public void refuseThoseAheadOfTheLog() {
     for (SwitchSession session : List.copyOf(table.sessions())) {
-      boolean isAhead = receipts.lacks(session.shownReceipt);
-      if (isAhead && !laterReceipts.isConfirmed(session.device)) {
-        laterReceipts.suspect(session.device, session.shownReceipt);
+      Optional<Receipt> lacked = receipts.lackedAmong(session.shownReceipts);
+      if (lacked.isPresent() && !laterReceipts.isConfirmed(session.device)) {
+        laterReceipts.suspect(session.device, lacked.get());
         table.ignoreUntilUpdated(session);
-      } else if (isAhead) {
+      } else if (lacked.isPresent()) {
         refusals(metrics, "old_log").increment();
         session.connection.close();
         closed(session.connection);
@@ -285,6 +287,10 @@ public final class Ingest implements Connection.Listener {
         session.carriedOffsetMs = Long.MIN_VALUE;
       }
     }
+  }
+
+  /** Call it often. Returns how many switches have shown that this log is an old one. */
+  public int witnessesAgainstTheLog() {
     return laterReceipts.check();
   }
 
@@ -608,9 +614,10 @@ public final class Ingest implements Connection.Listener {
     boolean news = session.status == null || status.getHome() != session.status.getHome();
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
-    if (session.status == null || status.hasReceipt()) {
-      session.shownReceipt = ReceiptCodec.read(status.getReceipt());
-      receipts.onShown(session.device, session.identity.serial(), session.shownReceipt);
+    if (session.status == null || status.getReceiptsCount() > 0) {
+      session.shownReceipts = status.getReceiptsList().stream().limit(Receipt.MAX_CLUSTERS).map(ReceiptCodec::read).toList();
+      receipts.onShown(session.device, session.identity.serial(), session.shownReceipts);
+      receipts.lackedAmong(session.shownReceipts).ifPresent(lacked -> laterReceipts.suspect(session.device, lacked));
     }
     session.status = status;
     session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());

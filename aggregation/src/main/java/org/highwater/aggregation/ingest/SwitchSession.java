@@ -88,7 +88,7 @@ final class SwitchSession {
   boolean toldPaced;
   boolean toldServing;
   Receipt toldReceipt = Receipt.NONE;
-  Receipt shownReceipt = Receipt.NONE;
+  List<Receipt> shownReceipts = List.of();
   EarlyTuning toldEarlyTuning = EarlyTuning.getDefaultInstance();
   Greeting toldGreeting = Greeting.getDefaultInstance();
   List<String> toldExcluded = List.of();

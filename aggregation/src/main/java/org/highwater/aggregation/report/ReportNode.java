@@ -247,15 +247,14 @@ public final class ReportNode {
       if (inTouch) {
         ingest.advancePlanWatermark();
       }
-      if (!time.hasPassed()) {
-        checkReceipts();
-      }
+      checkReceipts();
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
         time.setSwitchesWithAHome(fleet.connected().cardinality());
         time.hearSwitches(
             ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
       }
+      time.setInTouch(inTouch);
       time.setInstalledSwitches(installedSwitches());
       mesh.disks().setOwn(log.diskRoom());
       safeguardRevisions();
@@ -295,7 +294,7 @@ public final class ReportNode {
         boolean canPublish = inTouch && scheduler.hasDiskForNewestEpoch();
         lastResort.tick(catalog, canPublish);
       }
-    } else if (!time.hasPassed() && !log.receipts().latest().equals(Receipt.NONE)) {
+    } else if (!log.receipts().latest().equals(Receipt.NONE)) {
       // One that has stopped for an old log must keep no switch from telling the others.
       checkReceipts();
     }
@@ -349,12 +348,16 @@ public final class ReportNode {
   }
 
   /**
-   * Switches may boot after a roll call has passed without them. Until they have proved the time,
+   * Switches may boot after a roll call has passed without them. Until the time is proven,
    * an old log has given out no id and published nothing.
    */
   private void checkReceipts() {
-    int installed = installedSwitches();
-    if (ingest.refuseThoseAheadOfTheLog() > installed / 2 && installed > 0) {
+    int witnesses = ingest.witnessesAgainstTheLog();
+    if (!time.hasPassed() || witnesses > 0) {
+      // They then go on to tell the other coordinators.
+      ingest.refuseThoseAheadOfTheLog();
+    }
+    if (witnesses > installedSwitches() / 2) {
       log.receipts().onOutrun();
     }
   }

@@ -88,6 +88,7 @@ public final class ClusterTime {
   private final ProvenTime proven = new ProvenTime();
   private int installed;
   private boolean hadSwitches;
+  private boolean isInTouch;
   private int withAHome;
   private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
@@ -152,6 +153,11 @@ public final class ClusterTime {
   public void setInstalledSwitches(int count) {
     installed = count;
     hadSwitches |= count > 0;
+  }
+
+  /** One that is out of touch with the log passes on no proof, since the others' log may be an old one. */
+  public void setInTouch(boolean inTouch) {
+    isInTouch = inTouch;
   }
 
   /** How many different switches have a home. */
@@ -276,7 +282,7 @@ public final class ClusterTime {
       if (switchesPassed.isKnown()) {
         readings.setPassedUnixMs(now + switchesPassed.get()).setPassedByFew(basis == Basis.FEW);
       }
-      if (wasAskedForProof) {
+      if (wasAskedForProof && isInTouch) {
         proven.offsetMs().ifPresent(ms -> readings.setProvenUnixMs(now + ms));
       }
       heartbeat.setSwitchClocks(readings.setWantsProof(wantsProof));

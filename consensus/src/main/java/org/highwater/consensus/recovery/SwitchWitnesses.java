@@ -20,7 +20,9 @@ import org.highwater.core.time.TimeBudget;
  * three switches neither stops a start nor hides an old log. No I/O. Safe for any thread.
  */
 public final class SwitchWitnesses implements Witnesses, Receipts {
-  private record Shown(int device, BigInteger serial, long cluster, LogPosition saved) {}
+  private record Shown(int device, BigInteger serial, List<Receipt> held) {}
+
+  private record Saved(int device, LogPosition entry) {}
 
   private final Receipts log;
   private final IntSupplier nonce;
@@ -68,9 +70,8 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   }
 
   @Override
-  public synchronized void onShown(int device, BigInteger serial, Receipt receipt) {
-    LogPosition saved = new LogPosition(receipt.term(), receipt.index());
-    byDevice.put(device, new Shown(device, serial, receipt.cluster(), saved));
+  public synchronized void onShown(int device, BigInteger serial, List<Receipt> held) {
+    byDevice.put(device, new Shown(device, serial, held));
   }
 
   @Override
@@ -93,16 +94,17 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
       return Optional.empty();
     }
     List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
-    List<Shown> receipts =
+    List<Saved> receipts =
         believed.stream()
-            .filter(one -> one.cluster() == id)
-            .sorted(Comparator.comparing(Shown::saved))
+            .flatMap(one -> one.held().stream().filter(held -> held.cluster() == id).limit(1)
+   .map(held -> new Saved(one.device(), new LogPosition(held.term(), held.index()))))
+            .sorted(Comparator.comparing(Saved::entry))
             .toList();
     if (receipts.isEmpty()) {
       return Optional.of(believed.isEmpty() ? Testimony.SILENCE : Testimony.NO_OBJECTION);
     }
-    Shown median = receipts.get((receipts.size() - 1) / 2);
-    return Optional.of(new Testimony(true, receipts.size(), median.saved(), median.device()));
+    Saved median = receipts.get((receipts.size() - 1) / 2);
+    return Optional.of(new Testimony(true, receipts.size(), median.entry(), median.device()));
   }
 
   private synchronized boolean hasListened() {

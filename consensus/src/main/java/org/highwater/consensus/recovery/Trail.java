@@ -149,7 +149,19 @@ public final class Trail {
     return ownFirst != null && !ownFirst.equals(first);
   }
 
-  /** The same, whichever of the two has come further. */
+  /**
+   * Whether that claim is of another log. The last hash is left out, since a node of this log that
+   * decided one request otherwise would claim another, and a term's first command names its leader.
+   */
+  public synchronized boolean hasPartedFrom(Claim other) {
+    Step own = recent.get(other.last().index());
+    if (own != null && other.first() != null && own.term() == other.last().term()) {
+      return contradicts(new Claim(own, other.first()));
+    }
+    return contradicts(other);
+  }
+
+  /** Whether no one log can hold both trails, whichever of the two has come further. */
   public boolean contradicts(Trail other) {
     return other.claim().filter(this::contradicts).isPresent()
         || claim().filter(other::contradicts).isPresent();

@@ -281,7 +281,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
           && shown.cluster() == supervisor.clusterId()
           && (shown.index() > context.mark().committed().index()
               || Trail.Claim.ofNumbers(shown.trail())
-                  .filter(context.replica().trail()::contradicts)
+                  .filter(context.replica().trail()::hasPartedFrom)
                   .isPresent());
     }
 

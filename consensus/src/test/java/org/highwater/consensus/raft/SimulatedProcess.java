@@ -122,7 +122,7 @@ final class SimulatedProcess {
     }
     switches.onListening();
     if (!cluster.isSwitchAway) {
-      switches.onShown(0, BigInteger.ONE, cluster.receipt());
+      switches.onShown(0, BigInteger.ONE, List.of(cluster.receipt()));
     }
     poll();
     if (votes == null && recovery.isAdmitted()) {

@@ -70,6 +70,21 @@ class TrailTest {
     assertThat(alone.contradicts(go(common(), 2, 12, 12, 0).claim().orElseThrow())).isTrue();
   }
 
+  /** T-702. */
+  @Test
+  void aReceiptShowsAnotherLogButNotANodeThatDecidedOtherwise() {
+    Trail own = go(common(), 2, 11, 100, 0);
+    assertThat(restarted(own).hasPartedFrom(receiptOf(go(common(), 2, 11, 20, 1)))).isTrue();
+    assertThat(own.hasPartedFrom(receiptOf(go(common(), 2, 11, 11, 1)))).isTrue();
+    assertThat(own.hasPartedFrom(receiptOf(go(common(), 1, 11, 20, 0)))).isTrue();
+    Trail odd = go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1);
+    assertThat(own.hasPartedFrom(receiptOf(odd))).isFalse();
+  }
+
+  private static Trail.Claim receiptOf(Trail trail) {
+    return Trail.Claim.ofNumbers(trail.claim().orElseThrow().numbers()).orElseThrow();
+  }
+
   @Test
   void aDamagedTrailSaysNothing() {
     byte[] bytes = common().encode();

@@ -1,5 +1,7 @@
 package org.highwater.core.catalog;
 
+import java.util.Optional;
+import java.util.List;
 import java.math.BigInteger;
 import java.util.concurrent.CompletableFuture;
 
@@ -18,6 +20,10 @@ public interface Receipts {
     return shown.isBeyond(latest());
   }
 
+  default Optional<Receipt> lackedAmong(List<Receipt> shown) {
+    return shown.stream().filter(this::lacks).findFirst();
+  }
+
   /** Completes when {@link #latest} covers all that was committed before the call. */
   default CompletableFuture<Void> catchUp() {
     return CompletableFuture.completedFuture(null);
@@ -26,8 +32,8 @@ public interface Receipts {
   /** Call it often, from when the switches can connect. */
   default void onListening() {}
 
-  /** That switch, with that certificate, holds this receipt, which may be {@link Receipt#NONE}. */
-  default void onShown(int device, BigInteger serial, Receipt receipt) {}
+  /** That switch, with that certificate, holds these receipts, which may be none. */
+  default void onShown(int device, BigInteger serial, List<Receipt> held) {}
 
   /**
    * Most switches hold receipts for what this log lacks, so this process must serve nothing more.

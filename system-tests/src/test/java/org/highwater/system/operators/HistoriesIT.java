@@ -144,6 +144,25 @@ class HistoriesIT {
     }
   }
 
+  /** O-811. */
+  @Test
+  void soDoSwitchesThatHaveSinceWorkedForAnotherCluster() throws Exception {
+    cluster.kill(A, B, C);
+    copyDisks(A, B, C);
+    operator.start(A, B, C);
+    operator.add(A, "later");
+    cluster.kill(A, B, C);
+    operator.join(operator.recover(C), A, B);
+    operator.start(A, B, C);
+    operator.nextEpochWithSwitches(C);
+    operator.add(C, "latest");
+
+    cluster.kill(A, B, C);
+    putDisksBack(A, B, C);
+    cluster.restart(A, B, C);
+    operator.awaitWords(C, "knows to be saved");
+  }
+
   private String[] switches() {
     return cluster.switchProcesses().stream().map(LabProcess::name).toArray(String[]::new);
   }

@@ -1,0 +1,61 @@
+package org.highwater.aggregation.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Clock;
+import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.message.PeerHeartbeat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ClusterTimeTest {
+  private static final Catalog ONE_VOTER =
+      new Catalog(Catalog.EMPTY.plan(), DeviceSet.parse("0-2"), List.of(new Member("a", "a", "a", "a", "a", true)), Set.of());
+
+  private final ClusterTime time = new ClusterTime("a", Clock.of(() -> 1_800_000_000_000L));
+
+  /** O-812. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyANodeInTouchWithTheLogPassesOnItsProof(boolean inTouch) {
+    time.setInstalledSwitches(3);
+    time.hearCarried(0);
+    time.setInTouch(inTouch);
+    time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+    PeerHeartbeat.Builder question = PeerHeartbeat.newBuilder();
+    new ClusterTime("b", Clock.of(() -> 0)).describe(question);
+    time.hear("b", question.build());
+
+    PeerHeartbeat.Builder reply = PeerHeartbeat.newBuilder();
+    time.describe(reply);
+    assertThat(reply.getSwitchClocks().hasProvenUnixMs()).isEqualTo(inTouch);
+  }
+
+  /** K-23. */
+  @Test
+  void theVotersWordIsEnoughOnlyUntilARestoreNamesSwitches() {
+    time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+    assertThat(time.isKnown()).isTrue();
+
+    time.setInstalledSwitches(3);
+    time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+    assertThat(time.awaitsSwitches()).isTrue();
+  }
+
+  /** L-25. */
+  @Test
+  void afterAPowerCutThereIsNoProofUntilAProcessBringsOne() {
+    time.setInstalledSwitches(3);
+    time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+    assertThat(time.hasHadProof()).isFalse();
+
+    time.hearCarried(0);
+    assertThat(time.hasHadProof()).isTrue();
+  }
+}

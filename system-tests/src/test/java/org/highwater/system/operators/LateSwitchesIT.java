@@ -1,0 +1,50 @@
+package org.highwater.system.operators;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.highwater.system.operators.Operator.A;
+import static org.highwater.system.operators.Operator.answerPath;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.traffic.Workload;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(240)
+class LateSwitchesIT {
+  /** O-812. */
+  @Test
+  void mostSwitchesStopAnOldLogThatAStaleOneHasGivenTheTime(@TempDir Path directory) throws Exception {
+    Files.createFile(Files.createDirectory(directory.resolve("traces")).resolve("switch-2.ipfix"));
+    try (Operator operator = new Operator(RotatingPortTraffic.up(directory, 1, 2))) {
+      Cluster cluster = operator.cluster;
+      JsonNode standing = operator.add(A, "standing");
+      operator.read(A, answerPath(standing, standing.path("first_epoch").asLong()));
+      cluster.pause("switch-2");
+      cluster.kill(A);
+      String disk = cluster.process(A).dataDir();
+      Path copy = directory.resolve("copy");
+      assertThat(new ProcessBuilder("cp", "-a", disk, copy.toString()).start().waitFor()).isZero();
+      operator.start(A);
+      operator.read(A, answerPath(standing, Epochs.at(System.currentTimeMillis()) + 1));
+
+      cluster.kill("switch-0", "switch-1");
+      cluster.powerOff(A);
+      cluster.wipe(A);
+      Files.move(copy, Path.of(disk), StandardCopyOption.REPLACE_EXISTING);
+      operator.start(A);
+      cluster.resume("switch-2");
+      operator.awaitWords(A, "/v1/status", "\"awaits_switch_clocks\":false");
+
+      cluster.restart("switch-0", "switch-1");
+      operator.awaitWords(A, "entries that this log lacks");
+    }
+  }
+}
