@@ -22,6 +22,7 @@ Voters cannot tell fast clocks from a stop of that length, so the plain rule wou
 A forced start keeps that list, and a backup carries it. Earlier releases kept none, so [an upgraded cluster](L-606-fast-voters-at-an-upgrade.md) takes the contributors of its last minute of answers.
 A time that was only assumed, for want of any switch, is dropped when a restore brings a list.
 
+Most of all those must have passed the time. The median of a bare majority was once enough, so two fast switches of five could vouch for it (`ClusterTimeTest.aProofTakesMostOfAllSwitches`).
 If the switches are split in halves, the half that agrees with the proven time counts. Before, the voters broke the tie, so half of the switches could vouch for fast voters.
 
 ## Test

@@ -12,8 +12,8 @@ The homes' readings are added up, and for a moment both homes have that of a swi
 
 ## Fix
 
-Readings prove nothing while they outnumber the switches that have a home.
+A proof takes one more reading for each by which they outnumber the switches that have a home.
 
 ## Test and cost
 
-`WrongClocksTest.aFastSwitchThatChangesHomesCountsOnce`. It costs nothing.
+`WrongClocksTest.aFastSwitchThatChangesHomesCountsOnce`. Its first form took no proof at all then, which caused [PF-817](PF-817-a-duplicate-stops-the-proof.md).

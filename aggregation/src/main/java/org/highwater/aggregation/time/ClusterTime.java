@@ -311,9 +311,10 @@ public final class ClusterTime {
     agreedHereMs = agreeHere ? now : agreedHereMs;
     Optional<SwitchClocks> switches = agreeHere ? Optional.of(connectedSwitches) : pooled(now);
     int heard = switches.map(SwitchClocks::size).orElse(0);
-    // Two homes tell of a switch that has just moved.
-    boolean areDistinct = agreeHere || heard <= withAHome;
-    prove(switches.filter(all -> areDistinct && heard > installed / 2), byVoters);
+    // Two homes tell of a switch that has just moved, or that runs twice.
+    int surplus = agreeHere ? 0 : Math.max(0, heard - withAHome);
+    int quorum = Math.max(installed, heard - surplus) / 2 + 1 + surplus;
+    prove(switches.filter(all -> heard >= quorum), quorum, byVoters);
     boolean areMost = heard > half;
     fewSwitchesSinceMs = areMost || heard == 0 ? Long.MAX_VALUE : Math.min(fewSwitchesSinceMs, now);
     boolean hasWaited = steadyMs >= SWITCH_WAIT_MS;
@@ -361,7 +362,7 @@ public final class ClusterTime {
     }
   }
 
-  private void prove(Optional<SwitchClocks> most, long byVoters) {
+  private void prove(Optional<SwitchClocks> most, int quorum, long byVoters) {
     if (installed == 0) {
       proven.assume(
           most.map(clocks -> Math.min(byVoters, clocks.medianNearest(byVoters))).orElse(byVoters),
@@ -369,7 +370,7 @@ public final class ClusterTime {
     } else {
       proven.dropAssumption();
     }
-    most.ifPresent(clocks -> proven.follow(clocks, byVoters));
+    most.ifPresent(clocks -> proven.follow(clocks, quorum, byVoters));
     if (!proven.reaches(byVoters - AGREEMENT_MS)) {
       proven.takeCarried(byVoters);
     }

@@ -28,12 +28,12 @@ final class ProvenTime {
     carriedMs = UNKNOWN;
   }
 
-  /** It rises with more than half of these clocks, and falls only if the voters' have too. */
-  void follow(SwitchClocks most, long byVotersMs) {
+  /** It rises with a quorum of these clocks, which is over half, and falls only if the voters' have too. */
+  void follow(SwitchClocks most, int quorum, long byVotersMs) {
     offsetMs =
         Math.clamp(
             offsetMs,
-            most.medianNearest(Long.MIN_VALUE),
+            most.passedBy(quorum),
             Math.max(byVotersMs, most.medianNearest(Long.MAX_VALUE)));
   }
 

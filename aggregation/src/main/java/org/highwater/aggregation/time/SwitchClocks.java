@@ -71,6 +71,11 @@ final class SwitchClocks {
     return Math.max(atRank((size - 1) / 2), Math.min(offsetMs, atRank(size / 2)));
   }
 
+  /** The time that so many of the clocks have passed, or the least if there are not so many. */
+  long passedBy(int count) {
+    return count > size() ? Long.MIN_VALUE : atRank(size() - count);
+  }
+
   private long atRank(int rank) {
     int passed = 0;
     for (Map.Entry<Long, Integer> bucket : counts.entrySet()) {

@@ -1,5 +1,8 @@
 package org.highwater.aggregation.time;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -16,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeTest {
   private static final Catalog ONE_VOTER =
-      new Catalog(Catalog.EMPTY.plan(), DeviceSet.parse("0-2"), List.of(new Member("a", "a", "a", "a", "a", true)), Set.of());
+      new Catalog(Catalog.EMPTY.plan(), DeviceSet.parse("0-19"), List.of(new Member("a", "a", "a", "a", "a", true)), Set.of());
 
   private final ClusterTime time = new ClusterTime("a", Clock.of(() -> 1_800_000_000_000L));
 
@@ -46,6 +49,18 @@ class ClusterTimeTest {
     time.setInstalledSwitches(3);
     time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
     assertThat(time.awaitsSwitches()).isTrue();
+  }
+
+  /** K-23, L-607 and PF-817. The other readings are a minute behind the voter's. */
+  @ParameterizedTest(name = "{0} of {1} readings agree, from {2} of 5 switches")
+  @CsvSource({"3, 3, 3, true", "2, 3, 3, false", "3, 5, 5, true", "3, 3, 2, false", "4, 4, 3, true"})
+  void aProofTakesMostOfAllSwitches(int agreeing, int readings, int switches, boolean isProven) {
+    long[] offsetsMs = LongStream.range(0, readings).map(one -> one < agreeing ? 0 : -60_000).toArray();
+    time.setInstalledSwitches(5);
+    time.setSwitchesWithAHome(switches);
+    time.hearSwitches(LongStream.of(offsetsMs), LongStream.of(offsetsMs), 0);
+    time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
+    assertThat(time.provenOffsetMs().equals(OptionalLong.of(0))).isEqualTo(isProven);
   }
 
   /** L-25. */

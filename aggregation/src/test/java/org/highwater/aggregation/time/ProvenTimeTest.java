@@ -10,7 +10,7 @@ class ProvenTimeTest {
   @Test
   void whatMostSwitchesHavePassedIsProvenThoughTheVotersAreSlow() {
     ProvenTime proven = new ProvenTime();
-    proven.follow(SwitchClocks.of(LongStream.of(10_000, 90_000), 0), 8_000);
+    proven.follow(SwitchClocks.of(LongStream.of(10_000, 90_000), 0), 2, 8_000);
     assertThat(proven.offsetMs()).hasValue(10_000);
   }
 }

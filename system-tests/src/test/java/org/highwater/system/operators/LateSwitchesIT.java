@@ -35,7 +35,7 @@ class LateSwitchesIT {
       operator.start(A);
       operator.read(A, answerPath(standing, Epochs.at(System.currentTimeMillis()) + 1));
 
-      cluster.kill("switch-0", "switch-1");
+      cluster.pause("switch-0", "switch-1");
       cluster.powerOff(A);
       cluster.wipe(A);
       Files.move(copy, Path.of(disk), StandardCopyOption.REPLACE_EXISTING);
@@ -43,7 +43,7 @@ class LateSwitchesIT {
       cluster.resume("switch-2");
       operator.awaitWords(A, "/v1/status", "\"awaits_switch_clocks\":false");
 
-      cluster.restart("switch-0", "switch-1");
+      cluster.resume("switch-0", "switch-1");
       operator.awaitWords(A, "entries that this log lacks");
     }
   }
