@@ -12,7 +12,8 @@ The homes' readings are added up, and for a moment both homes have that of a swi
 
 ## Fix
 
-A proof takes one more reading for each by which they outnumber the switches that have a home.
+Each home says whose readings it has, and a proof takes one more for each that is a second one.
+At first they were held against a newer count of the connected switches. A model that changed the simulation's timing then saw epochs published ten minutes early.
 
 ## Test and cost
 

@@ -1,6 +1,5 @@
 package org.highwater.agent;
 
-import java.util.ArrayList;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -9,6 +8,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,12 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the {@link Receipt}s of a process's switches across its restarts. Safe for any
- * thread.
+ * Keeps the {@link Receipt}s of a process's switches across its restarts. Safe for any thread.
  *
- * <p>For each, the file holds the cluster, the term and the index (8 bytes each), and their CRC-32C. The
- * trail follows, after a byte with its length, and then a CRC-32C of all so far. The file is written in
- * place and never synced, since a lost receipt only makes for one witness fewer.
+ * <p>For each, the file holds the cluster, the term and the index (8 bytes each), and their
+ * CRC-32C. The trail follows, after a byte with its length, and then a CRC-32C of all so far. The
+ * file is written in place and never synced, since a lost receipt only makes for one witness fewer.
  */
 final class ReceiptFile {
   private static final Logger LOG = LoggerFactory.getLogger(ReceiptFile.class);
@@ -88,7 +87,8 @@ final class ReceiptFile {
     isDue.set(false);
     List<Receipt> all = held;
     ByteBuffer out =
-        ByteBuffer.allocate(all.stream().mapToInt(one -> FIXED_BYTES + one.trail().size() * Long.BYTES).sum());
+        ByteBuffer.allocate(
+            all.stream().mapToInt(one -> FIXED_BYTES + one.trail().size() * Long.BYTES).sum());
     for (Receipt receipt : all) {
       out.putLong(receipt.cluster()).putLong(receipt.term()).putLong(receipt.index());
       out.putInt(checksum(out)).put((byte) receipt.trail().size());

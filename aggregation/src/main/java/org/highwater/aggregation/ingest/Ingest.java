@@ -1,7 +1,5 @@
 package org.highwater.aggregation.ingest;
 
-import org.highwater.core.catalog.Receipt;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
@@ -25,6 +24,7 @@ import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.tune.Tuner;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet.Delivery;
+import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
@@ -266,6 +266,11 @@ public final class Ingest implements Connection.Listener {
       return LongStream.empty();
     }
     return table.clockOffsetsMs(onlyAtHome, now);
+  }
+
+  /** Whose offsets {@link #clockOffsetsMs} gives as being at home. */
+  public BitSet clocksAtHome() {
+    return mesh.isBehindSwitches() ? new BitSet() : table.atHome(clock.monotonicMs());
   }
 
   /**
@@ -615,9 +620,15 @@ public final class Ingest implements Connection.Listener {
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
     if (session.status == null || status.getReceiptsCount() > 0) {
-      session.shownReceipts = status.getReceiptsList().stream().limit(Receipt.MAX_CLUSTERS).map(ReceiptCodec::read).toList();
+      session.shownReceipts =
+          status.getReceiptsList().stream()
+              .limit(Receipt.MAX_CLUSTERS)
+              .map(ReceiptCodec::read)
+              .toList();
       receipts.onShown(session.device, session.identity.serial(), session.shownReceipts);
-      receipts.lackedAmong(session.shownReceipts).ifPresent(lacked -> laterReceipts.suspect(session.device, lacked));
+      receipts
+          .lackedAmong(session.shownReceipts)
+          .ifPresent(lacked -> laterReceipts.suspect(session.device, lacked));
     }
     session.status = status;
     session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());

@@ -142,6 +142,16 @@ final class SessionTable {
     return count;
   }
 
+  BitSet atHome(long now) {
+    BitSet switches = new BitSet();
+    for (int row = 0; row < sessions.size() * COLUMNS; row += COLUMNS) {
+      if (now < rows[row + HEARD_UNTIL_MS] && rows[row + PLAN_AT_HOME] >= 0) {
+        switches.set((int) rows[row + DEVICE]);
+      }
+    }
+    return switches;
+  }
+
   /** See {@link Ingest#clockOffsetsMs}. */
   LongStream clockOffsetsMs(boolean onlyAtHome, long now) {
     long[] offsetsMs = new long[sessions.size()];

@@ -250,9 +250,11 @@ public final class ReportNode {
       checkReceipts();
       if (now - clocksMs >= TimeBudget.SWITCH_HEARTBEAT_MS) {
         clocksMs = now;
-        time.setSwitchesWithAHome(fleet.connected().cardinality());
         time.hearSwitches(
-            ingest.clockOffsetsMs(false), ingest.clockOffsetsMs(true), ingest.slowClocks());
+            ingest.clockOffsetsMs(false),
+            ingest.clockOffsetsMs(true),
+            ingest.clocksAtHome(),
+            ingest.slowClocks());
       }
       time.setInTouch(inTouch);
       time.setInstalledSwitches(installedSwitches());
@@ -348,8 +350,8 @@ public final class ReportNode {
   }
 
   /**
-   * Switches may boot after a roll call has passed without them. Until the time is proven,
-   * an old log has given out no id and published nothing.
+   * Switches may boot after a roll call has passed without them. Until the time is proven, an old
+   * log has given out no id and published nothing.
    */
   private void checkReceipts() {
     int witnesses = ingest.witnessesAgainstTheLog();

@@ -3,6 +3,7 @@ package org.highwater.aggregation.time;
 import static org.highwater.core.time.TimeBudget.SWITCH_WAIT_MS;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,7 +90,6 @@ public final class ClusterTime {
   private int installed;
   private boolean hadSwitches;
   private boolean isInTouch;
-  private int withAHome;
   private Basis basis = Basis.FEW;
   private SwitchClocks connectedSwitches = new SwitchClocks();
   private SwitchClocks homeSwitches = new SwitchClocks();
@@ -155,14 +155,12 @@ public final class ClusterTime {
     hadSwitches |= count > 0;
   }
 
-  /** One that is out of touch with the log passes on no proof, since the others' log may be an old one. */
+  /**
+   * One that is out of touch with the log passes on no proof, since the others' log may be an old
+   * one.
+   */
   public void setInTouch(boolean inTouch) {
     isInTouch = inTouch;
-  }
-
-  /** How many different switches have a home. */
-  public void setSwitchesWithAHome(int count) {
-    withAHome = count;
   }
 
   /** Takes a proven time that another's monotonic clock has carried, as an offset. */
@@ -241,9 +239,10 @@ public final class ClusterTime {
    *
    * @param slowAtHome how many of the latter know that they are behind the voters
    */
-  public void hearSwitches(LongStream connectedMs, LongStream atHomeMs, int slowAtHome) {
-    connectedSwitches = SwitchClocks.of(connectedMs, 0);
-    homeSwitches = SwitchClocks.of(atHomeMs, slowAtHome);
+  public void hearSwitches(
+      LongStream connectedMs, LongStream atHomeMs, BitSet atHome, int slowAtHome) {
+    connectedSwitches = SwitchClocks.of(connectedMs, new BitSet(), 0);
+    homeSwitches = SwitchClocks.of(atHomeMs, atHome, slowAtHome);
     isTimeToAsk = !isKnown() || clock.monotonicMs() - agreedHereMs > SWITCH_WAIT_MS;
   }
 
@@ -311,8 +310,7 @@ public final class ClusterTime {
     agreedHereMs = agreeHere ? now : agreedHereMs;
     Optional<SwitchClocks> switches = agreeHere ? Optional.of(connectedSwitches) : pooled(now);
     int heard = switches.map(SwitchClocks::size).orElse(0);
-    // Two homes tell of a switch that has just moved, or that runs twice.
-    int surplus = agreeHere ? 0 : Math.max(0, heard - withAHome);
+    int surplus = agreeHere ? 0 : switches.map(SwitchClocks::surplus).orElse(0);
     int quorum = Math.max(installed, heard - surplus) / 2 + 1 + surplus;
     prove(switches.filter(all -> heard >= quorum), quorum, byVoters);
     boolean areMost = heard > half;

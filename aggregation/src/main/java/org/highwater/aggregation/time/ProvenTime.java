@@ -28,7 +28,10 @@ final class ProvenTime {
     carriedMs = UNKNOWN;
   }
 
-  /** It rises with a quorum of these clocks, which is over half, and falls only if the voters' have too. */
+  /**
+   * It rises with a quorum of these clocks, which is over half, and falls only if the voters' have
+   * too.
+   */
   void follow(SwitchClocks most, int quorum, long byVotersMs) {
     offsetMs =
         Math.clamp(

@@ -1,10 +1,12 @@
 package org.highwater.aggregation.time;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.highwater.wire.codec.SwitchSets;
 import org.highwater.wire.message.ClockReadings;
 
 /**
@@ -17,12 +19,15 @@ final class SwitchClocks {
 
   private final NavigableMap<Long, Integer> counts = new TreeMap<>();
 
+  private final BitSet switches = new BitSet();
+
   /** How many of the switches know that they are behind the voters. */
   private int slow;
 
-  static SwitchClocks of(LongStream offsetsMs, int slow) {
+  static SwitchClocks of(LongStream offsetsMs, BitSet switches, int slow) {
     SwitchClocks clocks = new SwitchClocks();
     clocks.slow = slow;
+    clocks.switches.or(switches);
     Long2IntOpenHashMap buckets = new Long2IntOpenHashMap();
     offsetsMs.forEach(ms -> buckets.addTo(ms - Math.floorMod(ms, BUCKET_MS), 1));
     clocks.counts.putAll(buckets);
@@ -32,12 +37,14 @@ final class SwitchClocks {
   static SwitchClocks read(ClockReadings readings, long nowMs) {
     SwitchClocks clocks = new SwitchClocks();
     clocks.slow = readings.getSlowSwitches();
+    clocks.switches.or(SwitchSets.read(readings.getSwitches()));
     readings.getSwitchesByUnixMsMap().forEach((ms, count) -> clocks.add(ms - nowMs, count));
     return clocks;
   }
 
   ClockReadings.Builder write(long nowMs) {
-    ClockReadings.Builder readings = ClockReadings.newBuilder().setSlowSwitches(slow);
+    ClockReadings.Builder readings =
+        ClockReadings.newBuilder().setSlowSwitches(slow).setSwitches(SwitchSets.write(switches));
     counts.forEach((ms, count) -> readings.putSwitchesByUnixMs(nowMs + ms, count));
     return readings;
   }
@@ -45,6 +52,7 @@ final class SwitchClocks {
   void addAll(SwitchClocks others) {
     others.counts.forEach(this::add);
     slow += others.slow;
+    switches.or(others.switches);
   }
 
   boolean areMostKnownToBeSlow() {
@@ -57,6 +65,11 @@ final class SwitchClocks {
 
   int size() {
     return counts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  /** How many readings are second ones, of a switch that has just moved or that runs twice. */
+  int surplus() {
+    return Math.max(0, size() - switches.cardinality());
   }
 
   int countNear(long offsetMs, int withinMs) {

@@ -1,12 +1,12 @@
 package org.highwater.aggregation.time;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
@@ -15,11 +15,16 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.PeerHeartbeat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterTimeTest {
   private static final Catalog ONE_VOTER =
-      new Catalog(Catalog.EMPTY.plan(), DeviceSet.parse("0-19"), List.of(new Member("a", "a", "a", "a", "a", true)), Set.of());
+      new Catalog(
+          Catalog.EMPTY.plan(),
+          DeviceSet.parse("0-19"),
+          List.of(new Member("a", "a", "a", "a", "a", true)),
+          Set.of());
 
   private final ClusterTime time = new ClusterTime("a", Clock.of(() -> 1_800_000_000_000L));
 
@@ -53,12 +58,20 @@ class ClusterTimeTest {
 
   /** K-23, L-607 and PF-817. The other readings are a minute behind the voter's. */
   @ParameterizedTest(name = "{0} of {1} readings agree, from {2} of 5 switches")
-  @CsvSource({"3, 3, 3, true", "2, 3, 3, false", "3, 5, 5, true", "3, 3, 2, false", "4, 4, 3, true"})
+  @CsvSource({
+    "3, 3, 3, true",
+    "2, 3, 3, false",
+    "3, 5, 5, true",
+    "3, 3, 2, false",
+    "4, 4, 3, true"
+  })
   void aProofTakesMostOfAllSwitches(int agreeing, int readings, int switches, boolean isProven) {
-    long[] offsetsMs = LongStream.range(0, readings).map(one -> one < agreeing ? 0 : -60_000).toArray();
+    long[] offsetsMs =
+        LongStream.range(0, readings).map(one -> one < agreeing ? 0 : -60_000).toArray();
     time.setInstalledSwitches(5);
-    time.setSwitchesWithAHome(switches);
-    time.hearSwitches(LongStream.of(offsetsMs), LongStream.of(offsetsMs), 0);
+    BitSet ids = new BitSet();
+    ids.set(0, switches);
+    time.hearSwitches(LongStream.of(offsetsMs), LongStream.of(offsetsMs), ids, 0);
     time.update(ONE_VOTER, TimeBudget.SWITCH_WAIT_MS);
     assertThat(time.provenOffsetMs().equals(OptionalLong.of(0))).isEqualTo(isProven);
   }

@@ -96,8 +96,15 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
     List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
     List<Saved> receipts =
         believed.stream()
-            .flatMap(one -> one.held().stream().filter(held -> held.cluster() == id).limit(1)
-   .map(held -> new Saved(one.device(), new LogPosition(held.term(), held.index()))))
+            .flatMap(
+                one ->
+                    one.held().stream()
+                        .filter(held -> held.cluster() == id)
+                        .limit(1)
+                        .map(
+                            held ->
+                                new Saved(
+                                    one.device(), new LogPosition(held.term(), held.index()))))
             .sorted(Comparator.comparing(Saved::entry))
             .toList();
     if (receipts.isEmpty()) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.highwater.core.catalog.Receipt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +65,7 @@ public final class Trail {
           .toList();
     }
 
-    public static Optional<Claim> ofNumbers(List<Long> numbers) {
+    static Optional<Claim> ofNumbers(List<Long> numbers) {
       ByteBuffer bytes = ByteBuffer.allocate(numbers.size() * Long.BYTES);
       numbers.forEach(bytes::putLong);
       return decode(bytes.array());
@@ -150,10 +151,20 @@ public final class Trail {
   }
 
   /**
+   * Whether that receipt, of this cluster, is for a command that has not been applied here. Raft's
+   * own entries save nothing, so they do not count.
+   */
+  public synchronized boolean lacks(Receipt shown) {
+    return Claim.ofNumbers(shown.trail())
+        .map(claim -> claim.last().index() > through || hasPartedFrom(claim))
+        .orElse(shown.index() > through);
+  }
+
+  /**
    * Whether that claim is of another log. The last hash is left out, since a node of this log that
    * decided one request otherwise would claim another, and a term's first command names its leader.
    */
-  public synchronized boolean hasPartedFrom(Claim other) {
+  private boolean hasPartedFrom(Claim other) {
     Step own = recent.get(other.last().index());
     if (own != null && other.first() != null && own.term() == other.last().term()) {
       return contradicts(new Claim(own, other.first()));

@@ -279,10 +279,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public boolean lacks(Receipt shown) {
       return supervisor.recovered()
           && shown.cluster() == supervisor.clusterId()
-          && (shown.index() > context.mark().committed().index()
-              || Trail.Claim.ofNumbers(shown.trail())
-                  .filter(context.replica().trail()::hasPartedFrom)
-                  .isPresent());
+          && context.replica().trail().lacks(shown);
     }
 
     @Override

@@ -77,7 +77,11 @@ class SwitchWitnessesTest {
 
   /** The switch has since worked for another cluster too. */
   private void show(int device, long cluster, long index) {
-    switches.onShown(device, BigInteger.valueOf(device), new Receipt(CLUSTER + 2, 1, 1, List.of()).keptWith(List.of(new Receipt(cluster, 1, index, List.of()))));
+    switches.onShown(
+        device,
+        BigInteger.valueOf(device),
+        new Receipt(CLUSTER + 2, 1, 1, List.of())
+            .keptWith(List.of(new Receipt(cluster, 1, index, List.of()))));
   }
 
   private Testimony testimony() {

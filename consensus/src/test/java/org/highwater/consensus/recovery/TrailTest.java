@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import org.highwater.core.catalog.Receipt;
 import org.junit.jupiter.api.Test;
 
 class TrailTest {
@@ -74,15 +75,26 @@ class TrailTest {
   @Test
   void aReceiptShowsAnotherLogButNotANodeThatDecidedOtherwise() {
     Trail own = go(common(), 2, 11, 100, 0);
-    assertThat(restarted(own).hasPartedFrom(receiptOf(go(common(), 2, 11, 20, 1)))).isTrue();
-    assertThat(own.hasPartedFrom(receiptOf(go(common(), 2, 11, 11, 1)))).isTrue();
-    assertThat(own.hasPartedFrom(receiptOf(go(common(), 1, 11, 20, 0)))).isTrue();
+    assertThat(restarted(own).lacks(receiptOf(go(common(), 2, 11, 20, 1)))).isTrue();
+    assertThat(own.lacks(receiptOf(go(common(), 2, 11, 11, 1)))).isTrue();
+    assertThat(own.lacks(receiptOf(go(common(), 1, 11, 20, 0)))).isTrue();
     Trail odd = go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1);
-    assertThat(own.hasPartedFrom(receiptOf(odd))).isFalse();
+    assertThat(own.lacks(receiptOf(odd))).isFalse();
   }
 
-  private static Trail.Claim receiptOf(Trail trail) {
-    return Trail.Claim.ofNumbers(trail.claim().orElseThrow().numbers()).orElseThrow();
+  /** PF-821. */
+  @Test
+  void aNewLeadersFirstEntryIsNoSignOfAnOldLog() {
+    Trail leader = common();
+    leader.pass(11);
+    assertThat(common().lacks(receiptOf(leader))).isFalse();
+    assertThat(leader.lacks(new Receipt(7, 2, 11, List.of()))).isFalse();
+    assertThat(leader.lacks(new Receipt(7, 2, 12, List.of()))).isTrue();
+    assertThat(common().lacks(receiptOf(go(leader, 2, 12, 12, 0)))).isTrue();
+  }
+
+  private static Receipt receiptOf(Trail trail) {
+    return new Receipt(7, 2, trail.through(), trail.claim().orElseThrow().numbers());
   }
 
   @Test

@@ -1,11 +1,11 @@
 package org.highwater.core.catalog;
 
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
- * Says that an entry of a cluster's log is committed. Switches keep the latest of each cluster, and show it to
- * coordinators that start, whose disks may all be older.
+ * Says that an entry of a cluster's log is committed. Switches keep the latest of each cluster, and
+ * show it to coordinators that start, whose disks may all be older.
  *
  * @param trail hashes of the commands up to there, which only the log reads. An old log that goes
  *     on fills the same terms and indexes with other entries

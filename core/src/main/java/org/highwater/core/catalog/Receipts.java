@@ -1,8 +1,8 @@
 package org.highwater.core.catalog;
 
-import java.util.Optional;
-import java.util.List;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The log's side of the exchange of {@link Receipt}s with switches. No method blocks. */

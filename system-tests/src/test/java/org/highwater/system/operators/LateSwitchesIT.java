@@ -10,9 +10,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.launch.Cluster;
-import org.highwater.lab.launch.LabSpec;
-import org.highwater.lab.launch.SwitchTraffic;
-import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,7 +18,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LateSwitchesIT {
   /** O-812. */
   @Test
-  void mostSwitchesStopAnOldLogThatAStaleOneHasGivenTheTime(@TempDir Path directory) throws Exception {
+  void mostSwitchesStopAnOldLogThatAStaleOneHasGivenTheTime(@TempDir Path directory)
+      throws Exception {
     Files.createFile(Files.createDirectory(directory.resolve("traces")).resolve("switch-2.ipfix"));
     try (Operator operator = new Operator(RotatingPortTraffic.up(directory, 1, 2))) {
       Cluster cluster = operator.cluster;
