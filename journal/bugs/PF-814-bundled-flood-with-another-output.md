@@ -1,6 +1,6 @@
 # PF-814. A port that joined a bundle was left out unless its flood went to the core
 
-**Fixed.**
+**Open.** Over sFlow, a port that joins a busy bundle which samples too is left out, if its samples name no output, several, or a listed port by which nothing enters.
 
 ## How it showed
 
@@ -13,11 +13,15 @@ The fix of [I-604](I-604-port-joins-a-busy-bundle.md) took those samples to be f
 ## Fix
 
 They are now in the bound, and many cost their epoch, unless their output is unknown, several ports, or may be the sampler's bundle.
-Those three are what a sound sampler on egress sends. They cost their epoch once their unicast packets are over twice all that their input has sampled itself. Fewer cannot be told from egress, which is a [limit](../../docs/reference/input-limits.md#sflow).
+Those three are what a sound sampler on egress sends. They cost their epoch once their unicast packets are over twice all that their input has sampled itself.
+
+## What remains
+
+Fewer are the very samples of a sound port that sends the bundle's traffic on, samples it as it leaves, and has stopped receiving. That traffic must count once, and this in addition.
 
 ## Test
 
-`EdgeListTest.norAreTheyWhateverTheirOutput`, with the control `aPortMaySampleAllThatLeavesItWithoutNamingItself`.
+`EdgeListTest.norAreTheyWhateverTheirOutput`, with the control `aPortMaySampleAllThatLeavesItWithoutNamingItself`. `norIfTheBundleIsAsBusy` is marked.
 
 ## Cost
 

@@ -235,6 +235,15 @@ class EdgeListTest {
       assertThat(missing(4)).contains(3L).doesNotContain(1L);
     }
 
+    @Test
+    @ExpectedToFail(
+        value =
+            "PF-814: a new member's samples without an output pass for its busy bundle's egress",
+        withExceptions = AssertionError.class)
+    void norIfTheBundleIsAsBusy() {
+      norAreTheyWhateverTheirOutput(0, 1);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 3})
     void aPortMaySampleAllThatLeavesItWithoutNamingItself(int output) {

@@ -338,4 +338,27 @@ class HeldFlowsTest extends ScriptedRouter {
     }
     assertThat(counted(8, VICTIM)).isEqualTo(50);
   }
+
+  /** After a silence of 5 s comes a flow that is older than all before, at its timeout or late. */
+  @ParameterizedTest
+  @CsvSource({"4007, 0, true", "0, 4007, false"})
+  void aLongerFlowAfterALullIsNoSignOfAStall(int lengthMs, int overdueMs, boolean complete) {
+    waitAsNeeded(0);
+    run(
+        150,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 15));
+          }
+          long endMs = ms - 15_000;
+          if (ms == 56_050) {
+            export(
+                1, FLOWS, packets(VICTIM, 2).from(endMs - overdueMs - lengthMs, endMs - overdueMs));
+          } else if (endMs > 0 && (ms < 51_000 || ms > 56_000)) {
+            export(1, FLOWS, packets(OTHER, 1).from(endMs, endMs));
+          }
+        });
+
+    assertThat(collector.isComplete(8)).as(collector.problem(8)).isEqualTo(complete);
+  }
 }

@@ -468,4 +468,24 @@ class MiscountingExportersTest extends ScriptedRouter {
     facts.add(StatedFact.LOSES_NOTHING);
     lossesThatAreStatedEveryTenMinutesAreNotTakenForNone();
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-7_400, 0, 1_500, 7_400, 40_000})
+  void byArrivalNetflowIsPlacedWhateverItsClockSays(int aheadMs) {
+    netflow = true;
+    byArrival = true;
+    activeTimeoutMs = 10_000;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          long uptimeMs = UPTIME_AT_START_MS + ms - 2_000;
+          Fields flow = packets(VICTIM, Epochs.at(ms - 2_000) == EPOCH ? 9 : 1);
+          byte[] datagram = datagram(1, FLOWS, flow.with(22, uptimeMs - 7).with(21, uptimeMs));
+          int seconds = (int) ((100_000 + ms + aheadMs) / 1_000 - 100);
+          send(ms, ByteBuffer.wrap(datagram).putInt(8, Math.max(0, seconds)).array());
+        });
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(450);
+  }
 }

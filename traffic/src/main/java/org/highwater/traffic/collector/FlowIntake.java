@@ -260,13 +260,18 @@ final class FlowIntake extends StreamIntake {
     }
     if (!settings.stampByArrival()) {
       flow(one, flow, place, 0);
+    } else if (flow.uptimes() != null) {
+      long headerMs = flow.uptimes().headerMs();
+      takeUptime(headerMs);
+      // What is beyond the record's own second is the header's.
+      byUptime.limitAge(
+          headerMs, arrival.latestMs(), Math.max(0, flow.laterMs() - CoarseSpread.CUT_MS));
+      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
     } else if (one.timeMs[0] > 0 && RecordAges.fits(one.timeMs[0], exportMs)) {
       byTime.takeTime(one.timeMs[0], exportMs, arrival.latestMs());
       placeOrHold(one, new Unplaced(flow, place, arrival, byTime, one.timeMs[0]));
     } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
-      if (byUptime.takeUptime(flow.endStamp(), arrival.latestMs()) && !unplaced.isEmpty()) {
-        mistimed(Counter.EXPORTER_UPTIME_UNPLACED);
-      }
+      takeUptime(flow.endStamp());
       placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.endStamp()));
     } else {
       flow(one, flow, place, 0);
@@ -305,6 +310,12 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
+  private void takeUptime(long uptimeMs) {
+    if (byUptime.takeUptime(uptimeMs, arrival.latestMs()) && !unplaced.isEmpty()) {
+      mistimed(Counter.EXPORTER_UPTIME_UNPLACED);
+    }
+  }
+
   private boolean clockIsUnplaced() {
     long awaitedMs = router.delay.isFixed() ? 0 : PLACING_MS;
     return (byTime.mayBeTooLow() && !byTime.isRoughlyPlaced(arrival.latestMs(), awaitedMs))
@@ -333,7 +344,7 @@ final class FlowIntake extends StreamIntake {
     RecordAges clock = held.clock();
     if (held.flow().inWholeSeconds() || clock.mayBeTooLow()) {
       long leastMs = Math.max(0, clock.leastAgeMs(held.endStamp(), arrival.latestMs()));
-      placingErrorMs = clock.errorMs() + held.flow().laterMs();
+      placingErrorMs = clock.errorMs() + Math.min(held.flow().laterMs(), CoarseSpread.CUT_MS);
       flow(one, held.flow(), held.place(), leastMs + clock.errorMs());
       placingErrorMs = 0;
     } else {

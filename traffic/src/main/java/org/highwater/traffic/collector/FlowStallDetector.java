@@ -140,8 +140,12 @@ final class FlowStallDetector {
     return timeMs >= audibleSinceMs;
   }
 
-  /** Takes a flow record, and says whether it is overdue because of the last unusual silence. */
-  boolean heldUp(long startMs, long ageMs, long delayMs) {
+  /**
+   * Takes a flow record, and says whether it is overdue because of the last unusual silence.
+   *
+   * @param cameAtItsTimeout whether a stated timeout explains its age, however unusual that is
+   */
+  boolean heldUp(long startMs, long ageMs, long delayMs, boolean cameAtItsTimeout) {
     firstRecordByMs = Long.MIN_VALUE;
     boolean older = agesMs.count() > 0 && ageMs > agesMs.get() + SCAN_MS;
     boolean explained =
@@ -155,7 +159,7 @@ final class FlowStallDetector {
             && agesMs.count() >= FEWEST_GAPS
             && ageMs > agesMs.get() + LATE_SCAN_MS
             && ageMs - silenceMs <= agesMs.get();
-    if (mistimed || ((explained || missedScan) && startMs <= resumedMs)) {
+    if (mistimed || ((explained || missedScan) && startMs <= resumedMs && !cameAtItsTimeout)) {
       if (isHabit) {
         agesMs.add(ageMs, lastMs);
       }

@@ -27,6 +27,8 @@ final class FlowTimeouts {
    */
   static final int LONGEST_ABSENCE_MS = 3_600_000;
 
+  private static final int USUAL_SCAN_MS = 1_000;
+
   // Values of flowEndReason. An idle flow may have been held beyond the active timeout.
   private static final int IDLE_TIMEOUT = 1;
   private static final int ACTIVE_TIMEOUT = 2;
@@ -225,12 +227,21 @@ final class FlowTimeouts {
     }
   }
 
+  private boolean cameAtItsTimeout(long ageMs, long idleMs) {
+    long overdueMs = Math.max(ageMs - activeMs(), idleMs - statedIdleMs);
+    return statedIdleMs > 0
+        && overdueMs >= -TimeBudget.CLOCK_ERROR_MS
+        && overdueMs <= USUAL_SCAN_MS + TimeBudget.CLOCK_ERROR_MS;
+  }
+
   /** Takes what the record shows of how long its exporter holds traffic. */
   void checkAge(RecordBatch one, long startMs, long endMs, ExportedFlow flow, Arrival arrival) {
     ExportDelay delay = router.delay;
     long ageMs = arrival.earliestMs() - startMs;
     boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
-    boolean heldUp = stalls.heldUp(startMs, ageMs, delay.ms());
+    boolean heldUp =
+        stalls.heldUp(
+            startMs, ageMs, delay.ms(), cameAtItsTimeout(ageMs, arrival.earliestMs() - endMs));
     boolean showsTimeout = lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
     if (!heldUp && stalls.wasAudibleSince(startMs)) {
       alwaysWaitFor(ageMs);

@@ -1,6 +1,7 @@
 package org.highwater.traffic.export;
 
 import org.highwater.core.flow.UnknownFields;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a flow record says besides its key, counts and end.
@@ -14,6 +15,7 @@ import org.highwater.core.flow.UnknownFields;
  * @param mayBeFragment whether UDP without ports may be a flow of later fragments
  * @param laterMs how much later its start and end may have been, if they are cut to seconds; else 0
  * @param hasShortByteCount whether its count of bytes has only 32 bits
+ * @param uptimes null unless both the record and its header give an uptime
  */
 public record ExportedFlow(
     int template,
@@ -24,7 +26,11 @@ public record ExportedFlow(
     int absentFields,
     boolean mayBeFragment,
     int laterMs,
-    boolean hasShortByteCount) {
+    boolean hasShortByteCount,
+    @Nullable Uptimes uptimes) {
+  /** When the flow ended, and when it was exported. */
+  public record Uptimes(long endMs, long headerMs) {}
+
   /** The end on the clock of {@link #startStamp}; negative if the record has no such times. */
   public long endStamp() {
     return durationMs == ExportSink.NO_TIME ? ExportSink.NO_TIME : startStamp + durationMs;

@@ -468,7 +468,8 @@ final class FlowStream implements ExportStream {
         // pmacct gives later fragments the first one's ports.
         !template.isPmaccts(),
         laterMs,
-        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
+        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES),
+        clock.uptimes(template, bytes, at));
   }
 
   /**

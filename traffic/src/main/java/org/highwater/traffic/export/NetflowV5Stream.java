@@ -159,7 +159,8 @@ final class NetflowV5Stream implements ExportStream {
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
               laterMs,
-              /* hasShortByteCount= */ true),
+              /* hasShortByteCount= */ true,
+              new ExportedFlow.Uptimes(Integer.toUnsignedLong(last), u32(datagram, 4))),
           place);
     }
     return count > 0;
