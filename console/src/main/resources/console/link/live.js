@@ -17,19 +17,17 @@ const REDRAW_AFTER_MS = 60;
 const CATCH_UP_MS = 2000;
 /** An answer is due 3 s after the close. The rest allows for the way to the browser. */
 const OVERDUE_MS = 4000;
-/** A revision comes at most 100 s after the close, and a little sooner or later than the one before it. */
-const REVISED_EPOCHS = 22;
-const REVISION_JITTER_MS = 1000;
 
-const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), lostAtMs: null, refusal: null, trouble: null, catchingUp: true });
+const blank = () => ({ me: null, status: null, queries: null, recent: new Map(), trailing: new Map(), lostAtMs: null, refusal: null, trouble: null, catchingUp: true });
 let state = blank();
 let clockOffsetMs = 0;
 let redraw = null;
 let listedAtMs = 0;
 let listedPlan = null;
 let namedAtMs = 0;
+let streamedFromEpoch = 0;
 
-/** `queries` and `recent` are maps by id. A query's recent answers are an array, oldest first, replaced on change. */
+/** `queries`, `recent` and `trailing` are maps by id. A query's recent answers are an array, oldest first, replaced on change. */
 export const live = observable(state);
 
 /** By the cluster's clock, which a laptop's may be far from. */
@@ -56,16 +54,17 @@ export function digest(answer, earlier) {
   });
 }
 
-/**
- * The answer that best describes the present, as `answers/latest` picks it. That is the newest, unless switches have
- * lately come in revisions, as those do that wait for routers' exports. Then it is the newest that is old enough to have them.
- */
-export function currentOf(recent) {
-  const newestFirst = recent.filter((answer) => answer.epoch > recent.at(-1).epoch - REVISED_EPOCHS).reverse();
-  const whole = newestFirst.findIndex((answer) => !answer.missingCount && !answer.gaps?.[answer.epoch]);
-  const candidates = whole < 0 ? newestFirst : newestFirst.slice(0, whole + 1);
-  const leastAgeMs = Math.max(0, ...candidates.map((answer) => (answer.revision ? answer.delayMs + REVISION_JITTER_MS : 0)));
-  return candidates.find((answer) => !leastAgeMs || nowMs() - closeOf(answer.epoch) >= leastAgeMs) ?? candidates.at(-1);
+/** The epoch and revision of a query's current answer, if the coordinator says that new answers may lack its late switches. */
+export function trailingOf(id, recent) {
+  const named = state.trailing.get(id);
+  // The stream may go on while no status comes.
+  return named?.epoch <= recent.at(-1)?.epoch - RECENT_EPOCHS ? undefined : named;
+}
+
+/** The answer that `answers/latest` gives, once the stream has brought it. */
+export function currentOf(id, recent) {
+  const named = trailingOf(id, recent);
+  return named ? recent.find(({ epoch, revision }) => epoch === named.epoch && revision >= named.revision) : recent.at(-1);
 }
 
 function onAnswer(answer) {
@@ -105,7 +104,8 @@ async function refreshStatus(signal) {
   });
   clockOffsetMs = status.time_ms - Date.now();
   learnMembers(status.coordinators.map((member) => member.api));
-  change({ status, trouble: null });
+  const named = status.answers?.trailing?.flatMap((answer) => answer.queries.map((id) => [id, answer]));
+  change({ status, trailing: status.answers ? new Map(named) : state.trailing, trouble: null });
 }
 
 async function refreshSwitchNames(signal) {
@@ -122,22 +122,30 @@ function listIsStale() {
   return planChanged && Date.now() - listedAtMs > LIST_AGAIN_MS_PER_QUERY * state.queries.size;
 }
 
+const oldestTrailingEpoch = () => Math.max(closedEpoch() - RECENT_EPOCHS, Math.min(...[...state.trailing.values()].map(({ epoch }) => epoch)));
+
+/** A stream has no revisions of epochs before its first, so it begins no later than any current answer. */
 function streamPath() {
   const epochs = Math.max(2, Math.min(RECENT_EPOCHS, Math.floor(BACKFILL_ANSWERS / state.status.standing_queries)));
-  return `/v1/answers/stream?top=1&from_epoch=${closedEpoch() - epochs + 1}`;
+  streamedFromEpoch = Math.min(closedEpoch() - epochs + 1, oldestTrailingEpoch());
+  return `/v1/answers/stream?top=1&from_epoch=${streamedFromEpoch}`;
 }
 
 async function run(signal) {
-  let following = false;
+  let following = null;
   change({ catchingUp: true });
   while (!signal.aborted) {
     try {
       await refreshStatus(signal);
+      if (oldestTrailingEpoch() < streamedFromEpoch) {
+        following?.abort();
+        following = null;
+      }
       if (!state.queries || (state.status.ready && listIsStale())) await refreshQueries(signal);
       if (!following) {
         const onState = (heard, refusal) => change({ refusal, lostAtMs: heard ? null : (state.lostAtMs ?? Date.now()) });
-        follow({ path: streamPath, signal, onAnswer, onState });
-        following = true;
+        following = new AbortController();
+        follow({ path: streamPath, signal: AbortSignal.any([signal, following.signal]), onAnswer, onState });
         pause(CATCH_UP_MS).then(() => signal.aborted || change({ catchingUp: false }));
       }
       if (state.status.ready && state.queries) await refreshSwitchNames(signal);

@@ -14,9 +14,9 @@ const fail = (error) => session.set({ token: null, reason: error.message });
 
 export const isOffered = () => fetch('/sign-on').then((reply) => reply.json()).then(({ offered }) => offered, () => false);
 
-export function beginSignOn(team) {
+export function beginSignOn(team, remember) {
   return post('/sign-on/browser', { redirect_uri: redirect }).then(({ url, state, verifier }) => {
-    sessionStorage.setItem('sign-on', JSON.stringify({ state, verifier, team, page: location.hash }));
+    sessionStorage.setItem('sign-on', JSON.stringify({ state, verifier, team, remember, page: location.hash }));
     location.assign(url);
   }, fail);
 }
@@ -31,7 +31,7 @@ function finishSignOn() {
   location.replace(begun.page || '#/');
   if (!said.has('code')) return fail(new Error(`The provider refused: ${said.get('error_description') ?? said.get('error')}`));
   const body = { code: said.get('code'), verifier: begun.verifier, redirect_uri: redirect, team: begun.team };
-  post('/sign-on', body).then(({ token }) => signIn(token, true), fail);
+  post('/sign-on', body).then(({ token }) => signIn(token, begun.remember), fail);
 }
 
 finishSignOn();

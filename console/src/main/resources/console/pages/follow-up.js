@@ -36,6 +36,14 @@ function filterOf({ key: fields, filter }, parts) {
   }, filter ?? {});
 }
 
+const FILTER_MARK = / \(filter \w+\)(?=:)/;
+
+/** Tells a follow-up from those of the filters that its parent had before. The digest is FNV-1a. */
+function markOf(filter = {}) {
+  const hash = [...JSON.stringify(filter)].reduce((sum, each) => Math.imul(sum ^ each.codePointAt(0), 0x01000193), 0x811c9dc5);
+  return Object.keys(filter).length ? ` (filter ${(hash >>> 0).toString(36)})` : '';
+}
+
 /** Reflection has one source port and a SYN flood one destination port, so each port gets its own query. */
 function followUpsOf(parent, key) {
   const has = (address) => parent.query.key.some((field) => field.startsWith(address));
@@ -49,7 +57,7 @@ function followUpsOf(parent, key) {
   ].map(([title, fields]) => ({
     title,
     query: {
-      name: `${title}: ${parent.id} ${key}`.slice(0, 200),
+      name: `${title}${markOf(parent.query.filter)}: ${parent.id} ${key}`.slice(0, 200),
       key: fields,
       filter: filterOf(parent.query, partsOf(key)),
       measure: parent.query.measure.distinct ? 'packets' : parent.query.measure,
@@ -112,7 +120,7 @@ export function FollowUpButton({ parent, keyText: key, me, queries }) {
 }
 
 function Breakdown({ saved, recent, catchingUp }) {
-  const current = currentOf(recent);
+  const current = currentOf(saved.id, recent);
   const { data: newest, error } = useRead(current ? `/v1/queries/${saved.id}/answers/${current.epoch}?revision=${current.revision}` : null);
   // When a flood pauses, its last answer says more than the quiet that follows.
   const kept = useRef();
@@ -163,7 +171,8 @@ export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { ke
   useEffect(() => void (doubles.length && Promise.allSettled(doubles.map(cancel))), [doubles.map(({ id }) => id).join()]);
   if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
   const cards = followUps.map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
-  const own = standing.flat().filter((saved) => mayChange(me, saved.owner));
+  const unmarked = followUps.map(({ query }) => query.name.replace(FILTER_MARK, ''));
+  const own = [...queries.values()].filter((saved) => saved.state === 'standing' && mayChange(me, saved.owner) && unmarked.includes(firstName(saved)?.replace(FILTER_MARK, '')));
   return html`
     <div class="row">
       <h1><bdi>${keyLabel(key, parent.query.key)}</bdi></h1>

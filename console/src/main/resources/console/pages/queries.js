@@ -34,7 +34,7 @@ const ORDERS = {
 };
 
 function rowOf(saved, catchingUp, recent = NOTHING) {
-  const answer = currentOf(recent);
+  const answer = currentOf(saved.id, recent);
   const overdue = !catchingUp && saved.state === 'standing' && (recent.at(-1)?.epoch ?? saved.first_epoch - 1) < dueEpoch();
   return { saved, recent, answer, overdue };
 }

@@ -6,9 +6,13 @@ import { html, useEffect, useState } from '../view.js';
 function SignOn() {
   const [offered, setOffered] = useState(false);
   useEffect(() => void isOffered().then(setOffered), []);
+  const begin = (event) => {
+    const { team, remember } = event.target.form.elements;
+    beginSignOn(team.value.trim(), remember.checked);
+  };
   return offered && html`
     <${Field} label="Or sign on for a team" hint="Name it only if you are in several."><input name="team" autocomplete="off" /><//>
-    <button type="button" onClick=${(event) => beginSignOn(event.target.form.elements.team.value.trim())}>Use your organisation's account</button>
+    <button type="button" onClick=${begin}>Use your organisation's account</button>
   `;
 }
 

@@ -19,7 +19,7 @@ const switchLink = (device) => html`<button class="link" data-row onClick=${() =
 
 /** The switches that any standing query's current answer lacks. */
 function useMissing(recent, queries) {
-  const current = [...recent].filter(([id]) => queries.get(id)?.state === 'standing').map(([, answers]) => currentOf(answers));
+  const current = [...recent].filter(([id]) => queries.get(id)?.state === 'standing').flatMap(([id, answers]) => currentOf(id, answers) ?? []);
   const epoch = Math.max(0, ...current.map((answer) => answer.epoch));
   const lists = [...new Set(current.filter((answer) => answer.missing).map((answer) => answer.missing))].join(',');
   return [useMemo(() => new Set(idsIn(lists)), [lists]), epoch];

@@ -15,7 +15,7 @@ function useUnknownLabel(key, fields, address, asks) {
   return useMemo(() => reads && data && !Object.values(data.entries).includes(String(partsOf(key)[index])), [reads, data, key]);
 }
 
-export function KeyHistory({ saved: { id, query }, chosen: key, shown, recent, from, firstPlotted, to, onPick }) {
+export function KeyHistory({ saved: { id, query }, versionOf, chosen: key, shown, recent, from, firstPlotted, to, onPick }) {
   const wellFormed = isKeyOf(key, query.key);
   const history = useHistory(id, wellFormed ? `key=${encodeURIComponent(key)}` : null, from, to, recent);
   // The history has each epoch's latest revision, and the page may show an earlier one.
@@ -34,7 +34,7 @@ export function KeyHistory({ saved: { id, query }, chosen: key, shown, recent, f
   }
   return html`
     <${Card} title=${html`History of <span class="mono">${keyLabel(key, query.key)}</span>`}>
-      <${Plot} ...${history} answers=${answers} from=${firstPlotted} to=${to} shown=${shown.epoch} query=${query} onPick=${onPick} />
+      <${Plot} ...${history} answers=${answers} from=${firstPlotted} to=${to} shown=${shown.epoch} query=${query} versionOf=${versionOf} onPick=${onPick} />
     <//>
   `;
 }

@@ -3,7 +3,7 @@ import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsIn, whol
 import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
-import { currentOf, digest, dueEpoch, noteQuery } from '../../link/live.js';
+import { digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
 import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { EndingRules } from '../../parts/ending-rules.js';
@@ -47,23 +47,25 @@ function Heading({ saved, me }) {
   `;
 }
 
-/** The version of the query that an answer answers, once that is known. */
-function useVersion(saved, answer) {
-  const number = answer?.version ?? 1;
-  const isNewest = !answer || number === (saved.version ?? 1);
-  const { data, reload } = useRead(isNewest ? null : `/v1/queries/${saved.id}`);
-  useEffect(() => void (data && number > data.version && reload()), [number]);
-  return isNewest ? saved : data?.versions.find((each) => each.version === number);
+/** Gives the version of the query that an answer answers, once that is known. */
+function useVersions(saved, answers) {
+  const newest = Math.max(saved.version ?? 1, ...answers.map((answer) => answer?.version ?? 1));
+  const { data, reload } = useRead(newest > 1 ? `/v1/queries/${saved.id}` : null);
+  useEffect(() => void (newest > data?.version && reload()), [newest, data?.version]);
+  return useMemo(
+    () => ({ version = 1 }) => (version === (saved.version ?? 1) ? saved : data?.versions.find((each) => each.version === version)),
+    [saved, data],
+  );
 }
 
 function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params }) {
-  const { id, query } = saved;
+  const { id } = saved;
   const span = SPANS.find(([epochs]) => epochs === wholeIn(params.span))?.[0] ?? SPANS[0][0];
   const due = Math.min(dueEpoch(), saved.last_epoch ?? Infinity);
   const oldest = Math.max(saved.first_epoch, oldestKept);
   const pinned = wholeIn(params.epoch);
-  const current = currentOf(recent);
-  const trailing = pinned === null && current !== recent.at(-1);
+  const current = trailingOf(id, recent);
+  const trailing = pinned === null && current !== undefined && current.epoch !== recent.at(-1)?.epoch;
   const newest = trailing ? current.epoch : Math.max(due, recent.at(-1)?.epoch ?? 0);
   // The window follows the present until that would leave the pinned epoch behind.
   const to = pinned !== null && pinned <= newest - span ? pinned + span / 2 : newest;
@@ -75,7 +77,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   const latestOf = (wanted) => [timeline.answers.get(wanted), recent.find((each) => each.epoch === wanted)].filter(Boolean).sort((a, b) => b.revision - a.revision)[0];
   const noted = useRef();
   const chosenRevision = pinned !== null && noted.current !== `${pinned} ${params.revision}` ? wholeIn(params.revision) : null;
-  const revision = chosenRevision ?? latestOf(epoch)?.revision ?? 0;
+  const revision = chosenRevision ?? Math.max(latestOf(epoch)?.revision ?? 0, trailing ? current.revision : 0);
   const { data, error } = useRead(epoch ? `/v1/queries/${id}/answers/${epoch}?revision=${revision}` : null);
   const answer = useMemo(() => data && digest(data), [data]);
 
@@ -83,7 +85,8 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   const firstKey = useRef();
   firstKey.current ??= answer?.keys[0] && keyText(answer.keys[0].key);
   const key = params.key ?? firstKey.current;
-  const version = useVersion(saved, answer);
+  const versionOf = useVersions(saved, [answer, ...timeline.answers.values()]);
+  const version = answer && versionOf(answer);
 
   // A past epoch's address names what is shown. This page still follows new revisions; whoever opens the address stays on that one.
   useEffect(() => {
@@ -112,7 +115,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   if (saved.last_epoch < oldest) return html`<${Card}><${Empty} title="It has no answers">It was cancelled before its first epoch, or they are past retention.<//><//>`;
   const overdue = pinned === null && !catchingUp && (recent.length > 0 || timeline.loaded) && Math.max(answered, saved.first_epoch - 1) < due;
   const shown = error && (pinned !== null || !answer) ? null : answer;
-  const units = shown && unitsIn(shown, query);
+  const units = shown && version && unitsIn(shown, version.query);
   const latest = shown && (latestOf(shown.epoch) ?? shown);
   return html`
     <section class="card padded epochs">
@@ -153,7 +156,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
           actionOf=${(listed) => html`<${FollowUpButton} parent=${saved} keyText=${listed} me=${me} queries=${queries} />`} />
         <div class="stack sticky" ref=${plotColumn}>
           ${key && html`
-            <${KeyHistory} saved=${saved} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} onPick=${pick} />
+            <${KeyHistory} saved=${saved} versionOf=${versionOf} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} onPick=${pick} />
           `}
           <${Contributors} answer=${shown} />
         </div>

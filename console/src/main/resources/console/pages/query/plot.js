@@ -11,19 +11,20 @@ const SHADES = { 'no-data': 'bad-soft', degraded: 'bad-soft', missing: 'warn-sof
 const thresholdIn = (answer, query) => (query.threshold.by_label ? answer.keys[0]?.threshold : answer.threshold);
 
 /** An epoch that does not list the key is a gap, not a zero: its value is only known to be small. */
-function seriesOf(answers, from, to, query) {
+function seriesOf(answers, from, to, versionOf) {
   const epochs = Array.from({ length: to - from + 1 }, (_, i) => from + i);
   const series = (value) =>
     epochs.map((epoch) => {
       const answer = answers.get(epoch);
-      const result = answer && answer.status !== 'no_data' ? value(answer) : null;
+      const query = answer && versionOf(answer)?.query;
+      const result = query && answer.status !== 'no_data' ? value(answer, query) : null;
       return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * unitsIn(answer, query).factor;
     });
   return [
     epochs.map((epoch) => closeOf(epoch) / 1000),
-    series((answer) => thresholdIn(answer, query) * (1 + answer.epsilon)),
-    series((answer) => thresholdIn(answer, query) * Math.max(0, 1 - answer.epsilon)),
-    series((answer) => thresholdIn(answer, query)),
+    series((answer, query) => thresholdIn(answer, query) * (1 + answer.epsilon)),
+    series((answer, query) => thresholdIn(answer, query) * Math.max(0, 1 - answer.epsilon)),
+    series((answer, query) => thresholdIn(answer, query)),
     series((answer) => answer.keys[0]?.upper),
     series((answer) => answer.keys[0]?.lower),
     series((answer) => answer.keys[0]?.estimate),
@@ -80,6 +81,7 @@ function optionsFor(latest, onHover) {
 }
 
 function reading(answer, query) {
+  if (!query) return `answers version ${answer.version ?? 1}`;
   const units = unitsIn(answer, query);
   const listed = answer.keys[0];
   if (answer.status === 'no_data') return 'no data';
@@ -91,24 +93,24 @@ function reading(answer, query) {
 }
 
 export function Plot(props) {
-  const { answers, loaded, version, from, to, shown, query, onPick } = props;
+  const { answers, loaded, version, from, to, shown, versionOf, onPick } = props;
   const [frame, plot, latest] = [useRef(), useRef(), useRef()];
   const [hovered, setHovered] = useState(null);
   const width = useWidth(frame);
   const look = theme.use();
   latest.current = props;
   useLayoutEffect(() => {
-    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, query), frame.current);
+    plot.current = new window.uPlot(optionsFor(latest, setHovered), seriesOf(answers, from, to, versionOf), frame.current);
     return () => plot.current.destroy();
   }, [look]);
   useLayoutEffect(() => plot.current.setSize({ width: width || 300, height: HEIGHT_PX }), [width, look]);
-  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, query)), [answers, version, from, shown]);
+  useLayoutEffect(() => plot.current.setData(seriesOf(answers, from, to, versionOf)), [answers, version, from, shown, versionOf]);
   const answer = answers.get(hovered == null ? shown : from + hovered);
   return html`
     <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
     <div class="legend">
       <span><i class="swatch sure" />estimate and interval</span><span><i class="swatch band" />threshold ± accuracy</span><span>a gap: not listed</span>
     </div>
-    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, query)}` : loaded ? 'No answer' : 'Reading…'}</small>
+    <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, versionOf(answer)?.query)}` : loaded ? 'No answer' : 'Reading…'}</small>
   `;
 }

@@ -22,6 +22,9 @@ import picocli.CommandLine.Option;
     footerHeading = "%nExample:%n",
     footer = "  export HIGHWATER_TOKEN=$$(highwater login)")
 public final class LoginCommand extends RemoteCommand {
+  /** RFC 8628, section 3.5. */
+  private static final Duration SLOW_DOWN_BY = Duration.ofSeconds(5);
+
   @Option(names = "--team", paramLabel = "NAME", description = "Which of your teams to act for.")
   String team;
 
@@ -64,11 +67,14 @@ public final class LoginCommand extends RemoteCommand {
             + ".");
     JsonNode body =
         object().put("device_code", grant.path("device_code").asText()).put("team", team);
+    Duration interval = Duration.ofSeconds(Math.max(1, grant.path("interval_seconds").asLong()));
     while (true) {
-      Thread.sleep(Duration.ofSeconds(Math.max(1, grant.path("interval_seconds").asLong())));
+      Thread.sleep(interval);
       JsonNode reply = client.call(Request.post("/sign-on", body));
       if (reply.has("token")) {
         return reply;
+      } else if (reply.path("slow_down").asBoolean()) {
+        interval = interval.plus(SLOW_DOWN_BY);
       }
     }
   }

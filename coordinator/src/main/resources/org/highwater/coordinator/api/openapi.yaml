@@ -859,7 +859,7 @@ paths:
                 properties: {token: {type: string}, person: {type: string}, owner: {type: string}, expires_at_ms: {type: integer}}
         "202":
           description: The person has yet to approve the device.
-          content: {application/json: {schema: {type: object}}}
+          content: {application/json: {schema: {type: object, properties: {slow_down: {type: boolean, description: Add 5 s to the interval.}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /sign-on/browser:
     post:
@@ -1515,6 +1515,12 @@ components:
             incomplete: {type: array, items: {type: string}, description: The first 20 queries that lack a switch.}
             late: {type: string, description: Switches that came only in a revision though their input was on time.}
             delayed_by_exports: {type: string, description: Switches that came only in a revision since they wait for exports.}
+            trailing:
+              type: array
+              description: The current answers of the queries whose newest may lack late switches. Any other query's is its newest.
+              items:
+                type: object
+                properties: {epoch: {type: integer}, revision: {type: integer}, queries: {type: array, items: {type: string}}}
             not_ok:
               type: array
               description: The first 20 that are not ok.

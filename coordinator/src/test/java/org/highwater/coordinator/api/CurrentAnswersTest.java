@@ -41,6 +41,7 @@ class CurrentAnswersTest extends TwoNodes {
   void theStatusNamesWhatIsDegradedAndWhoIsMissing() throws IOException {
     publish(answer(0, 0, "1-15").put("status", "degraded").put("reason", "too much"), 100);
     assertThat(health().path("degraded").asInt()).isOne();
+    assertThat(health().required("trailing")).isEmpty();
     assertThat(health().at("/not_ok/0/reason").asText()).isEqualTo("too much");
     assertThat(health().path("missing").asText()).isEqualTo("0");
     assertThat(a.get("/v1/devices/0").json().at("/devices/0/problem").asText())
@@ -83,6 +84,8 @@ class CurrentAnswersTest extends TwoNodes {
     }
     assertThat(health().path("missing").asText()).isEmpty();
     assertThat(health().path("late").asText()).isEqualTo("0");
+    assertThat(health().path("trailing"))
+        .hasToString("[{\"epoch\":%d,\"revision\":1,\"queries\":[\"q-1\"]}]", first + 1);
     assertThat(a.get("/v1/queries/q-1/answers/latest").text("missing")).isEmpty();
   }
 

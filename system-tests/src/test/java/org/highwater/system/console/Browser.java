@@ -99,6 +99,12 @@ final class Browser implements AutoCloseable {
     return ((List<?>) texts).stream().map(String::valueOf).toList();
   }
 
+  /** That of the answer on a query's page, or 0. */
+  long shownEpoch() {
+    return (Long)
+        run("return Number(document.querySelector('h2[data-epoch]')?.dataset.epoch ?? 0)");
+  }
+
   boolean has(String selector) {
     return !texts(selector).isEmpty();
   }

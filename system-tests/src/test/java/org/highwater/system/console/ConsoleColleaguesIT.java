@@ -116,6 +116,29 @@ class ConsoleColleaguesIT extends ConsoleLab {
                     .doesNotContain(VICTIM + ","));
   }
 
+  @Test
+  void followUpsOutlastAnEditOfTheThresholdButNotOfTheFilter() {
+    SavedQuery parent = submit("SELECT dst_ip/24 WHERE proto = udp HAVING bytes > 2% WITHIN 20%");
+    String suffix = parent.id() + " " + VICTIM;
+    followUp(parent, VICTIM);
+    call("PATCH", "/v1/queries/" + parent.id(), "{'threshold': {'share': 0.03}}");
+    browser.open(browser.url());
+    browser.await("the same five", () -> browser.texts(".follow-ups a").size() == 5);
+
+    call("PATCH", "/v1/queries/" + parent.id(), "{'filter': {'proto': [6]}}");
+    browser.open(browser.url());
+    browser.awaitText("h1", VICTIM);
+    assertThat(browser.texts(".follow-ups a")).isEmpty();
+    browser.clickButton("Submit the follow-ups");
+    browser.await("five others", () -> browser.texts(".follow-ups a").size() == 5);
+    assertThat(browser.texts(".follow-ups a")).allMatch(id -> textOf(id).contains("tcp"));
+
+    browser.open(browser.url());
+    browser.clickButton("Cancel the follow-ups");
+    browser.click("dialog .danger");
+    browser.await("the end of all ten", () -> standing(suffix).isEmpty());
+  }
+
   private List<SavedQuery> followUp(SavedQuery parent, String key) {
     String suffix = parent.id() + " " + key;
     browser.go("follow-up/" + parent.id() + "?key=" + key);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
+import org.highwater.system.operators.Run;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.Keys;
 
@@ -69,6 +70,27 @@ class ConsoleEditsIT extends ConsoleLab {
       browser.awaitText("dialog", "a-1 of bo, to noc");
       browser.screenshot("cancel");
     }
+  }
+
+  @Test
+  void aPlotReadsEachAnswerByItsOwnVersion() {
+    call(
+        "PUT",
+        "/v1/lists/customers",
+        "{'entries': {'%s': 'Acme'}, 'columns': {'limit': {'Acme': '900 Tbps'}}}"
+            .formatted(VICTIM));
+    SavedQuery saved =
+        submit(
+            "SELECT dst_ip@customers HAVING bytes > dst_ip@customers.limit ELSE 1 Mbps WITHIN 20%");
+    browser.await("an answer", () -> client.answer(saved.id(), saved.firstEpoch()).isPresent());
+    Run.on(cluster, "query edit " + saved.id() + " --threshold", "1 Mbps").ok();
+
+    browser.go("queries/%s?epoch=%d&key=Acme".formatted(saved.id(), saved.firstEpoch()));
+    browser.awaitText(".notice", "This answers version 1");
+    browser.awaitText(".reading", "not listed");
+    assertThat(browser.texts(".reading").getFirst())
+        .contains("of its own threshold")
+        .doesNotContain("Mbps");
   }
 
   private List<String> incidents() {

@@ -116,7 +116,6 @@ abstract class ConsoleLab {
   }
 
   long shownEpoch() {
-    return (Long)
-        browser.run("return Number(document.querySelector('h2[data-epoch]')?.dataset.epoch ?? 0)");
+    return browser.shownEpoch();
   }
 }

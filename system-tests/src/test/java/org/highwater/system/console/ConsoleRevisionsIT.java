@@ -2,9 +2,21 @@ package org.highwater.system.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
+import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
+import org.highwater.core.time.Epochs;
+import org.highwater.lab.launch.Cluster;
+import org.highwater.lab.launch.LabSpec;
+import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.mix.Examples;
+import org.highwater.lab.traffic.Workload;
 import org.highwater.language.QueryText;
 import org.highwater.system.traffic.FlowCache;
 import org.highwater.system.traffic.LiveLab;
@@ -45,6 +57,51 @@ class ConsoleRevisionsIT {
       browser.go("fleet");
       browser.awaitText(".facts", "for its exports");
       browser.awaitText("main", "All is well");
+
+      // The more queries there are, the fewer epochs a new page asks for.
+      ObjectNode batch = JsonNodeFactory.instance.objectNode();
+      batch
+          .putArray("queries")
+          .addAll(
+              Collections.nCopies(
+                  500,
+                  batch
+                      .objectNode()
+                      .put("text", "SELECT dst_ip HAVING bytes > 10 Gbps WITHIN 10%")));
+      lab.client.call(Request.post("/v1/queries/batch", batch));
+      assertThat(lab.client.list()).hasSize(501);
+      browser.open(lab.cluster.apis().get(0) + "/#/?search=floods");
+      browser.await(
+          "its row",
+          () ->
+              browser.has(".queries .strip :not(.none)")
+                  && !browser.texts(".queries .badges").contains("waiting"));
+      assertThat(browser.texts(".queries").getFirst()).contains("203.0.113.40");
+      assertThat(browser.scriptErrors()).isEmpty();
+    }
+  }
+
+  @Test
+  @Timeout(180)
+  void aPauseBesideADeadSwitchDoesNotSetTheLiveViewBack() throws Exception {
+    Workload workload = Workload.parse("demo,seed=5,switches=3,flood");
+    LabSpec spec = new LabSpec(directory, new SwitchTraffic.Generated(workload));
+    try (Browser browser = new Browser();
+        Cluster cluster = Cluster.up(spec.coordinators(1).switchesPerProcess(1).lightLoad());
+        HighwaterClient client = HighwaterClient.connect(cluster.apis(), cluster.token())) {
+      SavedQuery heavy = client.submit(Examples.HEAVY_PREFIXES);
+      browser.open(cluster.apis().get(0) + "/#token=" + cluster.token());
+      browser.go("queries/" + heavy.id());
+      browser.await("an answer", () -> browser.shownEpoch() > 0);
+      cluster.kill("switch-2");
+      cluster.pause("switch-1");
+      long paused = Epochs.at(System.currentTimeMillis());
+      browser.await("four answers", () -> browser.shownEpoch() >= paused + 3);
+      cluster.resume("switch-1");
+      browser.await("two more", () -> browser.shownEpoch() >= paused + 5);
+
+      JsonNode latest = client.call(Request.get("/v1/queries/" + heavy.id() + "/answers/latest"));
+      assertThat(browser.shownEpoch()).isGreaterThanOrEqualTo(latest.path("epoch").asLong() - 1);
       assertThat(browser.scriptErrors()).isEmpty();
     }
   }

@@ -118,7 +118,8 @@ class SignOnIT {
       signOnInConsole(browser, "ana");
       browser.awaitText("header", "Sign out noc");
       assertThat(browser.url()).isEqualTo(console + "/#/alerts");
-      ana = (String) browser.run("return localStorage.getItem('token')");
+      assertThat(browser.run("return localStorage.getItem('token')")).isNull();
+      ana = (String) browser.run("return sessionStorage.getItem('token')");
     }
     try (HighwaterClient asAna = clientWith(ana);
         HighwaterClient asBen = clientWith(login("ben", "--team", "noc"));
@@ -151,6 +152,22 @@ class SignOnIT {
       admin.call(
           Request.delete("/v1/tokens/" + asAna.call(Request.get("/v1/me")).path("id").asText()));
       assertThat(asAna.send(Request.get("/v1/me")).status()).isEqualTo(401);
+    }
+  }
+
+  @Test
+  void aSignOnIsRememberedIfThatIsAskedFor() {
+    try (Browser browser = new Browser()) {
+      browser.open(console);
+      browser.click("[name=remember]");
+      browser.click("button[type=button]");
+      giveKeycloak(browser, "ana");
+      browser.awaitText("header", "Sign out noc");
+      browser.inAnotherTab(
+          () -> {
+            browser.open(console);
+            browser.awaitText("header", "Sign out noc");
+          });
     }
   }
 

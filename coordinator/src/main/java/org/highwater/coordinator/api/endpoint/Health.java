@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.Gauge;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.highwater.admission.decision.Capacity;
@@ -151,6 +153,7 @@ public final class Health {
     json.put("missing", current.missing().toString())
         .put("late", late.minus(waitingForExports).toString())
         .put("delayed_by_exports", late.intersect(waitingForExports).toString());
+    addTrailing(json.putArray("trailing"));
     ArrayNode incomplete = json.putArray("incomplete");
     current.all().stream()
         .map(CurrentAnswers.Current::head)
@@ -169,6 +172,23 @@ public final class Health {
                     .put("query", QueryIds.of(answer.query()))
                     .put("status", Tokens.label(answer.status()))
                     .put("reason", answer.reason()));
+  }
+
+  /** Grouped, since most queries wait for the same switches. */
+  private void addTrailing(ArrayNode json) {
+    Map<ObjectNode, ArrayNode> groups = new LinkedHashMap<>();
+    for (CurrentAnswers.Current one : current.all()) {
+      if (one.head().epoch() < one.newest().epoch() || !one.late().isEmpty()) {
+        Answer head = one.head();
+        groups
+            .computeIfAbsent(
+                Json.object().put("epoch", head.epoch()).put("revision", head.revision()),
+                _ -> json.arrayNode())
+            .add(QueryIds.of(head.query()));
+      }
+    }
+    groups.forEach(
+        (answer, queries) -> json.add(answer.deepCopy().<ObjectNode>set("queries", queries)));
   }
 
   private static DeviceSet ids(List<Fleet.Device> devices, Predicate<Fleet.Device> wanted) {

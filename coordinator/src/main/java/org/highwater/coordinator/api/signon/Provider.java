@@ -67,6 +67,15 @@ final class Provider {
   /** Who the provider says that someone is. */
   record Person(String name, List<String> groups) {}
 
+  /** The person has yet to approve a device, which asks too often. */
+  static final class SlowDownException extends GeneralException {
+    private static final long serialVersionUID = 1;
+
+    SlowDownException() {
+      super("it asks for fewer requests");
+    }
+  }
+
   private final SignOnConfig config;
   private final ClientID client;
   private final Scope scope;
@@ -122,9 +131,10 @@ final class Provider {
     TokenResponse response = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
     if (!(response instanceof OIDCTokenResponse tokens)) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
-      if (error.equals(DeviceAuthorizationGrantError.AUTHORIZATION_PENDING)
-          || error.equals(DeviceAuthorizationGrantError.SLOW_DOWN)) {
+      if (error.equals(DeviceAuthorizationGrantError.AUTHORIZATION_PENDING)) {
         return Optional.empty();
+      } else if (error.equals(DeviceAuthorizationGrantError.SLOW_DOWN)) {
+        throw new SlowDownException();
       }
       throw refusal(error);
     }

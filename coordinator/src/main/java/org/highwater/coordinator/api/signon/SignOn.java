@@ -110,13 +110,7 @@ public final class SignOn {
           new DeviceCode(
               body.text(
                   "device_code", "the provider's code", text -> new DeviceCode(text).getValue()));
-      return inBackground(
-          call,
-          provider ->
-              provider
-                  .redeem(code)
-                  .map(person -> issue(person, team, call))
-                  .orElseGet(() -> Reply.json(Json.object()).withStatus(202)));
+      return inBackground(call, provider -> pollDevice(provider, code, team, call));
     }
     AuthorizationCode code =
         new AuthorizationCode(
@@ -128,6 +122,18 @@ public final class SignOn {
     URI redirect = redirect(body);
     return inBackground(
         call, provider -> issue(provider.redeem(code, redirect, verifier), team, call));
+  }
+
+  private Reply pollDevice(Provider provider, DeviceCode code, String team, Call call)
+      throws IOException, GeneralException {
+    try {
+      return provider
+          .redeem(code)
+          .map(person -> issue(person, team, call))
+          .orElseGet(() -> Reply.json(Json.object()).withStatus(202));
+    } catch (Provider.SlowDownException e) {
+      return Reply.json(Json.object().put("slow_down", true)).withStatus(202);
+    }
   }
 
   private Reply issue(Provider.Person person, String wanted, Call call) {

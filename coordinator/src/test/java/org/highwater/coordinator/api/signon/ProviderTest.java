@@ -105,6 +105,12 @@ class ProviderTest {
     assertThatThrownBy(this::signOn).isInstanceOf(Problem.class).hasMessageContaining("refused");
   }
 
+  @Test
+  void aRequestToSlowDownIsToldFromAWait() {
+    served.put("/token", new Served(400, "{\"error\": \"slow_down\"}"));
+    assertThatThrownBy(this::signOn).hasMessageContaining("fewer requests");
+  }
+
   private void issueTokenWith(String claim, String value) throws JOSEException {
     long now = Instant.now().getEpochSecond();
     SignedJWT token =
