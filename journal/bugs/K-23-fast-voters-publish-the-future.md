@@ -17,7 +17,7 @@ Voters cannot tell fast clocks from a stop of that length, so the plain rule wou
 
 - Monotonic clocks carry the proof: a peer's, the machine's own through the durability mark, and that of any switch that kept running.
 - "Most" is of the switches that have ever been connected and are still enrolled, which ticks record. Of the enrolled ones, a fleet that is still being installed would never have a majority.
-- Retiring switches needs no time, so an operator can end the wait. It is the one request that a forced or restored cluster takes before its `Begin`.
+- Retiring switches needs no time, so an operator can end the wait. A forced or restored cluster takes that, and an enrolment, even before its `Begin`.
 
 A forced start keeps that list, and a backup carries it. Earlier releases kept none, so [an upgraded cluster](L-606-fast-voters-at-an-upgrade.md) takes the contributors of its last minute of answers.
 A time that was only assumed, for want of any switch, is dropped when a restore brings a list.

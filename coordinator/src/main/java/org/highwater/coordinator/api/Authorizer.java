@@ -52,7 +52,7 @@ final class Authorizer {
       return failedFuture(unauthenticated("send the header Authorization: Bearer TOKEN"));
     }
     // The status is how an operator learns why a coordinator has not recovered.
-    boolean isServed = endpoint.retiresSwitches() ? backend.log().recovered() : backend.recovered();
+    boolean isServed = endpoint.enrolsOrRetires() ? backend.log().recovered() : backend.recovered();
     if (!isServed && !endpoint.path().equals(Endpoints.STATUS)) {
       return failedFuture(backend.notReady());
     }

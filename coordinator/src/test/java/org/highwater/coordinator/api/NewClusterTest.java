@@ -81,6 +81,17 @@ class NewClusterTest extends TwoNodes {
     assertThat(a.get("/v1/queries/q-2/answers/" + first).status()).isEqualTo(404);
   }
 
+  /** O-814. */
+  @Test
+  void theFleetCanBeChangedBeforeTheClusterBegins() {
+    fleet.knowsTime = false;
+    a.found();
+    assertThat(a.send(Node.FOUNDER, "PUT", "/v1/devices/9000", null).status()).isEqualTo(200);
+    assertThat(a.send(Node.FOUNDER, "DELETE", "/v1/devices/0-8999", null).text("enrolled"))
+        .isEqualTo("9000");
+    assertThat(a.get("/readyz").status()).isEqualTo(503);
+  }
+
   /**
    * No node can tell this from a start at that earlier time, so only the id keeps the two apart.
    */

@@ -427,9 +427,10 @@ public final class ClusterState implements ReplicatedState {
 
   private Optional<String> whyNotTaken(Command command) {
     if (parts.lifecycle.getAwaitsBegin()) {
-      boolean retires = command.hasRetire() && command.getCaller().getRules() >= 7;
+      boolean changesFleet =
+          (command.hasEnrol() || command.hasRetire()) && command.getCaller().getRules() >= 7;
       return Optional.of("this cluster has yet to begin")
-          .filter(why -> !command.hasBegin() && !retires);
+          .filter(why -> !command.hasBegin() && !changesFleet);
     }
     if (parts.answers.unconfirmedStart().filter(UnconfirmedStart::getProvisional).isPresent()
         && FIX_AN_EPOCH.contains(command.getKindCase())) {

@@ -75,7 +75,7 @@ public record Backend(
         .or(
             () ->
                 Optional.of(
-                        "waiting for the voters' and the switches' clocks to agree on when this cluster begins. If half of the switches are gone, run \"highwater devices retire\" for those")
+                        "waiting for the voters' and the switches' clocks to agree on when this cluster begins. If half of the switches are gone, run \"highwater devices retire\" for those. New ones must be enrolled")
                     .filter(why -> !state.isInService()));
   }
 

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
-  /** A cluster that has yet to begin may need that, to stop waiting for those switches' clocks. */
-  public boolean retiresSwitches() {
-    return method.equals(HttpMethod.DELETE) && path.startsWith("/v1/devices/");
+  /** A cluster that has yet to begin may need that, to hear most switches' clocks. */
+  public boolean enrolsOrRetires() {
+    return !method.equals(HttpMethod.GET) && path.equals("/v1/devices/{ids}");
   }
 
   /** The queue in which its requests begin. */
