@@ -54,3 +54,4 @@ A half-full link admits about as few queries as a full one, and a switch that co
 ## With look-ups on helper threads
 
 Still open. A switch without helpers cannot read twice a full link's packets, and one with helpers would lose about half of its queries by reserving for that.
+Taking the limit of a full link out of the price was tried again, and passed the marked test. But two links of `dense` then admitted 33 queries for 314 at the default headroom, and none for 74 without helpers. At a headroom of 1.25 they admitted 252 for 318. It was not kept.
