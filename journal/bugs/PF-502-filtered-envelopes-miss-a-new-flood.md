@@ -19,7 +19,7 @@ A filter's part came from three epochs' samples, so new traffic counted as a thi
 The same runs then had 0 of 215 and 0 of 68 too low.
 
 That left floods which no switch foretold. A light switch of a large fleet samples eight records, too few to show a shift, and the look at half time misses a flood that begins later.
-So a request now waits until the snapshot has the last closed epoch's statistics from every prompt switch with traffic (`Admission.awaitSnapshot`). A switch that has not told 3 s after the close is not waited for.
+So a request now waits until the snapshot has the last closed epoch's statistics from every prompt switch with traffic (`Admission.whenLastEpochIsKnown`). It holds no thread meanwhile. A switch that has not told 3 s after the close is not waited for.
 
 ## Test
 

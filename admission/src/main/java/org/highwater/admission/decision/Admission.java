@@ -1,5 +1,9 @@
 package org.highwater.admission.decision;
 
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
@@ -53,9 +57,6 @@ public final class Admission implements AutoCloseable {
   /** A request waits no longer for a refresh while there is a snapshot to go by. */
   private static final int LONGEST_REFRESH_MS = 1_000;
 
-  private static final int LONGEST_WAIT_MS =
-      StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS;
-
   /** A request that waits for statistics waits at most this much longer than they take. */
   private static final int POLL_MS = 100;
 
@@ -84,7 +85,14 @@ public final class Admission implements AutoCloseable {
   private volatile Map<Integer, String> implausible = Map.of();
 
   /** The last epoch whose statistics were all in when the snapshot was made. */
-  private long coveredEpoch;
+  private volatile long coveredEpoch;
+
+  /** Not while it is cut off, nor of an idle network, which tells of its first traffic at once. */
+  private volatile boolean expectsNews;
+
+  private record Waiting(long epoch, CompletableFuture<Boolean> known) {}
+
+  private final Queue<Waiting> waiting = new ConcurrentLinkedQueue<>();
 
   private long pollAtMs = Long.MIN_VALUE;
   private long readRatesAtMs = Long.MIN_VALUE;
@@ -126,19 +134,26 @@ public final class Admission implements AutoCloseable {
     return trust.holds();
   }
 
-  /**
-   * As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. An envelope must
-   * cover the last whole epoch, so just after a close it also waits for that epoch's statistics.
-   */
+  /** As {@link #hasSnapshot}, but blocks for as long as one can take to arrive. */
   public boolean awaitSnapshot() {
-    long startMs = nowMs();
+    return trust.await(StatsCoverage.CONNECTING_MS + StatsCoverage.STATS_TIMEOUT_MS);
+  }
+
+  /**
+   * Completes once the snapshot has the epoch that has last closed, which an envelope must cover,
+   * or once that epoch's statistics are overdue. Without any snapshot, {@link #awaitSnapshot} waits
+   * in its place.
+   */
+  public CompletableFuture<?> whenLastEpochIsKnown() {
     long askedMs = fleet.clusterTimeMs();
     long closed = Epochs.at(askedMs) - 1;
-    long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
-    if (trust.await(LONGEST_WAIT_MS)) {
-      trust.awaitNewsOf(closed, untilToldMs + LONGEST_REFRESH_MS - (nowMs() - startMs));
+    if (!expectsNews || coveredEpoch == closed || !hasSnapshot()) {
+      return CompletableFuture.completedFuture(true);
     }
-    return trust.await(LONGEST_WAIT_MS - (nowMs() - startMs));
+    CompletableFuture<Boolean> known = new CompletableFuture<>();
+    waiting.add(new Waiting(closed, known));
+    long untilToldMs = Math.max(0, Epochs.closeMs(closed) + REFRESH_AFTER_CLOSE_MS - askedMs);
+    return known.completeOnTimeout(false, untilToldMs + LONGEST_REFRESH_MS, TimeUnit.MILLISECONDS);
   }
 
   /**
@@ -225,7 +240,7 @@ public final class Admission implements AutoCloseable {
 
   private void poll() {
     long startMs = nowMs();
-    if (startMs < pollAtMs && !trust.isNewsAwaited()) {
+    if (startMs < pollAtMs && waiting.isEmpty()) {
       return;
     }
     try {
@@ -235,6 +250,7 @@ public final class Admission implements AutoCloseable {
       fleet.setMergeCapacity(policy.mergeCapacity(catalog.get()));
       long lookedMs = fleet.clusterTimeMs();
       Optional<List<TrafficStats>> whole = coverage.look(fleet, nowMs());
+      expectsNews = whole.orElse(List.of()).stream().anyMatch(one -> one.records() > 0);
       if (whole.isPresent()) {
         double[] weights = weights(whole.get());
         schedule.noteSampling(whole.get());
@@ -245,9 +261,8 @@ public final class Admission implements AutoCloseable {
       } else if (coverage.lacksSwitches()) {
         trust.withdraw();
         schedule.forget();
-      } else {
-        trust.expectNewsOf(Long.MAX_VALUE);
       }
+      waiting.removeIf(each -> each.known().isDone() || ((!expectsNews || each.epoch() <= coveredEpoch) && each.known().complete(true)));
     } catch (RuntimeException e) {
       LOG.error("Could not refresh the traffic snapshot", e);
     }
@@ -302,16 +317,10 @@ public final class Admission implements AutoCloseable {
     // Without a snapshot, requests are waiting.
     boolean merging = trust.holds() && publishing.getAsBoolean();
     if (schedule.isDue(round, weights, merging, startMs)
-        || (allTold && !merging && trust.isNewsAwaited() && coveredEpoch != closed)) {
+        || (allTold && !merging && !waiting.isEmpty() && coveredEpoch != closed)) {
       policy.refresh(limited(recentStats), catalog.get());
       schedule.refreshed(weights, startMs, nowMs());
       coveredEpoch = allTold ? closed : closed - 1;
-    }
-    if (recentStats.stream().allMatch(one -> one.records() == 0)) {
-      // An idle switch tells of its first traffic at once.
-      trust.expectNewsOf(Long.MAX_VALUE);
-    } else {
-      trust.expectNewsOf(coveredEpoch == closed ? closed + 1 : closed);
     }
   }
 

@@ -1,6 +1,5 @@
 package org.highwater.admission.decision;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.highwater.admission.stats.StatsCoverage;
 
@@ -16,11 +15,6 @@ final class SnapshotTrust {
 
   /** Whether there has been a pause since the present look at the statistics began. */
   private boolean paused;
-
-  /** The first epoch whose news is expected, and that the snapshot does not allow for yet. */
-  private long dueEpoch = Long.MAX_VALUE;
-
-  private int waitingForNews;
 
   SnapshotTrust(LongSupplier monotonicMs) {
     this.monotonicMs = monotonicMs;
@@ -63,36 +57,16 @@ final class SnapshotTrust {
     return tickedMs <= untilMs;
   }
 
-  synchronized void expectNewsOf(long epoch) {
-    dueEpoch = epoch;
-    notifyAll();
-  }
-
-  /** Waits up to so long for the snapshot to allow for this epoch's traffic. */
-  synchronized void awaitNewsOf(long epoch, long timeoutMs) {
-    waitingForNews++;
-    waitUntil(() -> dueEpoch > epoch, timeoutMs);
-    waitingForNews--;
-  }
-
-  synchronized boolean isNewsAwaited() {
-    return waitingForNews > 0;
-  }
-
   /** As {@link #holds}, but waits up to so long for it. */
   synchronized boolean await(long timeoutMs) {
-    waitUntil(this::holds, timeoutMs);
-    return holds();
-  }
-
-  private synchronized void waitUntil(BooleanSupplier done, long timeoutMs) {
     long deadlineMs = monotonicMs.getAsLong() + timeoutMs;
     try {
-      while (!done.getAsBoolean() && monotonicMs.getAsLong() < deadlineMs) {
-        wait(Math.max(1, deadlineMs - monotonicMs.getAsLong()));
+      while (!holds() && tickedMs < deadlineMs) {
+        wait(deadlineMs - tickedMs);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    return holds();
   }
 }

@@ -1,5 +1,6 @@
 package org.highwater.admission.decision;
 
+import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,16 +48,8 @@ class JustClosedEpochTest implements Fleet {
         Admission.start(AdmissionSettings.withHeadroom(2), this, () -> catalog, () -> false)) {
       assertThat(admission.awaitSnapshot()).isTrue();
       nowMs += 200;
-      FutureTask<Double> envelope =
-          new FutureTask<>(
-              () -> {
-                assertThat(admission.awaitSnapshot()).isTrue();
-                return admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total();
-              });
-      Thread request = Thread.ofPlatform().start(envelope);
-      while (request.isAlive() && request.getState() != Thread.State.TIMED_WAITING) {
-        Thread.sleep(1);
-      }
+      Future<Double> envelope =
+          admission.whenLastEpochIsKnown().thenApply(known -> admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total());
       tell(EPOCH, 7);
 
       assertThat(envelope.get()).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);

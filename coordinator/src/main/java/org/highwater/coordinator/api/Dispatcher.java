@@ -248,7 +248,7 @@ final class Dispatcher {
             () -> {
               Reply reply = handle(endpoint, step);
               if (reply instanceof Continued next) {
-                exchange.resume(() -> enqueue(exchange, endpoint, token, next, sample));
+                exchange.resumeWhen(next.after(), () -> enqueue(exchange, endpoint, token, next, sample));
                 return;
               }
               if (reply instanceof Postponed later) {

@@ -91,6 +91,22 @@ final class Exchange {
     }
   }
 
+  /** As {@link #resume}, once this is done. A client that goes cancels it, which frees the body. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void resumeWhen(CompletableFuture<?> done, Runnable step) {
+    if (!done.isDone()) {
+      loop.runOnContext(
+          nothing -> {
+            if (request.response().closed()) {
+              done.cancel(false);
+            } else {
+              atEnd(() -> done.cancel(false));
+            }
+          });
+    }
+    done.whenComplete((result, failure) -> resume(step));
+  }
+
   /** As {@link #resume}, after some time. The request's body is no longer held meanwhile. */
   void resumeAfter(long ms, Runnable step) {
     resume(

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.call;
 
+import java.util.function.Function;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Optional;
@@ -151,6 +152,14 @@ public record Backend(
           Problem.Kind.UNAVAILABLE,
           "this coordinator may be behind: waiting for the switches, which may know that more was saved");
     }
+  }
+
+  /** Holds back a request that gives envelopes, until admission knows the last whole epoch. */
+  public Function<Call, Reply> onceLastEpochIsKnown(Work work, Function<Call, Reply> handler) {
+    return call -> {
+      CompletableFuture<?> known = admission.whenLastEpochIsKnown();
+      return known.isDone() || !isReady() ? handler.apply(call) : new Continued(work, () -> handler.apply(call), known);
+    };
   }
 
   /** Blocks until admission knows the traffic, or says 503. */
