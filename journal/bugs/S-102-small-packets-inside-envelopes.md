@@ -1,6 +1,6 @@
 # S-102. A flood of small packets overloads a switch inside every envelope
 
-**Open.** A flood of over 10 million small packets a second at one switch (2.5 million for each of its threads) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
+**Open.** A flood of over 10 million small packets a second at one switch (2.5 million for each of its threads, and fewer where many prefix lists are in use) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
 
 ## How it showed
 
@@ -25,6 +25,9 @@ A second pricing was kept (`Flood`, `TableUpdates`). It differs in four ways:
 - The flood has at most 2.5 million packets a second for each thread.
 
 An idle network's envelopes are limited by the same price.
+
+At first the first query paid for reading the flood, and a list's first user for its labels. One ordinary query then took an operator's whole quota. The reading is now held from the start, and labels are priced for today's records, as before.
+So a flood can still take more time than was reserved where many lists are in use, or where it matches many narrow filters at once ([Q-8](Q-8-other-shape-inside-the-envelope.md)).
 
 These are the queries of the mix that `wide,seed=1` admitted from one epoch's statistics, as the pricing was built. With no flood it admits 494.
 
@@ -59,4 +62,4 @@ The first replaces a marked test of the same flood, which asked admission about 
 | `kestrel`; two links of `dense` | 488; 318 | 488; 318 |
 | `demo`; `wide,switches=200` | 370; 244 | 386; 256, since cheap queries replace expensive ones |
 
-Broad sums of bytes are the ones that suffer. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. `AdmissionPolicyTest` therefore counts packets in its 400 cheap queries.
+Broad sums of bytes are the ones that suffer, and each takes more of its owner's quota. On three cores, the first case above now has 18 of its 48 queries admitted, and all their answers were `ok` in the flood. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. `AdmissionPolicyTest` therefore counts packets in its 400 cheap queries.

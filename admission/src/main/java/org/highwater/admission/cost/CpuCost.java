@@ -141,10 +141,16 @@ public final class CpuCost {
     SwitchLoads load = new SwitchLoads(snapshot);
     for (int at : snapshot.places) {
       double records = measuredRecords(snapshot, at) * snapshot.recordGrowth(at, growth);
-      double selectNs = SELECT_RECORD + labels * LOOK_UP_LABEL;
-      charge(load, at, snapshot.helpers[at], selectNs * records, TAKE_RECORD * records);
-      Flood flood = Flood.at(snapshot, at, growth);
-      raise(load, at, flood.helpers(), selectNs * flood.records(), TAKE_RECORD * flood.records());
+      charge(load, at, snapshot.helpers[at], SELECT_RECORD * records, TAKE_RECORD * records);
+      // A flood is read whatever queries stand, so none of them is charged for that.
+      Flood flood = Flood.at(snapshot, at, snapshot.growth);
+      raise(
+          load,
+          at,
+          flood.helpers(),
+          SELECT_RECORD * flood.records(),
+          TAKE_RECORD * flood.records());
+      charge(load, at, snapshot.helpers[at], labels * LOOK_UP_LABEL * records, 0);
     }
     return load;
   }

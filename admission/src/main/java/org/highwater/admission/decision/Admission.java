@@ -1,18 +1,18 @@
 package org.highwater.admission.decision;
 
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -262,7 +262,11 @@ public final class Admission implements AutoCloseable {
         trust.withdraw();
         schedule.forget();
       }
-      waiting.removeIf(each -> each.known().isDone() || ((!expectsNews || each.epoch() <= coveredEpoch) && each.known().complete(true)));
+      waiting.removeIf(
+          each ->
+              each.known().isDone()
+                  || ((!expectsNews || each.epoch() <= coveredEpoch)
+                      && each.known().complete(true)));
     } catch (RuntimeException e) {
       LOG.error("Could not refresh the traffic snapshot", e);
     }

@@ -152,6 +152,18 @@ class AdmissionPolicyTest {
   }
 
   @Test
+  void theFirstQueryIsNotChargedForReadingAFlood() {
+    Verdict first =
+        network
+            .carry(1_000_000)
+            .assess(
+                query(
+                    "'key':['proto'],'measure':'bytes','threshold':{'absolute':1e9},'epsilon':0.5"));
+
+    assertThat(network.policy.shareOf(first.quotaCost(), network.catalog())).isLessThan(0.02);
+  }
+
+  @Test
   void aKeyOfLabelsCostsByTheLabelsAndItsLookUpIsPaidForOnce() {
     network.carry(1_000_000);
     network.putList(
@@ -165,8 +177,7 @@ class AdmissionPolicyTest {
     long first = network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()];
     assertThat(network.submit(bytes)).isTrue();
     assertThat(first - network.assess(packets).cost().toArray()[Budget.PROCESSOR.ordinal()])
-        .as("for the 12.5 million records of a flood")
-        .isBetween(12_500 * 24L, 12_500 * 26L);
+        .isBetween(2 * 24_000L, 2 * 26_000L);
     Query everyPair = query("'key':['device','dst_ip@half'],'measure':'bytes'," + rest);
     assertThat(network.assess(everyPair).cost().toArray()[Budget.ANSWER_KEYS.ordinal()])
         .isBetween(30L, 34L);

@@ -1,13 +1,12 @@
 package org.highwater.admission.decision;
 
-import java.util.concurrent.Future;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.core.catalog.Catalog;
@@ -49,7 +48,10 @@ class JustClosedEpochTest implements Fleet {
       assertThat(admission.awaitSnapshot()).isTrue();
       nowMs += 200;
       Future<Double> envelope =
-          admission.whenLastEpochIsKnown().thenApply(known -> admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total());
+          admission
+              .whenLastEpochIsKnown()
+              .thenApply(
+                  known -> admission.assess(Proposal.of(ON_THE_PORT), catalog).envelope().total());
       tell(EPOCH, 7);
 
       assertThat(envelope.get()).isGreaterThanOrEqualTo(SWITCHES * PACKETS * 7.0 / 8);

@@ -248,7 +248,8 @@ final class Dispatcher {
             () -> {
               Reply reply = handle(endpoint, step);
               if (reply instanceof Continued next) {
-                exchange.resumeWhen(next.after(), () -> enqueue(exchange, endpoint, token, next, sample));
+                exchange.resumeWhen(
+                    next.after(), () -> enqueue(exchange, endpoint, token, next, sample));
                 return;
               }
               if (reply instanceof Postponed later) {

@@ -1,11 +1,11 @@
 package org.highwater.coordinator.api.call;
 
-import java.util.function.Function;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.highwater.admission.decision.Admission;
 import org.highwater.aggregation.ingest.PlanDelivery;
@@ -158,7 +158,9 @@ public record Backend(
   public Function<Call, Reply> onceLastEpochIsKnown(Work work, Function<Call, Reply> handler) {
     return call -> {
       CompletableFuture<?> known = admission.whenLastEpochIsKnown();
-      return known.isDone() || !isReady() ? handler.apply(call) : new Continued(work, () -> handler.apply(call), known);
+      return known.isDone() || !isReady()
+          ? handler.apply(call)
+          : new Continued(work, () -> handler.apply(call), known);
     };
   }
 

@@ -1,8 +1,8 @@
 package org.highwater.coordinator.api.call;
 
-import java.util.concurrent.CompletableFuture;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerResponse;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -11,7 +11,8 @@ import java.util.function.Supplier;
  * @param next runs in its turn, unless the client has gone
  * @param after its turn comes no sooner, and no thread is held meanwhile
  */
-public record Continued(Work work, Supplier<Reply> next, CompletableFuture<?> after) implements Reply {
+public record Continued(Work work, Supplier<Reply> next, CompletableFuture<?> after)
+    implements Reply {
   public Continued(Work work, Supplier<Reply> next) {
     this(work, next, CompletableFuture.completedFuture(true));
   }

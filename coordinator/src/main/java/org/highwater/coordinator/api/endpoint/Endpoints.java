@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api.endpoint;
 
-import org.highwater.coordinator.api.call.Work;
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
 import static io.vertx.core.http.HttpMethod.PATCH;
@@ -13,6 +12,7 @@ import static org.highwater.state.message.Role.VIEWER;
 import java.util.List;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.fleet.Certificates;
 import org.highwater.coordinator.api.fleet.Upgrades;
 import org.highwater.coordinator.api.incident.Incidents;
@@ -56,12 +56,24 @@ public final class Endpoints {
     Incidents incidents = new Incidents(backend);
     Mitigations mitigations = new Mitigations(backend);
     return List.of(
-        new Endpoint(POST, "/v1/queries", OPERATOR, backend.onceLastEpochIsKnown(Work.PLANNING, submissions::submit)),
-        new Endpoint(POST, BATCH, OPERATOR, backend.onceLastEpochIsKnown(Work.GENERAL, call -> new Batch(backend, call).submit())),
+        new Endpoint(
+            POST,
+            "/v1/queries",
+            OPERATOR,
+            backend.onceLastEpochIsKnown(Work.PLANNING, submissions::submit)),
+        new Endpoint(
+            POST,
+            BATCH,
+            OPERATOR,
+            backend.onceLastEpochIsKnown(Work.GENERAL, call -> new Batch(backend, call).submit())),
         new Endpoint(POST, "/v1/queries/explain", VIEWER, submissions::explain),
         new Endpoint(GET, "/v1/queries", VIEWER, queries::list),
         new Endpoint(GET, "/v1/queries/{id}", VIEWER, queries::show),
-        new Endpoint(PATCH, "/v1/queries/{id}", OPERATOR, backend.onceLastEpochIsKnown(Work.PLANNING, edits::edit)),
+        new Endpoint(
+            PATCH,
+            "/v1/queries/{id}",
+            OPERATOR,
+            backend.onceLastEpochIsKnown(Work.PLANNING, edits::edit)),
         new Endpoint(POST, "/v1/queries/{id}/explain", VIEWER, edits::explain),
         new Endpoint(DELETE, "/v1/queries/{id}", OPERATOR, queries::cancel),
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
