@@ -175,4 +175,30 @@ class DeclaredLossesTest extends ScriptedRouter {
       }
     }
   }
+
+  @Test
+  void oneCardsStatementsDoNotStandInForAnothersEvenAfterARestart() {
+    run(
+        120,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            send(ms, Ipfix.message(2, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
+            export(1, OPTIONS, total(164, 0));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+    assertMissing(4, "exporter_losses_unconfirmed");
+
+    stateEvery(10, ms -> total(164, 0));
+    assertMissing(4, "exporter_losses_unconfirmed");
+
+    run(
+        40,
+        ms -> {
+          export(1, OPTIONS, total(164, 0));
+          export(2, OPTIONS, total(164, 0));
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+    assertThat(counted(4, VICTIM)).isEqualTo(500);
+  }
 }

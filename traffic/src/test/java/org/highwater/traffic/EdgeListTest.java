@@ -96,6 +96,49 @@ class EdgeListTest {
       assertMissing(8, "edge_interfaces_unmatched");
     }
 
+    /** From 30 to 45 s. */
+    private void joinABundleForAWhile(boolean bundleIsBusy) {
+      edges = new EdgeInterfaces(List.of("1"));
+      delayMs = 17_000;
+      run(
+          90,
+          ms -> {
+            export(1, FLOWS, between(ms > 30_000 && ms < 45_000 ? 100 : 1, 9));
+            if (bundleIsBusy) {
+              export(1, FLOWS, between(100, 9));
+            }
+          });
+
+      assertThat(counted(5, VICTIM)).isEqualTo(50);
+      for (int epoch = 6; epoch <= 8; epoch++) {
+        assertMissing(epoch, "edge_interfaces_unmatched");
+      }
+      assertThat(counted(9, VICTIM)).isEqualTo(50);
+    }
+
+    @Test
+    void aPortIsMissedThoughItLeavesItsBundleAgain() {
+      joinABundleForAWhile(false);
+    }
+
+    @Test
+    @ExpectedToFail(
+        value = "I-911: a short stay in a busy unlisted bundle looks like an idle spell",
+        withExceptions = AssertionError.class)
+    void soItIsIfTheBundleWasBusyBefore() {
+      joinABundleForAWhile(true);
+    }
+
+    @Test
+    void aNewCorePortBesideASteadyEdgeCostsNothing() {
+      edges = new EdgeInterfaces(List.of("1"));
+      run(60, ms -> export(1, FLOWS, between(1, 9), between(ms > 32_000 ? 10 : 9, 1)));
+
+      for (int epoch = 5; epoch <= 9; epoch++) {
+        assertThat(counted(epoch, VICTIM)).isEqualTo(50);
+      }
+    }
+
     @Test
     void withBothListsAnyOtherPortCostsItsEpochs() {
       edges = new EdgeInterfaces(List.of("7"), List.of(9L));

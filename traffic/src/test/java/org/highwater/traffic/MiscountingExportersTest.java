@@ -488,4 +488,11 @@ class MiscountingExportersTest extends ScriptedRouter {
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(450);
   }
+
+  @Test
+  void manyOutBytesWithoutPacketsHaveNotWrapped() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(23, 60_000_001)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
 }

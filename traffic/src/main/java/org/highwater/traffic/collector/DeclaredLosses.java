@@ -36,9 +36,12 @@ final class DeclaredLosses {
   /** Chosen, not measured: a process that has missed so many statements has ended. */
   private static final int MISSED_STATEMENTS = 10;
 
-  // The memos, which are shorter than any stream's preamble.
+  private static final long STATED = Long.MIN_VALUE;
+
+  // A memo is one of these and a count of templates, so it is shorter than any stream's preamble.
   private static final String HAS_TOTALS = "01";
   private static final String HAS_LOST = "02";
+  private static final int MEMO_DIGITS = 6;
 
   private static final int SHORTEST_PACKET_BYTES = 20;
 
@@ -59,52 +62,72 @@ final class DeclaredLosses {
   private final Map<Scope, Statement> byScope = new HashMap<>();
   private boolean hasLost;
 
-  /** The router has totals, and its first statement is awaited until this time. */
-  private long expectedUntilMs = Long.MIN_VALUE;
+  /** By template, until when its first record is awaited; {@link #STATED} once that has come. */
+  private final Map<Scope, Long> awaitedUntilMs = new HashMap<>();
+
+  // An earlier run knew of so many templates, whose records are awaited until this time.
+  private int recalledTemplates;
+  private long recalledUntilMs = Long.MIN_VALUE;
 
   DeclaredLosses(Router router) {
     this.router = router;
   }
 
-  /** The router has totals, though it may not have stated them yet. */
-  void expect(long nowMs) {
-    if (expectedUntilMs == Long.MIN_VALUE) {
-      expectedUntilMs = nowMs + FORGOTTEN_AFTER_MS;
+  /** The stream has this template of totals, though it may not have used it yet. */
+  void expect(StreamId id, int template, long nowMs) {
+    if (awaitedUntilMs.size() < MAX_SCOPES) {
+      awaitedUntilMs.putIfAbsent(
+          new Scope(id.sender(), id.domain(), template), nowMs + FORGOTTEN_AFTER_MS);
     }
   }
 
-  private boolean awaitsFirst(long nowMs) {
-    return byScope.isEmpty() && nowMs < expectedUntilMs;
+  /** How many templates' first records are awaited. */
+  private long unstated(long nowMs) {
+    long announced = awaitedUntilMs.values().stream().filter(untilMs -> nowMs < untilMs).count();
+    long stated = awaitedUntilMs.values().stream().filter(untilMs -> untilMs == STATED).count();
+    return Math.max(announced, nowMs < recalledUntilMs ? recalledTemplates - stated : 0);
   }
 
   /** What the switch's next run must know, in hex; empty if nothing. */
   String memo(long nowMs) {
-    List<LossTotals> present =
-        byScope.values().stream()
-            .filter(each -> nowMs < endedByMs(each))
-            .map(Statement::totals)
-            .toList();
-    if (present.isEmpty() && !awaitsFirst(nowMs)) {
+    Map<Scope, Statement> present = new HashMap<>(byScope);
+    present.values().removeIf(each -> nowMs >= endedByMs(each));
+    long unstated = unstated(nowMs);
+    long templates =
+        unstated
+            + present.entrySet().stream()
+                .map(
+                    each ->
+                        new Scope(
+                            each.getKey().sender(),
+                            each.getKey().domain(),
+                            each.getValue().totals().template()))
+                .distinct()
+                .count();
+    if (templates == 0) {
       return "";
     }
-    boolean cleared = !present.isEmpty() && present.stream().allMatch(LossTotals::areZero);
-    return hasLost && !cleared ? HAS_LOST : HAS_TOTALS;
+    boolean cleared =
+        unstated == 0 && present.values().stream().allMatch(each -> each.totals().areZero());
+    return "%s%04x".formatted(hasLost && !cleared ? HAS_LOST : HAS_TOTALS, templates);
   }
 
   /** Takes an earlier run's {@link #memo}. False if the text is none. */
   boolean recall(String saved, long nowMs) {
-    boolean isMemo = saved.equals(HAS_TOTALS) || saved.equals(HAS_LOST);
-    if (isMemo) {
-      expect(nowMs);
-      hasLost |= saved.equals(HAS_LOST);
+    if (saved.length() != MEMO_DIGITS) {
+      return false;
     }
-    return isMemo;
+    hasLost |= saved.startsWith(HAS_LOST);
+    recalledTemplates = Integer.parseInt(saved.substring(HAS_LOST.length()), 16);
+    recalledUntilMs = nowMs + FORGOTTEN_AFTER_MS;
+    return true;
   }
 
   /** Takes totals that were read between these two times. */
   void take(StreamId id, LossTotals totals, long countedMs, long arrivedMs) {
     Scope scope = new Scope(id.sender(), id.domain(), totals.scope());
     byScope.values().removeIf(each -> arrivedMs - each.arrivedMs() > FORGOTTEN_AFTER_MS);
+    awaitedUntilMs.replace(new Scope(id.sender(), id.domain(), totals.template()), STATED);
     Statement last = byScope.get(scope);
     boolean rising = last != null && !totals.equals(last.totals());
     if (last != null && rising) {
@@ -169,7 +192,7 @@ final class DeclaredLosses {
           Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()));
     }
     boolean losesNothing = router.settings.states(StatedFact.LOSES_NOTHING) && !hasLost;
-    if (losesNothing || (awaited.isEmpty() && !awaitsFirst(drainedMs))) {
+    if (losesNothing || (awaited.isEmpty() && unstated(drainedMs) == 0)) {
       return null;
     }
     long latestMs = Epochs.closeMs(router.epochs.first()) + ExportDelay.LONGEST_WAIT_MS;

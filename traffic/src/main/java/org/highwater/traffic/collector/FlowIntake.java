@@ -388,7 +388,7 @@ final class FlowIntake extends StreamIntake {
     if (place == Place.TRANSIT) {
       router.edgePorts.leftOut(input, startMs, endMs);
     } else {
-      router.edgePorts.saw(input, endMs);
+      router.edgePorts.entered(input, startMs, endMs);
     }
     if (one.shows(Field.OUT_IF, 0)) {
       router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
@@ -626,8 +626,8 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public void announcedLossTotals() {
-    router.declaredLosses.expect(arrival.latestMs());
+  public void announcedLossTotals(int template) {
+    router.declaredLosses.expect(id, template, arrival.latestMs());
   }
 
   @Override

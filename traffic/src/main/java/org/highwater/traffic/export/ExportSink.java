@@ -50,7 +50,7 @@ public interface ExportSink {
   }
 
   /** The exporter has a template for totals of losses, whose records may come much later. */
-  default void announcedLossTotals() {}
+  default void announcedLossTotals(int template) {}
 
   /** The exporter states how much it has lost since it started. */
   default void declared(LossTotals totals) {}

@@ -226,9 +226,7 @@ final class FlowStream implements ExportStream {
 
   private void learnTemplates(ExportSink sink) {
     rates.learn(templates);
-    if (templates.any(LossTotals::areIn)) {
-      sink.announcedLossTotals();
-    }
+    templates.idsOf(LossTotals::areIn).forEach(sink::announcedLossTotals);
   }
 
   private void readRecords(int templateId, byte[] bytes, int start, int end, ExportSink sink) {
@@ -403,7 +401,7 @@ final class FlowStream implements ExportStream {
     } else {
       one.size = 0;
       template.append(bytes, at, clock.endMs(template, bytes, at), one);
-      one.packets[0] = outPackets > 0 ? outPackets : Math.ceilDiv(outBytes, SHORTEST_PACKET_BYTES);
+      one.packets[0] = outPackets > 0 ? outPackets : Math.max(1, outBytes / SHORTEST_PACKET_BYTES);
       one.bytes[0] = outBytes;
       long durationMs = FlowClock.durationMs(template, bytes, at);
       sink.flow(

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.highwater.core.flow.Hashing;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.jspecify.annotations.Nullable;
@@ -219,5 +220,10 @@ public final class Templates {
 
   private long key(int id) {
     return Integer.toUnsignedLong(domain) << 16 | id;
+  }
+
+  /** The numbers of those in force that pass the test. */
+  public IntStream idsOf(Predicate<Template> test) {
+    return byDomainAndId.values().stream().filter(test).mapToInt(each -> each.id);
   }
 }

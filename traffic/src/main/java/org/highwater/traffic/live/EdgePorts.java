@@ -2,8 +2,11 @@ package org.highwater.traffic.live;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * a bundle.
  *
  * <p>If the operator lists the core's ports too, any port in neither list is doubted. Otherwise the
- * router must show that every listed port still exists after that traffic. Its owner guards it.
+ * router must show that every listed port still exists after that traffic, and none may have fallen
+ * silent as it began. Its owner guards it.
  */
 public final class EdgePorts {
   /** Chosen, not measured: more ports and subinterfaces than one router has. They take 6 MB. */
@@ -25,15 +29,51 @@ public final class EdgePorts {
 
   private static final int NAMED_PORTS = 8;
   private static final int LISTED_PORTS = 100;
+
+  /** Chosen, not measured: a port that had flows in so many epochs seldom lacks any by chance. */
+  private static final int STEADY_EPOCHS = 4;
+
   private static final long NEVER = Long.MIN_VALUE;
 
   private static final class Span {
     long fromMs = Long.MAX_VALUE;
     long untilMs = NEVER;
+
+    /** A listed port whose steady traffic stopped as this one's began; or 0. */
+    long replaced;
+
+    boolean decided;
+  }
+
+  /** The last 64 epochs in which flows entered by a port. */
+  private static final class Inputs {
+    long lastEpoch;
+
+    /** The lowest bit is for that epoch. */
+    long bits;
+
+    void add(long epoch) {
+      if (epoch > lastEpoch) {
+        bits = epoch - lastEpoch < Long.SIZE ? bits << (epoch - lastEpoch) : 0;
+        lastEpoch = epoch;
+      }
+      bits |= bit(epoch);
+    }
+
+    long bit(long epoch) {
+      return epoch <= lastEpoch && lastEpoch - epoch < Long.SIZE ? 1L << (lastEpoch - epoch) : 0;
+    }
+
+    boolean stoppedIn(long epoch) {
+      return (bits & bit(epoch + 1)) == 0
+          && LongStream.range(epoch - STEADY_EPOCHS, epoch)
+              .allMatch(each -> (bits & bit(each)) != 0);
+    }
   }
 
   private final EdgeInterfaces edges;
   private final SortedMap<Long, Long> lastSeenMs = new TreeMap<>();
+  private final SortedMap<Long, Inputs> inputs = new TreeMap<>();
   private final SortedMap<Long, Span> unlisted = new TreeMap<>();
 
   public EdgePorts(EdgeInterfaces edges) {
@@ -49,6 +89,17 @@ public final class EdgePorts {
   public void saw(long port, long timeMs) {
     if (!edges.isAll()) {
       lastSeenMs.computeIfPresent(port, (unused, beforeMs) -> Math.max(beforeMs, timeMs));
+    }
+  }
+
+  /** A flow entered by this port between these times. */
+  public void entered(long port, long fromMs, long untilMs) {
+    saw(port, untilMs);
+    if (lastSeenMs.containsKey(port)) {
+      Inputs epochs = inputs.computeIfAbsent(port, unused -> new Inputs());
+      for (long epoch = Epochs.at(fromMs); epoch <= Epochs.at(untilMs); epoch++) {
+        epochs.add(epoch);
+      }
     }
   }
 
@@ -80,13 +131,16 @@ public final class EdgePorts {
       return "traffic enters by %s, which neither list has (if that is the core, add it to core_interfaces)"
           .formatted(named);
     }
+    carrying.values().forEach(span -> findReplaced(span, epoch));
+    Set<Long> replaced =
+        carrying.values().stream().map(span -> span.replaced).collect(Collectors.toSet());
     long neededMs =
         Math.min(
             Epochs.closeMs(epoch),
             carrying.values().stream().mapToLong(span -> span.untilMs).max().orElseThrow());
     List<Long> silent =
         lastSeenMs.entrySet().stream()
-            .filter(port -> port.getValue() < neededMs)
+            .filter(port -> port.getValue() < neededMs || replaced.contains(port.getKey()))
             .map(Map.Entry::getKey)
             .limit(NAMED_PORTS)
             .toList();
@@ -94,5 +148,19 @@ public final class EdgePorts {
         ? null
         : "traffic enters by %s, and the listed %s has not been seen since (if that is the core, add 'core_interfaces: %s')"
             .formatted(named, silent, unlisted.keySet().stream().limit(LISTED_PORTS).toList());
+  }
+
+  /** It is decided for good once the epoch after the span's first is final. */
+  private void findReplaced(Span span, long epoch) {
+    long first = Epochs.at(span.fromMs);
+    if (!span.decided) {
+      span.decided = epoch > first + 1;
+      span.replaced =
+          inputs.entrySet().stream()
+              .filter(port -> port.getValue().stoppedIn(first))
+              .map(Map.Entry::getKey)
+              .findFirst()
+              .orElse(0L);
+    }
   }
 }

@@ -21,11 +21,15 @@ final class LossSurvey {
   private long ofPacketsMs;
   private long ofFlowsMs;
 
-  private boolean announced;
+  /** By domain and template, whether a record has followed. */
+  private final Map<Scope, Boolean> announced = new HashMap<>();
+
   private boolean rose;
 
-  void announce() {
-    announced = true;
+  void announce(StreamId id, int template) {
+    if (announced.size() < MAX_SCOPES) {
+      announced.putIfAbsent(new Scope(id.domain(), template), false);
+    }
   }
 
   /** Comes before the statements of each datagram. */
@@ -40,6 +44,7 @@ final class LossSurvey {
   }
 
   void take(StreamId id, LossTotals totals, long nowMs) {
+    announced.replace(new Scope(id.domain(), totals.template()), true);
     Scope scope = new Scope(id.domain(), totals.scope());
     if (latest.size() < MAX_SCOPES || latest.containsKey(scope)) {
       Statement before = latest.put(scope, new Statement(totals, nowMs));
@@ -53,7 +58,7 @@ final class LossSurvey {
 
   /** Whether an epoch cannot wait for the statement that covers it, if flows are held so long. */
   boolean areStatedSeldom(long holdMs) {
-    return (announced && latest.isEmpty())
+    return announced.containsValue(false)
         || Math.max(ofPacketsMs, ofFlowsMs == 0 ? 0 : ofFlowsMs + holdMs)
             > CollectorSettings.MAX_DELAY_MS;
   }

@@ -250,8 +250,8 @@ final class RouterSurvey {
     }
 
     @Override
-    public void announcedLossTotals() {
-      losses.announce();
+    public void announcedLossTotals(int template) {
+      losses.announce(id, template);
     }
 
     @Override
