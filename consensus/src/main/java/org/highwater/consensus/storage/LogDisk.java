@@ -428,6 +428,8 @@ public final class LogDisk implements Recovery.Disk {
 
   @Override
   public void enterTerm(long term) throws IOException {
+    // A copy, or a process that was killed, may have left files that are only in the page cache.
+    DurableFiles.syncTree(root);
     String meta = "term=" + term + "\nvotedFor=" + NOBODY + "\n";
     long beganMs = clock.monotonicMs();
     DurableFiles.write(current.resolve("raft-meta"), meta.getBytes(UTF_8));
