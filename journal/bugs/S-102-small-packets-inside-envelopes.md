@@ -1,6 +1,6 @@
 # S-102. A flood of small packets overloads a switch inside every envelope
 
-**Open.** A flood of over 10 million small packets a second at one switch (2.5 million for each of its threads, and fewer where many prefix lists are in use) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
+**Open.** A flood of over 5 million small packets a second at one switch (half that without helper threads, and fewer if it matches many narrow filters or prefix lists) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
 
 ## How it showed
 
@@ -22,7 +22,7 @@ A second pricing was kept (`Flood`, `TableUpdates`). It differs in four ways:
 - A share's updates grow with the logarithm of the packets, since its sampling threshold follows the traffic so far.
 - A sum that would make over 2 million updates in a flood samples coarsely, which takes a third of the samples and a third more counters.
 - A switch that is short of time samples by the network's traffic at once. In a small fleet it went by its own for 2 million records, which had never been priced.
-- The flood has at most 2.5 million packets a second for each thread.
+- The flood has at most 2.5 million packets a second, or 5 million with three helpers. Reserving for 10 million had a switch with helpers admit fewer queries than one without.
 
 An idle network's envelopes are limited by the same price.
 
@@ -36,7 +36,8 @@ These are the queries of the mix that `wide,seed=1` admitted from one epoch's st
 | 1 | 1 | 487 | 491 |
 | 2.5 | 1 | 398 | **489** |
 | 10 | 1 | 236 | 263 |
-| 10 | 4 | 320 | **481** |
+| 10 | 4 | 320 | 481 |
+| 5 | 4 | not run | **491** |
 
 Sampling coarsely only from 3 or 4 million updates admitted 485 and 425.
 
@@ -58,7 +59,8 @@ The first replaces a marked test of the same flood, which asked admission about 
 | admitted of the mix | before | after |
 | --- | ---: | ---: |
 | `wide`, seeds 1, 774013 and 318447 | 494, 492, 492 | 489, 489, 489 |
-| `wide`, seed 1, with four threads a switch | 494 | 475 |
+| the same with four threads a switch | 494, 492, 492 | 491, 491, 491 |
+| `lab study storm --workload wide,seed=1` | 496 | 494 |
 | `kestrel`; two links of `dense` | 488; 318 | 488; 318 |
 | `demo`; `wide,switches=200` | 370; 244 | 386; 256, since cheap queries replace expensive ones |
 

@@ -122,9 +122,9 @@ public final class CpuCost {
               > (boundByStart ? COARSE_SHARE_FROM_UPDATES : usual)) {
         return envelope.withCoarseSampling(true);
       }
+      Flood flood = Flood.at(matching.snapshot, at, growth);
       if (matching.mass[at] > 0
-          && Flood.at(matching.snapshot, at, growth).updates(fine, matching, growth).by(1)
-              > COARSE_FROM_UPDATES) {
+          && micros(flood.helpers(), flood.updates(fine, matching, growth).by(1)) / (1 + flood.helpers()) > micros(0, COARSE_FROM_UPDATES)) {
         return envelope.withCoarseSampling(true);
       }
     }
@@ -254,7 +254,7 @@ public final class CpuCost {
   /** What a sum takes of a lone switch's thread, if so much comes in its smallest packets. */
   public static double microsOfUnseen(Query query, Envelope envelope, double mass) {
     ErrorBudgetAllocator allocator = new ErrorBudgetAllocator(query, envelope);
-    double records = Math.min(Flood.MAX_RECORDS_A_THREAD, mass / Envelope.smallestPacket(query));
+    double records = Math.min(Flood.MAX_RECORDS, mass / Envelope.smallestPacket(query));
     double passing = TableUpdates.passing(allocator, mass, mass, mass);
     return micros(
         0,

@@ -17,10 +17,10 @@ import org.highwater.core.flow.TrafficStats;
  */
 record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
   /**
-   * No time is kept for more, which is 10 million packets a second with every helper. The envelopes
-   * of a busy link allow more packets than any switch could read.
+   * No time is kept for more, which is 2.5 million packets a second, or twice that with every
+   * helper. The envelopes of a busy link allow more packets than any switch could read.
    */
-  static final double MAX_RECORDS_A_THREAD = 12.5e6;
+  static final double MAX_RECORDS = 12.5e6;
 
   /** The part of an epoch before the first tuning comes. */
   private static final double UNTUNED_PART = 0.06;
@@ -32,7 +32,7 @@ record Flood(TrafficSnapshot snapshot, int at, double growth, double records) {
     double records =
         Math.min(
             times * snapshot.floodRecords[at],
-            MAX_RECORDS_A_THREAD * (1 + snapshot.mostHelpers[at]));
+            MAX_RECORDS * Math.max(1, (1 + snapshot.mostHelpers[at]) / 2.0));
     boolean costsMore =
         snapshot.newest[at] != null && (records > usual || usual > snapshot.backlogRecords[at]);
     return new Flood(snapshot, at, times, costsMore ? Math.max(usual, records) : 0);

@@ -410,6 +410,15 @@ class AdmissionPolicyTest {
     assertThat(fill(n -> query(cheap.formatted(n)))).isGreaterThan(400);
   }
 
+  /** They may all come in small packets, so time limits them sooner than shares of packets. */
+  @Test
+  void andForOverAHundredBroadSharesOfBytes() {
+    network.carry(200_000);
+    fill(AdmissionPolicyTest::greedy);
+
+    assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(120);
+  }
+
   @Test
   void oneCountMayTakeMostOfAnUplinkButNoSecondMayTakeTheRest() {
     network.carry(200_000);

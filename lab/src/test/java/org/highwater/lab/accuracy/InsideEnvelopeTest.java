@@ -334,12 +334,12 @@ class InsideEnvelopeTest {
   @Test
   void aFloodOfSmallPacketsIsCountedInTimeAsAsked() {
     assertThat(degradedBySmallPackets(12_000_000)).isEmpty();
-    assertThat(admitted).hasSizeGreaterThan(5);
+    assertThat(admitted).hasSizeGreaterThanOrEqualTo(10);
   }
 
   @Test
   @ExpectedToFail(
-      value = "S-102: no time is reserved for over 2.5 million packets a second and thread",
+      value = "S-102: no time is reserved for over 2.5 million packets a second on one thread",
       withExceptions = AssertionError.class)
   void soIsOneThatComesInHalfASecond() {
     burst = Collections.nCopies(12_000_000, Row.v4(1, 7, 40));
