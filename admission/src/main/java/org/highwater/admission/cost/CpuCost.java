@@ -124,7 +124,9 @@ public final class CpuCost {
       }
       Flood flood = Flood.at(matching.snapshot, at, growth);
       if (matching.mass[at] > 0
-          && micros(flood.helpers(), flood.updates(fine, matching, growth).by(1)) / (1 + flood.helpers()) > micros(0, COARSE_FROM_UPDATES)) {
+          && micros(flood.helpers(), flood.updates(fine, matching, growth).by(1))
+                  / (1 + flood.helpers())
+              > micros(0, COARSE_FROM_UPDATES)) {
         return envelope.withCoarseSampling(true);
       }
     }

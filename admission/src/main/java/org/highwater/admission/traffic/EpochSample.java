@@ -19,6 +19,9 @@ final class EpochSample {
   /** A large record that is less likely than this to match unseen is not allowed for. */
   private static final double LIKELY = 0.02;
 
+  /** Fewer sampled flows at one of thousands of switches show only chance. */
+  private static final int TELLING_FLOWS = 16;
+
   /** Bytes or packets, in the network and at one switch. */
   record Amount(double total, double busiest) {
     static final Amount NONE = new Amount(0, 0);
@@ -31,6 +34,7 @@ final class EpochSample {
   private final List<TrafficStats> bySwitch;
   private final TrafficSample uniform;
   private final TrafficSample large;
+  private final TrafficSample flows;
 
   /** The large rows that also stand for others, the largest first. */
   private final int[] standIns;
@@ -39,6 +43,7 @@ final class EpochSample {
     this.bySwitch = bySwitch;
     uniform = new TrafficSample(bySwitch.stream().map(TrafficStats::sample).toList());
     large = new TrafficSample(bySwitch.stream().map(each -> each.large().sample()).toList());
+    flows = new TrafficSample(bySwitch.stream().map(TrafficStats::flowSample).toList());
     standIns =
         IntStream.range(0, large.size)
             .filter(row -> recordsOfLarge(row) > 1)
@@ -117,6 +122,20 @@ final class EpochSample {
         busiest = Math.max(busiest, Math.min(whole, times * sum - Math.sqrt(ownVariance)));
       }
       return new Amount(Math.max(busiest, total - Math.sqrt(variance)), busiest);
+    }
+
+    /** The most flows that one switch's sample clearly shows; 0 if none does. */
+    double busiestFlows() {
+      int[] hits = new int[bySwitch.size()];
+      double most = 0;
+      for (int row : rowsOf(flows)) {
+        int at = flows.switchOf[row];
+        if (++hits[at] >= TELLING_FLOWS) {
+          double part = (hits[at] - Math.sqrt(hits[at])) / flows.rowsAt[at];
+          most = Math.max(most, part * (double) bySwitch.get(at).flows());
+        }
+      }
+      return most;
     }
 
     /** How many records the large ones stand for. */

@@ -149,7 +149,7 @@ public final class FilteredTraffic {
 
   private volatile @Nullable List<HeavyRecords> heavyRecords;
 
-  /** What a filtered sum has matched in one of the last epochs, at least. */
+  /** What a filter has matched in one of the last epochs, at least. */
   private final EpochSample.Amount shown;
 
   /** The size of one more record that it may well have matched. */
@@ -203,7 +203,6 @@ public final class FilteredTraffic {
       unseen =
           Math.max(unseen, epoch.largestUnseen(at -> partOfRecords(matches.sums(), at), inBytes));
     }
-    shown = atLeast;
     unseenRecord = unseen;
     findHeavyRecords =
         () ->
@@ -276,6 +275,14 @@ public final class FilteredTraffic {
     busiest = most;
     wholeBusiest = wholeMost;
     flows = flowSum;
+    for (EpochSample epoch :
+        distinct && !unfiltered ? snapshot.lastEpochs : List.<EpochSample>of()) {
+      double times =
+          epoch.new Matching(filter, lists, includesSwitch).busiestFlows()
+              / Math.max(1, Arrays.stream(draws).max().orElse(0));
+      atLeast = atLeast.max(new EpochSample.Amount(total + (times - 1) * busiest, times * busiest));
+    }
+    shown = atLeast;
   }
 
   /**
@@ -344,9 +351,9 @@ public final class FilteredTraffic {
       double missed = Math.max(missedOfSum(threshold), growth * unseenRecord);
       most = Math.min(growth * wholeTotal, Math.max(most, total + missed));
       mostAtOne = Math.min(growth * wholeBusiest, Math.max(mostAtOne, busiest + missed));
-      most = Math.max(most, growth * shown.total());
-      mostAtOne = Math.max(mostAtOne, growth * shown.busiest());
     }
+    most = Math.max(most, growth * shown.total());
+    mostAtOne = Math.max(mostAtOne, growth * shown.busiest());
     return new Envelope(Math.ceil(most), Math.ceil(Math.min(most, mostAtOne)))
         .withSpread(busiest > 0 ? total / busiest : 1);
   }

@@ -34,6 +34,25 @@ class UnevenTrafficTest {
   }
 
   @Test
+  void soDoNewSources() {
+    for (int epoch = 1; epoch <= 3; epoch++) {
+      for (int device = 0; device < TestNetwork.SWITCHES; device++) {
+        StatsMessage.Builder stats =
+            stats(epoch, 0, 100).setDevice(device).setAddressPairs(ROWS * RECORDS_A_ROW);
+        for (long row = 0; row < ROWS; row++) {
+          int port = row < (epoch == 3 && device == 0 ? 400 : 40) ? 53 : 443;
+          long source = (100L * device + epoch) * ROWS + row;
+          stats.addAllFlowSample(List.of(0L, source, 0L, 7L, Header.of(false, 999, port, 17, 0)));
+        }
+        tell(stats);
+      }
+    }
+
+    assertThat(envelopeOf("COUNT(DISTINCT src_ip) > 2000").busiestSwitch())
+        .isGreaterThan(400.0 * RECORDS_A_ROW);
+  }
+
+  @Test
   void aForecastLacksATunnelOfTheEpochsSecondHalf() {
     tell(withTunnel(withTunnel(stats(1, 4, 100), 80), 53));
     tell(withTunnel(stats(2, 4, 100), 80).setForecast(true));
@@ -86,11 +105,14 @@ class UnevenTrafficTest {
   }
 
   private Envelope envelopeOnThePort() {
+    return envelopeOf("SUM(bytes) > 10000000");
+  }
+
+  private Envelope envelopeOf(String having) {
     network.policy.refresh(told, network.catalog());
     return network
         .assess(
-            QueryText.parse(
-                "SELECT dst_ip WHERE dst_port = 53 HAVING SUM(bytes) > 10000000 WITHIN 20%"))
+            QueryText.parse("SELECT dst_ip WHERE dst_port = 53 HAVING " + having + " WITHIN 20%"))
         .envelope();
   }
 }
