@@ -1,6 +1,6 @@
 # A-811. Prometheus lacked 100 s of answers after a router's switch died
 
-**Fixed.** While a scrape gives an older answer, it also has the keys of the newest, under a name of their own.
+**Open.** If a router that exports flows fails amid a flood, live views and scrapes show that flood for up to 90 s more, and can pass over one of up to twice its size elsewhere.
 
 ## How it showed
 
@@ -14,10 +14,13 @@ Since [A-106](A-106-scrape-lacks-a-router.md) a scrape stays with the last answe
 
 One series cannot lag and later catch up without passing over epochs. Giving up on a disconnected switch at once would still skip the lag, and would go back in time at a failover. Adding newer keys to `highwater_key_bps` would mix two answers, which P50's check forbids. So they are `highwater_newest_key_lower_bps`, and the dashboard's peaks use both.
 
+A model that tested that fix showed two gaps. A flood at another late router was still in no scrape (A-911), and the console, which now follows the same choice, froze for 75 s (A-914).
+So once epochs have waited longer than any recent revision took, and one of them shows a key that rose by twice as much as any fell, the newest of them is current. Moving on at any rise failed `soIsOneWhoseDelayGrows`: ordinary changes of keys then hid a router that was only slower than before.
+
 ## Test
 
-`CurrentAnswersTest.aScrapeThatWaitsForADeadRouterStillHasAFloodElsewhere`, which failed without the fix.
+`CurrentAnswersTest.aScrapeThatWaitsForADeadRouterStillHasAFloodElsewhere` and the test after it. Each failed without its fix. `evenIfTheRouterHadALargerFlood` is expected to fail.
 
 ## Cost
 
-With flow exports a scrape parses two answers of each query, and has up to a third more series. A user's own PromQL has to name the new series. What only another late router saw in a passed epoch is still in `query history` alone.
+With flow exports a scrape parses two answers of each query, and has up to a third more series. A user's own PromQL has to name the new series. When the lag ends, or a router's revisions come in bursts, the main series still passes over epochs.

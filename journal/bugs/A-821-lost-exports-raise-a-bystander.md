@@ -1,6 +1,6 @@
 # A-821. A share fired for a bystander when a router lost 15 s of exports
 
-**Fixed.** A switch that is in none of a query's answers counts with the most that it has stated in five minutes.
+**Open.** If a busy router is in none of a query's answers, and its switch restarts together with every coordinator, a share can fire for a bystander.
 
 ## How it showed
 
@@ -12,11 +12,13 @@ A-502's fix believed the newest statistics. Those of an incomplete epoch state t
 
 ## Fix
 
-Every coordinator keeps each switch's recent peaks (`PeakTraffic`).
+Every coordinator keeps each switch's recent peaks (`PeakTraffic`), and a switch that is in none of a query's answers counts with its peak of five minutes. The case then passed.
+
+A model that tested the fix restarted that switch with the sole coordinator, and the rule fired again (A-912). Calling the traffic unknown for five minutes would let every dead switch delay alerts after a restart. Saving the peak with the rule's progress is untried.
 
 ## Test
 
-`WholeNetworkTest.norIsItBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes`, which failed without the fix.
+`WholeNetworkTest.norIsItBelievedToCarryNothingUntilItsExportsHaveBeenLostForFiveMinutes`, which failed without the fix. The test after it is expected to fail.
 
 ## Cost
 

@@ -114,6 +114,12 @@ final class ModelNetwork {
     noteStats(device, epoch, traffic.at(device, epoch).values().stream().reduce(0L, Long::sum));
   }
 
+  /** As a coordinator that has restarted. */
+  void forgetStats() {
+    published.stats.clear();
+    published.peaks = new PeakTraffic();
+  }
+
   void noteStats(int device, long epoch, long bytes) {
     TrafficStats stats =
         new TrafficStats(

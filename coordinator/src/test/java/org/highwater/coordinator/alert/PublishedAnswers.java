@@ -10,7 +10,7 @@ import org.highwater.core.query.Query;
 
 /** A query's answers, in memory. */
 final class PublishedAnswers implements RevisionFollower.Answers {
-  private final PeakTraffic peaks = new PeakTraffic();
+  PeakTraffic peaks = new PeakTraffic();
   final Map<Integer, TrafficStats> stats = new HashMap<>();
   private final Map<List<Long>, Answer> answers = new HashMap<>();
   private final LongFunction<Query> versionAt;

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Port 53 enters at switch 0. Of the other 430 bytes an epoch, switch 1 has 400. */
 class WholeNetworkTest {
@@ -132,6 +133,17 @@ class WholeNetworkTest {
       network.report(epoch, epoch, WITHOUT_BUSIEST);
     }
     assertThat(network.news()).containsExactly("100 53 firing");
+  }
+
+  @Test
+  @ExpectedToFail("A-821: what switches have stated is only in memory")
+  void norAfterItAndTheCoordinatorHaveRestarted() {
+    ModelNetwork network = network("30%", epoch -> 20);
+    network.noteStats(1, 0, 400);
+    network.report(0, 40, WITHOUT_BUSIEST);
+    network.forgetStats();
+    network.report(41, 42, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
   }
 
   @Test

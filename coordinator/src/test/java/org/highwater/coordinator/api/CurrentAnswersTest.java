@@ -14,6 +14,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CurrentAnswersTest extends TwoNodes {
   private long first;
@@ -123,15 +124,46 @@ class CurrentAnswersTest extends TwoNodes {
       publish(answer(epoch, 0, "1-15"), 100);
     }
     publish(answer(0, 1, "0-15"), 17_000);
-    ObjectNode flood = answer(4, 0, "1-15");
-    ObjectNode key = flood.putArray("keys").addObject();
-    key.put("estimate", 2e12).put("lower", 1e12).put("upper", 3e12);
-    key.putArray("key").add("203.0.113.0/24");
-    publish(flood, 100);
+    publish(withFlood(answer(4, 0, "1-15")), 100);
 
     assertThat(latestEpoch()).isZero();
     assertThat(a.get("/v1/answers/metrics").raw().body())
-        .containsPattern("highwater_newest_key_lower_bps.*203.0.113.0/24.* 1.6E12");
+        .containsPattern("highwater_newest_key_lower_bps.*203.0.113.0/24.* 4.8E12");
+  }
+
+  @Test
+  void andOnceThatRouterIsOverdueTheLatestAnswerMovesOnToShowIt() throws IOException {
+    loseARouterAfter(answer(0, 1, "0-15"));
+  }
+
+  @Test
+  @ExpectedToFail("A-811: one answer cannot show both floods")
+  void evenIfTheRouterHadALargerFlood() throws IOException {
+    loseARouterAfter(withFlood(answer(0, 1, "0-15"), "192.0.2.0/24", 5e12));
+  }
+
+  private void loseARouterAfter(ObjectNode itsLast) throws IOException {
+    for (int epoch = 0; epoch < 18; epoch++) {
+      publish(answer(epoch, 0, "2-15"), 100);
+      if (epoch >= 12) {
+        assertThat(latestEpoch()).isEqualTo(epoch - 5);
+      }
+      if (epoch >= 3) {
+        ObjectNode revision = epoch == 3 ? itsLast : answer(epoch - 3, 1, "1-15");
+        publish(epoch - 3 == 7 ? withFlood(revision) : revision, 17_000);
+      }
+    }
+  }
+
+  private static ObjectNode withFlood(ObjectNode answer) {
+    return withFlood(answer, "203.0.113.0/24", 3e12);
+  }
+
+  private static ObjectNode withFlood(ObjectNode answer, String target, double least) {
+    ObjectNode key = answer.putArray("keys").addObject();
+    key.put("estimate", 2 * least).put("lower", least).put("upper", 3 * least);
+    key.putArray("key").add(target);
+    return answer;
   }
 
   @Test

@@ -4,7 +4,6 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -16,7 +15,6 @@ import org.highwater.coordinator.api.endpoint.CurrentAnswers.Current;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.json.AnswerJson;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
@@ -116,18 +114,14 @@ final class AnswerMetrics {
       long most = Math.min(top, room / queriesLeft);
       long fullSize = text.size + (MAX_BYTES - text.size) / queriesLeft--;
       Query query = one.query().query().withName(nameOf(one, names));
-      room -= whole(head).map(answer -> add(text, query, answer, most, fullSize)).orElse(0);
+      room -= current.whole(head).map(answer -> add(text, query, answer, most, fullSize)).orElse(0);
       if (one.newest().epoch() > head.epoch()) {
-        whole(one.newest()).ifPresent(newest -> addNewest(text, query, newest, share, fullSize));
+        current
+            .whole(one.newest())
+            .ifPresent(newest -> addNewest(text, query, newest, share, fullSize));
       }
     }
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
-  }
-
-  private Optional<Answer> whole(Answer head) {
-    return Optional.ofNullable(
-            backend.state().answers().read(head.query(), head.epoch(), head.revision()))
-        .map(AnswerJson::parse);
   }
 
   /**

@@ -1,13 +1,18 @@
 package org.highwater.coordinator.api.endpoint;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.SplitAnswer;
@@ -21,8 +26,9 @@ import org.highwater.state.machine.AnswerState;
  *
  * <p>That is the newest one, unless it lacks a switch that is steadily late. A switch whose
  * exporter is 15 s behind is in no answer younger than that. Then it is the newest answer that has
- * such switches, or that the log has finalized without them. The choice reads no clock, so it is
- * the same on every coordinator.
+ * such switches, or that the log has finalized without them. Once they are overdue, that answer
+ * gives way to one that shows more. The choice reads no clock, so it is the same on every
+ * coordinator.
  */
 final class CurrentAnswers {
   /**
@@ -130,7 +136,64 @@ final class CurrentAnswers {
                             ? 0
                             : one.missingInLastEpoch().intersect(awaited).size())
                 .thenComparingLong(one -> -one.epoch()))
+        .map(
+            fullest -> {
+              List<Answer> overdue = overdueAfter(fullest, newestFirst, heads);
+              boolean isWorthKeeping =
+                  fullest.missingInLastEpoch().intersect(awaited).isEmpty()
+                      && overdue.reversed().stream().noneMatch(later -> showsMore(later, fullest));
+              return isWorthKeeping || overdue.isEmpty() ? fullest : overdue.getFirst();
+            })
         .map(answer -> new Current(query, answer, lateIn(answer, heads), newestFirst.getFirst()));
+  }
+
+  /** The later answers that have waited an epoch longer than any recent revision took. */
+  private List<Answer> overdueAfter(
+      Answer fullest, List<Answer> newestFirst, AnswerJson.HeadReader heads) {
+    List<Answer> overdue = new ArrayList<>(newestFirst);
+    overdue.removeIf(one -> one.epoch() <= fullest.epoch());
+    long newestEpoch = newestFirst.getFirst().epoch();
+    for (int age = 0; age < RECENT_EPOCHS && !overdue.isEmpty(); age++) {
+      long epoch = fullest.epoch() - age;
+      SplitAnswer json = backend.state().answers().readLatestSplit(fullest.query(), epoch);
+      long delayMs = json == null ? 0 : heads.read(json).publishedAtMs() - Epochs.closeMs(epoch);
+      overdue.removeIf(one -> (newestEpoch - 1 - one.epoch()) * Epochs.LENGTH_MS <= delayMs);
+    }
+    return overdue;
+  }
+
+  /**
+   * Whether keeping the earlier answer would hide far more of some key than giving it up would.
+   * Twice is chosen by hand, so that keys of like size may come and go.
+   */
+  private boolean showsMore(Answer later, Answer earlier) {
+    List<ListedKey> now = keysOf(later);
+    List<ListedKey> then = keysOf(earlier);
+    return greatestExcess(now, then, earlier.threshold())
+        > 2 * greatestExcess(then, now, later.threshold());
+  }
+
+  private static double greatestExcess(
+      List<ListedKey> keys, List<ListedKey> others, double unlisted) {
+    Map<List<Object>, Double> most =
+        others.stream().collect(Collectors.toMap(ListedKey::key, ListedKey::upper, Math::max));
+    return keys.stream()
+        .mapToDouble(
+            key ->
+                key.lower()
+                    - most.getOrDefault(key.key(), requireNonNullElse(key.threshold(), unlisted)))
+        .reduce(0, Math::max);
+  }
+
+  private List<ListedKey> keysOf(Answer head) {
+    return whole(head).map(Answer::keys).orElse(List.of());
+  }
+
+  /** With its keys. Empty if it has just expired. */
+  Optional<Answer> whole(Answer head) {
+    return Optional.ofNullable(
+            backend.state().answers().read(head.query(), head.epoch(), head.revision()))
+        .map(AnswerJson::parse);
   }
 
   /**
