@@ -2,6 +2,7 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetSocketAddress;
 import java.util.function.LongFunction;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.collector.KnownStreams;
@@ -199,6 +200,36 @@ class DeclaredLossesTest extends ScriptedRouter {
           export(2, OPTIONS, total(164, 0));
           export(1, FLOWS, flow(VICTIM, 10));
         });
+    assertThat(counted(4, VICTIM)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 7, false", "7, 9, false", "7, 7, true"})
+  void aTotalThatRisesOverARestartVoidsTheLine(int before, int after, boolean contributes) {
+    facts.add(StatedFact.LOSES_NOTHING);
+    stateEvery(600, ms -> total(164, before));
+    stateEvery(600, ms -> total(164, after));
+
+    assertThat(collector.isComplete(4)).isEqualTo(contributes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTemplateThatIsReplacedUnusedIsNotAwaited(boolean withdraws) {
+    run(
+        40,
+        ms -> {
+          if (ms == 50) {
+            send(ms, Ipfix.message(2, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
+          } else if (ms == 150 && withdraws) {
+            send(ms, Ipfix.message(2, 1, Ipfix.set(3, Ipfix.shorts(OPTIONS, 0))));
+          } else if (ms == 150) {
+            router = new InetSocketAddress(ROUTER.getAddress(), 1);
+          }
+          export(2, OPTIONS + 1, total(164, 0));
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+
     assertThat(counted(4, VICTIM)).isEqualTo(500);
   }
 }

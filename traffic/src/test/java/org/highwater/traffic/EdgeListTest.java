@@ -304,6 +304,24 @@ class EdgeListTest {
       assertThat(missing(20)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {40, 400})
+    void soItMayIfEachSideSendsInBatches(int batch) {
+      run(
+          "1 100",
+          1,
+          4,
+          ms -> {
+            agent.sample(1, 1, 9, 1);
+            agent.sample(100, 100, 9, 1);
+            for (int each = 0; ms % 1_000 == 500 && each < 2 * batch; each += 10) {
+              agent.sample(each < batch ? 1 : 100, 100, 0, 10);
+            }
+          });
+
+      assertThat(missing(4)).isEmpty();
+    }
+
     @Test
     void countersVouchForAnIdlePortAndTheCoreMayLeaveAtTheEdge() {
       run(

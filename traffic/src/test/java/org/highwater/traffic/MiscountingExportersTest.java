@@ -495,4 +495,35 @@ class MiscountingExportersTest extends ScriptedRouter {
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
   }
+
+  @Test
+  void byArrivalNetflowWhoseRecordsHaveNoUptimesEndsOnArrival() {
+    netflow = true;
+    byArrival = true;
+    run(30, ms -> export(1, FLOWS, packets(VICTIM, 1).with(22, 0).with(21, 0)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  /** Each header's uptime is cut by 950 ms. A burst ends 600 ms before the close. */
+  @Test
+  void byArrivalAHeaderInWholeSecondsIsNotTakenForExact() {
+    netflow = true;
+    byArrival = true;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          if (ms % 1_000 == 950) {
+            long stamp = UPTIME_AT_START_MS + ms - 2_550;
+            Fields flow =
+                packets(VICTIM, ms == 26_950 ? 1_000 : 1).with(22, stamp - 7).with(21, stamp);
+            ByteBuffer datagram = ByteBuffer.wrap(datagram(1, FLOWS, flow));
+            send(ms, datagram.putInt(4, (int) (UPTIME_AT_START_MS + ms - 950)).array());
+          }
+        });
+
+    assertBoundHolds(4, 1_004);
+    assertBoundHolds(5, 5);
+  }
 }

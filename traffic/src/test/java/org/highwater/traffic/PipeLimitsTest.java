@@ -190,14 +190,14 @@ class PipeLimitsTest extends DrivenPipe {
     write(Octets.ordered(true).ints(4, 6, 0, 60, 40L + length).add(packet.bytes()).bytes());
   }
 
-  /** A virtual card leaves that checksum in a bare acknowledgement too. */
+  /** A virtual card leaves that checksum in bare acknowledgements too. One may be chance. */
   @ParameterizedTest
-  @CsvSource({"false, 999", "true, 0"})
-  void soAreThoseOverIpv6UnlessTheCardIsVirtual(boolean virtual, int hidden) throws Exception {
+  @CsvSource({"0, 999", "1, 999", "2, 0"})
+  void soAreThoseOverIpv6UnlessTheCardIsVirtual(int bare, int hidden) throws Exception {
     beginPcap();
     nowMs = 6_000;
     writeIpv6WithAPartialChecksum(1_000);
-    if (virtual) {
+    for (int each = 0; each < bare; each++) {
       writeIpv6WithAPartialChecksum(0);
     }
     awaitReader();

@@ -2,6 +2,7 @@ package org.highwater.traffic.collector;
 
 import java.net.InetAddress;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -38,10 +39,10 @@ final class DeclaredLosses {
 
   private static final long STATED = Long.MIN_VALUE;
 
-  // A memo is one of these and a count of templates, so it is shorter than any stream's preamble.
+  // A memo is one of these, a count of templates and a sum of totals. Any preamble is longer.
   private static final String HAS_TOTALS = "01";
   private static final String HAS_LOST = "02";
-  private static final int MEMO_DIGITS = 6;
+  private static final int MEMO_DIGITS = 22;
 
   private static final int SHORTEST_PACKET_BYTES = 20;
 
@@ -67,17 +68,31 @@ final class DeclaredLosses {
 
   // An earlier run knew of so many templates, whose records are awaited until this time.
   private int recalledTemplates;
+  private long recalledSum;
   private long recalledUntilMs = Long.MIN_VALUE;
 
   DeclaredLosses(Router router) {
     this.router = router;
   }
 
-  /** The stream has this template of totals, though it may not have used it yet. */
-  void expect(StreamId id, int template, long nowMs) {
-    if (awaitedUntilMs.size() < MAX_SCOPES) {
-      awaitedUntilMs.putIfAbsent(
-          new Scope(id.sender(), id.domain(), template), nowMs + FORGOTTEN_AFTER_MS);
+  /**
+   * The stream has these templates of totals. They replace any of its domain's that went unused.
+   */
+  void expect(StreamId id, List<Integer> templates, long nowMs) {
+    List<Scope> present =
+        templates.stream().map(each -> new Scope(id.sender(), id.domain(), each)).toList();
+    awaitedUntilMs
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getValue() != STATED
+                    && each.getKey().sender().equals(id.sender())
+                    && each.getKey().domain() == id.domain()
+                    && !present.contains(each.getKey()));
+    for (Scope each : present) {
+      if (awaitedUntilMs.size() < MAX_SCOPES) {
+        awaitedUntilMs.putIfAbsent(each, nowMs + FORGOTTEN_AFTER_MS);
+      }
     }
   }
 
@@ -109,7 +124,19 @@ final class DeclaredLosses {
     }
     boolean cleared =
         unstated == 0 && present.values().stream().allMatch(each -> each.totals().areZero());
-    return "%s%04x".formatted(hasLost && !cleared ? HAS_LOST : HAS_TOTALS, templates);
+    if (hasLost && !cleared) {
+      return "%s%04x%016x".formatted(HAS_LOST, templates, 0);
+    }
+    return "%s%04x%016x"
+        .formatted(HAS_TOTALS, templates, Math.max(sum(), unstated > 0 ? recalledSum : 0));
+  }
+
+  /** It rises with any total. */
+  private long sum() {
+    return byScope.values().stream()
+        .map(Statement::totals)
+        .mapToLong(each -> each.packets() + each.bytes() + each.records())
+        .sum();
   }
 
   /** Takes an earlier run's {@link #memo}. False if the text is none. */
@@ -118,7 +145,8 @@ final class DeclaredLosses {
       return false;
     }
     hasLost |= saved.startsWith(HAS_LOST);
-    recalledTemplates = Integer.parseInt(saved.substring(HAS_LOST.length()), 16);
+    recalledTemplates = HexFormat.fromHexDigits(saved, 2, 6);
+    recalledSum = HexFormat.fromHexDigitsToLong(saved, 6, MEMO_DIGITS);
     recalledUntilMs = nowMs + FORGOTTEN_AFTER_MS;
     return true;
   }
@@ -127,6 +155,7 @@ final class DeclaredLosses {
   void take(StreamId id, LossTotals totals, long countedMs, long arrivedMs) {
     Scope scope = new Scope(id.sender(), id.domain(), totals.scope());
     byScope.values().removeIf(each -> arrivedMs - each.arrivedMs() > FORGOTTEN_AFTER_MS);
+    boolean continuesEarlierRun = arrivedMs < recalledUntilMs && unstated(arrivedMs) > 0;
     awaitedUntilMs.replace(new Scope(id.sender(), id.domain(), totals.template()), STATED);
     Statement last = byScope.get(scope);
     boolean rising = last != null && !totals.equals(last.totals());
@@ -142,6 +171,7 @@ final class DeclaredLosses {
       long intervalMs = last == null ? 0 : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
     }
+    hasLost |= continuesEarlierRun && sum() > recalledSum;
   }
 
   /** A process that was losing nothing has ended if two rounds of its template have lacked it. */

@@ -1,6 +1,7 @@
 package org.highwater.traffic.collector;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputLoss;
@@ -260,12 +261,11 @@ final class FlowIntake extends StreamIntake {
     }
     if (!settings.stampByArrival()) {
       flow(one, flow, place, 0);
-    } else if (flow.uptimes() != null) {
+    } else if (flow.uptimes() != null && RecordAges.fits(0, flow.uptimes().ageMs())) {
       long headerMs = flow.uptimes().headerMs();
       takeUptime(headerMs);
-      // What is beyond the record's own second is the header's.
-      byUptime.limitAge(
-          headerMs, arrival.latestMs(), Math.max(0, flow.laterMs() - CoarseSpread.CUT_MS));
+      boolean mayBeCut = headerMs % 1_000 == 0 || flow.laterMs() > CoarseSpread.CUT_MS;
+      byUptime.limitAge(headerMs, arrival.latestMs(), mayBeCut ? CoarseSpread.CUT_MS : 0);
       placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
     } else if (one.timeMs[0] > 0 && RecordAges.fits(one.timeMs[0], exportMs)) {
       byTime.takeTime(one.timeMs[0], exportMs, arrival.latestMs());
@@ -626,8 +626,8 @@ final class FlowIntake extends StreamIntake {
   }
 
   @Override
-  public void announcedLossTotals(int template) {
-    router.declaredLosses.expect(id, template, arrival.latestMs());
+  public void announcedLossTotals(List<Integer> templates) {
+    router.declaredLosses.expect(id, templates, arrival.latestMs());
   }
 
   @Override

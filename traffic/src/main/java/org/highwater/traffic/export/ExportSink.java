@@ -1,5 +1,6 @@
 package org.highwater.traffic.export;
 
+import java.util.List;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.traffic.decode.Counter;
@@ -49,8 +50,8 @@ public interface ExportSink {
     return false;
   }
 
-  /** The exporter has a template for totals of losses, whose records may come much later. */
-  default void announcedLossTotals(int template) {}
+  /** The exporter has these templates for totals of losses, whose records may come much later. */
+  default void announcedLossTotals(List<Integer> templates) {}
 
   /** The exporter states how much it has lost since it started. */
   default void declared(LossTotals totals) {}

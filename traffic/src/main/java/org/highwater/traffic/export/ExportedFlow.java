@@ -29,7 +29,12 @@ public record ExportedFlow(
     boolean hasShortByteCount,
     @Nullable Uptimes uptimes) {
   /** When the flow ended, and when it was exported. */
-  public record Uptimes(long endMs, long headerMs) {}
+  public record Uptimes(long endMs, long headerMs) {
+    /** Either may have wrapped at 32 bits. */
+    public int ageMs() {
+      return (int) (headerMs - endMs);
+    }
+  }
 
   /** The end on the clock of {@link #startStamp}; negative if the record has no such times. */
   public long endStamp() {

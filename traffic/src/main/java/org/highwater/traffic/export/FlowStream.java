@@ -7,6 +7,7 @@ import static org.highwater.traffic.decode.Bytes.u32;
 import java.net.InetSocketAddress;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
@@ -226,7 +227,10 @@ final class FlowStream implements ExportStream {
 
   private void learnTemplates(ExportSink sink) {
     rates.learn(templates);
-    templates.idsOf(LossTotals::areIn).forEach(sink::announcedLossTotals);
+    List<Integer> ofLosses = templates.idsOf(LossTotals::areIn).boxed().toList();
+    if (!ofLosses.isEmpty()) {
+      sink.announcedLossTotals(ofLosses);
+    }
   }
 
   private void readRecords(int templateId, byte[] bytes, int start, int end, ExportSink sink) {

@@ -4,6 +4,7 @@ import static org.highwater.traffic.decode.Bytes.i32;
 import static org.highwater.traffic.decode.Bytes.u16;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -26,6 +27,9 @@ public final class Templates {
   private final int maxWeight;
   private final boolean ofTrace;
   private final Map<Long, Template> byDomainAndId = new HashMap<>();
+
+  /** A listener still reads these, since datagrams may be out of order. */
+  private final BitSet withdrawn = new BitSet();
 
   /** Saves the lookup in the map, which a trace with short sets would make every few records. */
   private final Template[] recent = new Template[16];
@@ -91,6 +95,7 @@ public final class Templates {
         at = define(id, options, bytes, at + (options ? 6 : 4), end, fields, scopes, true);
         defined++;
       } else {
+        withdrawn.set(id);
         if (ofTrace) {
           withdraw(id, options);
         }
@@ -129,6 +134,7 @@ public final class Templates {
     }
     // Whatever happens next, the old layout no longer describes this id's records.
     remove(id);
+    withdrawn.clear(id);
     if (start + 4 * fields > end) {
       throw new MalformedInputException(start, "template " + id + " is longer than its set");
     }
@@ -222,8 +228,11 @@ public final class Templates {
     return Integer.toUnsignedLong(domain) << 16 | id;
   }
 
-  /** The numbers of those in force that pass the test. */
+  /** The numbers of those that pass the test, and have not been withdrawn. */
   public IntStream idsOf(Predicate<Template> test) {
-    return byDomainAndId.values().stream().filter(test).mapToInt(each -> each.id);
+    return byDomainAndId.values().stream()
+        .filter(test)
+        .mapToInt(each -> each.id)
+        .filter(id -> !withdrawn.get(id));
   }
 }

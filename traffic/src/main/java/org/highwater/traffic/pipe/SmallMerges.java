@@ -55,7 +55,10 @@ public final class SmallMerges {
   private final NavigableMap<Long, Long> uncountedByEpoch = new TreeMap<>();
   private long packetsSincePartial;
 
-  /** Of the last packet that had such a checksum, and was not merged. */
+  /** Whether an unmerged packet has had such a checksum since the last whole one. */
+  private boolean singleWasPartial;
+
+  /** When the card last showed that it is virtual. */
   private volatile long virtualEpoch = Long.MIN_VALUE;
 
   /** Takes the beginning of an IP packet, and gives what it shows of the one before it. */
@@ -76,6 +79,7 @@ public final class SmallMerges {
       doubted = doubt(timeMs, payloadBytes);
     }
     packetsSincePartial = partial ? 0 : packetsSincePartial + 1;
+    singleWasPartial &= partial;
     if (v6) {
       return null;
     }
@@ -99,11 +103,19 @@ public final class SmallMerges {
 
   private long doubt(long timeMs, int payloadBytes) {
     if (payloadBytes <= 1) {
-      virtualEpoch = Epochs.at(timeMs);
+      sawSinglePartial(timeMs);
       return 0;
     }
     addUncounted(timeMs, payloadBytes - 1L);
     return payloadBytes - 1L;
+  }
+
+  /** One may be chance. */
+  private void sawSinglePartial(long timeMs) {
+    if (singleWasPartial) {
+      virtualEpoch = Epochs.at(timeMs);
+    }
+    singleWasPartial = true;
   }
 
   private @Nullable Merge count(Candidate packet, int nextId, int headersBytes) {
@@ -114,7 +126,7 @@ public final class SmallMerges {
     addUncounted(packet.timeMs(), -packet.doubted());
     if (segments == 1) {
       if (packet.doubted() > 0) {
-        virtualEpoch = Epochs.at(packet.timeMs());
+        sawSinglePartial(packet.timeMs());
       }
       return null;
     }

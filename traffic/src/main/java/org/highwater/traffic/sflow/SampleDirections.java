@@ -224,7 +224,7 @@ public final class SampleDirections {
 
   /**
    * No more unicast packets leave by a port than came in by their input. This is a CUSUM test for
-   * over twice as many.
+   * over twice as many, with room for either side's samples to come first in a batch.
    */
   private boolean outnumbersItsInput(FlowSample sample) {
     if (excesses.size() >= MAX_PORTS) {
@@ -233,9 +233,10 @@ public final class SampleDirections {
     Port input = port(sample.input());
     Path path = new Path(sample.input(), sample.sampler());
     Excess last = excesses.getOrDefault(path, new Excess(0, input.enteredPackets));
-    double limit = (double) MAX_UNICAST_ONLY_LEAVING * Math.max(sample.rate(), input.ownRate);
+    double limit = (double) MAX_FLOODED_ONLY_LEAVING * Math.max(sample.rate(), input.ownRate);
     double allowed = 2.0 * (double) (input.enteredPackets - last.enteredPackets());
-    double packets = Math.clamp(last.packets() - allowed, 0, 2 * limit) + (double) sample.rate();
+    double packets =
+        Math.clamp(last.packets() - allowed, -limit, 2 * limit) + (double) sample.rate();
     excesses.put(path, new Excess(packets, input.enteredPackets));
     return packets > limit;
   }

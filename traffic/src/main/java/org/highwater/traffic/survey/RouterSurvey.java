@@ -250,8 +250,8 @@ final class RouterSurvey {
     }
 
     @Override
-    public void announcedLossTotals(int template) {
-      losses.announce(id, template);
+    public void announcedLossTotals(List<Integer> templates) {
+      templates.forEach(each -> losses.announce(id, each));
     }
 
     @Override
