@@ -52,6 +52,10 @@ The winner was elected after 58 s of the 60. So it still needs most of two cores
 
 `MembershipIT.restartsOneAtATimeHandingOverTheLead` failed once in the same way, while it formed its cluster on shared cores. Its JVMs took about 11, 30 and 36 s to open their ports, and handshakes timed out. One roll call then passed, about 4 s too late.
 
+## Five voters on their peer ports
+
+[L-101](L-101-unsaved-entries-beneath-a-snapshot.md)'s case once found five voters not answering on their peer ports. That has not been traced.
+
 ## Properties with random seeds
 
 Each jqwik property was repeated for 8 s with fresh seeds, and none failed. Fourteen slow or statistical ones then had over a minute each, which was 13 to 830 runs, and none failed either.

@@ -1,6 +1,6 @@
 # K-67. Several kinds of fault are unchecked
 
-**Open.** No test covers hashed placement under a change of members on real processes, or the loss of unsynced writes on a real disk, so bugs there may be unknown.
+**Open.** Not every answer at full size is counted exactly, and the build neither loses unsynced writes nor reads real captures, so bugs there may be unknown.
 
 ## How it showed
 
@@ -21,7 +21,8 @@ The checks were never written, or need files or cores that the build lacks.
 
 ## Fix
 
-None has been tried.
+`lab chaos --kinds power-cut` takes the unsynced writes from every coordinator's ext4 volume, and found [L-801](L-801-copied-files-are-never-synced.md). It needs loop devices, so `lab/promises/check` runs it and the build does not.
+`RolesIT.switchesThatArePlacedByHashMoveAtNoCost` has 24 switches with hashed homes. The other rows stand.
 
 ## Test
 

@@ -139,14 +139,14 @@ class RolesIT {
   }
 
   /** As a voter tells it. */
-  private static void awaitHomes(HighwaterClient client, String... homes)
-      throws InterruptedException {
+  private void awaitHomes(HighwaterClient client, String... homes) throws InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
     Set<String> seen;
     do {
       Thread.sleep(250);
       seen =
           client.devices().stream()
+              .filter(device -> running.contains(device.path("id").asInt()))
               .map(device -> device.path("home").asText())
               .collect(Collectors.toSet());
     } while (!seen.equals(Set.of(homes)) && System.nanoTime() < deadline);
