@@ -55,24 +55,26 @@ final class LimitColumn {
     String heading = headings.cell(column);
     Matcher stated = BRACKETED.matcher(heading);
     boolean inBrackets = stated.find();
+    String outside = inBrackets ? heading.substring(0, stated.start()) : heading;
     String written =
-        inBrackets
+        inBrackets && (unitsIn(outside).isEmpty() || !unitsIn(stated.group(1)).isEmpty())
             ? stated.group(1)
-            : WORD_BREAK
-                .splitAsStream(heading)
-                .filter(UNIT_LIKE.asMatchPredicate())
-                .collect(Collectors.joining(" "));
+            : unitsIn(outside);
     unit = BITS_A_SECOND.matcher(written).replaceFirst("$1bps");
-    name =
-        (inBrackets ? heading.substring(0, stated.start()) : heading)
-            .toLowerCase(Locale.ROOT)
-            .replaceAll("[^a-z0-9_-]+", "_");
+    name = outside.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9_-]+", "_");
     if (!name.matches(ListColumn.NAME)) {
       throw sheet.wrong(
           "column "
               + (column + 1)
               + " needs a heading such as \"limit\", in a row above the entries");
     }
+  }
+
+  private static String unitsIn(String words) {
+    return WORD_BREAK
+        .splitAsStream(words)
+        .filter(UNIT_LIKE.asMatchPredicate())
+        .collect(Collectors.joining(" "));
   }
 
   /** Whether a column is surely one of thresholds, so that a mistake in it must stop the import. */
@@ -139,9 +141,7 @@ final class LimitColumn {
     if (!scaled.matches()) {
       return text;
     } else if (!unit.matches("(?i)" + UNIT)) {
-      boolean mayBeARate =
-          unit.contains("sec")
-              || WORD_BREAK.splitAsStream(unit).anyMatch(UNIT_LIKE.asMatchPredicate());
+      boolean mayBeARate = unit.contains("sec") || !unitsIn(unit).isEmpty();
       return mayBeARate ? text + " " + unit : text;
     }
     String unscaled = unit.replaceFirst("(?i)^[kmgt]", "");
@@ -168,11 +168,14 @@ final class LimitColumn {
         || clear.stream().anyMatch(one -> showsDecimalMark(one, ",", "."))) {
       return "";
     }
+    if (clear.stream().anyMatch(one -> showsDecimalMark(one, ".", ","))) {
+      return ".,";
+    }
     // Decimals end in a zero only where every number is given as many.
-    boolean groupsThousands =
-        clear.stream().anyMatch(one -> showsDecimalMark(one, ".", ","))
-            || (!clear.isEmpty() && numbers.stream().anyMatch(one -> one.matches(".*,..0")));
-    return groupsThousands ? ".," : ".";
+    if (numbers.stream().anyMatch(one -> one.matches(".*\\...0"))) {
+      return "";
+    }
+    return !clear.isEmpty() && numbers.stream().anyMatch(one -> one.matches(".*,..0")) ? ".," : ".";
   }
 
   private static boolean showsDecimalMark(String number, String mark, String other) {

@@ -101,6 +101,7 @@ class NamesCsvTest {
       strings = {
         "Limit Gb/s",
         "Gbps limit",
+        "Limit Gbps (inbound)",
         "Limit (Gbps)*",
         "Limit (Gbps) 2027",
         "limit_gbit",
@@ -165,6 +166,7 @@ class NamesCsvTest {
           """
           Limit (bps)     | 10G     | 1     | 10 Gbps
           Limit (Gbps)    | 500M    | 10    | 500 Mbps
+          Limit (Gbps)    | 2.500   | 0.500 | 2.5 Gbps
           Limit (pps)     | 500k    | 1     | 500 kpps
           Limit (sources) | 5k      | 1k    | 5000
           Limit (Mbps)    | "2,500" | 500   | 2.5 Gbps
@@ -187,6 +189,8 @@ class NamesCsvTest {
           Limit (Gbps) | "3,125" | "2,5"   | the mark in 3,125 may be
           Limit (Gbps) | "3,125" | 10      | the mark in 3,125 may be
           Limit (Gbps) | "2,500" | "1,000" | the mark in 2,500 may be
+          Limit (pps)  | 500.000 | 800     | the mark in 500.000 may be
+          Limit (Mbps) | 2.500   | 1.000   | the mark in 2.500 may be
           Limit (Mbps) | 2.500   | "0,5"   | the mark in 2.500 may be
           """)
   void aLimitWithTwoReadingsIsRefused(String heading, String cell, String other, String message) {
