@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -44,6 +45,9 @@ final class SendBuffer {
 
     private int bytes;
     private boolean sealed;
+
+    /** Whether an earlier home was sent all of it. */
+    private boolean wasSentWhole;
 
     /** As the home last said: an answer has this switch, and the view holds it whole. */
     private boolean answered;
@@ -171,21 +175,22 @@ final class SendBuffer {
   }
 
   /**
-   * An epoch with a frame to send: first those that can still be on time, and last those that only
-   * another switch's revision needs. Null if none has.
+   * An epoch with a frame to send: first those that can still be on time, then those that had
+   * arrived once, whose revision is due sooner than a backlog's, and last those that only another switch's revision needs. Null if none has.
    */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
-    Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), false);
+    Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), held -> !held.answered);
     if (next == null && !timelyOnly) {
-      next = firstUnsent(epochs, false);
-      next = next == null ? firstUnsent(epochs, true) : next;
+      next = firstUnsent(epochs, held -> !held.answered && held.wasSentWhole);
+      next = next == null ? firstUnsent(epochs, held -> !held.answered) : next;
+      next = next == null ? firstUnsent(epochs, _ -> true) : next;
     }
     return next;
   }
 
-  private static @Nullable Held firstUnsent(Map<Long, Held> some, boolean answeredToo) {
+  private static @Nullable Held firstUnsent(Map<Long, Held> some, Predicate<Held> isDue) {
     for (Held held : some.values()) {
-      if (held.isWanted() && (answeredToo || !held.answered)) {
+      if (held.isWanted() && isDue.test(held)) {
         return held;
       }
     }
@@ -229,6 +234,7 @@ final class SendBuffer {
     dropFinalized(probeAnswer);
     for (Held held : epochs.values()) {
       BitSet unneeded = held.unneededBy(probeAnswer);
+      held.wasSentWhole |= held.sealed && held.nextUnsent() == held.frames.size();
       held.sent.andNot(unneeded);
       events.count("frames_resent", held.heldWhole ? 0 : held.sent.cardinality());
       held.sent.clear();

@@ -1,5 +1,8 @@
 package org.highwater.agent.uplink;
 
+import static java.util.Objects.requireNonNull;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -49,6 +52,7 @@ class SendBufferTest {
     /** In the order in which they were made. */
     final List<Frame> model = new ArrayList<>();
 
+    final Set<Long> sentWhole = new HashSet<>();
     long openEpoch = FIRST_EPOCH;
     int nextSequence;
     boolean openEpochDropped;
@@ -86,14 +90,14 @@ class SendBufferTest {
       openEpochDropped |= oldest == openEpoch;
     }
 
-    /** Timely epochs go first, and otherwise the oldest frame does. */
+    /** Timely epochs go first, then those that a home has had whole, and otherwise the oldest frame does. */
     void send() {
       long firstTimely = openEpoch - random.nextInt(2);
       boolean timelyOnly = random.nextBoolean();
       Optional<Frame> expected =
           model.stream()
               .filter(each -> !each.sent && (!timelyOnly || each.epoch >= firstTimely))
-              .min(Comparator.comparing(each -> each.epoch < firstTimely));
+              .min(Comparator.comparing(each -> each.epoch >= firstTimely ? 0 : sentWhole.contains(each.epoch) ? 1 : 2));
       SendBuffer.Held held = buffer.next(firstTimely, timelyOnly);
       assertThat(held != null).isEqualTo(expected.isPresent());
       if (held != null) {
@@ -128,6 +132,9 @@ class SendBufferTest {
         boolean isSmall =
             bytes(model.stream().filter(each -> each.epoch == epoch && !each.discarded))
                 <= Budgets.UNACKNOWLEDGED_BYTES;
+        if (epoch < openEpoch && model.stream().allMatch(each -> each.epoch != epoch || each.sent)) {
+          sentWhole.add(epoch);
+        }
         int lacked = 0;
         for (Frame frame : model.stream().filter(each -> each.epoch == epoch).toList()) {
           boolean holds = frame.sent && random.nextInt(lackedOneIn) > 0;
@@ -176,6 +183,17 @@ class SendBufferTest {
 
     buffer.dropFinalized(window().setAnswered(0b011).build());
     assertThat(buffer.unsentBytes(0)).isEqualTo(PAYLOADS[0].length);
+  }
+
+  @Example
+  void aReportThatADeadHomeHadIsSentAgainAheadOfAnOlderBacklog() {
+    SendBuffer buffer = new SendBuffer(new EventCounters());
+    buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
+    buffer.add(FIRST_EPOCH + 9, PAYLOADS[0], true);
+    requireNonNull(buffer.next(FIRST_EPOCH + 9, true)).sent.set(0);
+    buffer.restart(window().build());
+
+    assertThat(requireNonNull(buffer.next(FIRST_EPOCH + 10, false)).epoch).isEqualTo(FIRST_EPOCH + 9);
   }
 
   @Example
