@@ -69,7 +69,7 @@ final class PlanCache {
   CompiledPlan compile(long epoch, int device) {
     compiledEpoch = epoch;
     lists.follow(plan, epoch);
-    return compiler.compile(plan, epoch, device, lists::contentOf);
+    return compiler.compile(lists.withStandIns(plan, epoch), epoch, device, lists::contentOf);
   }
 
   /** Once a coming epoch's plan is whole, has another thread do the work of {@link #compile}. */
@@ -78,7 +78,7 @@ final class PlanCache {
     if (begun || !compiling.isDone() || !isWholeFor(epoch)) {
       return;
     }
-    Plan whole = plan;
+    Plan whole = lists.withStandIns(plan, epoch);
     compilingEpoch = epoch;
     compilingVersion = whole.version();
     Map<Long, @Nullable PrefixList> contents = new HashMap<>();

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class PrefixListCache {
   private static final class Transfer {
+    final ListVersion version;
     final ListBuffer buffer;
     int received;
 
-    Transfer(ListBuffer buffer) {
+    Transfer(ListVersion version, ListBuffer buffer) {
+      this.version = version;
       this.buffer = buffer;
     }
 
@@ -39,14 +42,32 @@ final class PrefixListCache {
     this.compiler = compiler;
   }
 
-  /** Keeps, or starts on, exactly the plan's lists that hold for this epoch or a later one. */
+  /** Keeps, or starts on, the plan's lists that hold for this epoch or a later one, and their stand-ins. */
   void follow(Plan plan, long epoch) {
     List<ListVersion> wanted =
         plan.lists().stream().filter(list -> list.lastEpoch() >= epoch).toList();
-    transfers.keySet().retainAll(wanted.stream().map(ListVersion::id).toList());
+    transfers.keySet().retainAll(wanted.stream().flatMap(list -> Stream.of(list.id(), standInFor(list).id())).toList());
     for (ListVersion list : wanted) {
-      transfers.computeIfAbsent(list.id(), id -> new Transfer(compiler.bufferFor(list)));
+      transfers.computeIfAbsent(list.id(), id -> new Transfer(list, compiler.bufferFor(list)));
     }
+  }
+
+  /** An older version stands in for each that is still arriving, since an outdated report is better than none. */
+  Plan withStandIns(Plan plan, long epoch) {
+    List<ListVersion> usable =
+        plan.lists().stream().map(list -> list.isActiveIn(epoch) ? standInFor(list) : list).toList();
+    return usable.equals(plan.lists()) ? plan : plan.withLists(usable);
+  }
+
+  /** The version itself, if it is here or no older one is. */
+  private ListVersion standInFor(ListVersion list) {
+    return transfers.values().stream()
+        .filter(Transfer::isComplete)
+        .map(transfer -> transfer.version)
+        .filter(held -> held.name().equals(list.name()) && held.id() <= list.id())
+        .reduce((_, newer) -> newer)
+        .map(held -> held.startingWith(list.firstEpoch()).endingWith(list.lastEpoch()))
+        .orElse(list);
   }
 
   void askFor(SwitchStatus.Builder status) {

@@ -125,9 +125,8 @@ class SimulationTest {
         .toList();
   }
 
-  /** Each is promised, and {@link KnownGapsTest} has a marked test that asks for it. */
+  /** That is promised, and {@link KnownGapsTest} has a marked test that asks for it. */
   private static boolean isOfContributors(String violation) {
-    return violation.startsWith("HealthySwitchesContribute")
-        || violation.startsWith("LateReportsRevised");
+    return violation.startsWith("HealthySwitchesContribute");
   }
 }

@@ -17,6 +17,10 @@ public interface Invariant {
     return List.of(new LateReportsRevised(), new LateNotLost());
   }
 
+  static Invariant ofRevisionTimes() {
+    return new LateReportsRevised();
+  }
+
   /** Those of every run, and those that only this scenario puts to the test. */
   static List<Invariant> of(Scenario scenario) {
     return scenario.hasFloods()

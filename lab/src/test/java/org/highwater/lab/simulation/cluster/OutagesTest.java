@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.core.query.Prefix;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -377,6 +378,61 @@ class OutagesTest {
         .allMatch(each -> each.endsWith("lacks 0"));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-500, 500, 1_500})
+  void aSwitchThatIsStillFetchingAListThatItMissedLosesNoEpoch(int healMs) {
+    start(Scenario.STANDARD);
+    putList("zenith");
+    submit("src_ip@customers");
+    Map<Prefix, String> entries = new HashMap<>();
+    IntStream.range(0, 99_000).forEach(n -> entries.put(new Prefix(false, 0, 4_099L * n, 32), "customer-" + n));
+
+    assertThat(missingAfterACutWith(healMs, () -> putList(PrefixList.of(entries)), 30_000)).isEmpty();
+    assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "S-914: each earlier measurement is tried in a merge of its own",
+      withExceptions = AssertionError.class)
+  void oneThatMissedSixtyEditsIsRevisedInTime() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    Runnable edits = () -> IntStream.range(0, 60).forEach(n -> timeline.after(400L * n, () -> editTheFirstQuery(
+        query -> query.withFilter(Filter.ALL.withoutDevices(DeviceSet.parse("" + (100 + n))).orElseThrow()))));
+
+    assertThat(missingAfterACutWith(0, edits, 3_000 + Epochs.REVISION_MS)).isEmpty();
+  }
+
+  private List<String> missingAfterACutWith(int healMs, Runnable change, int thenMs) {
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    List<Host> away = cluster.switches.subList(0, 1);
+    cut(away, cluster.coordinatorHosts(), 1);
+    cut(cluster.coordinatorHosts(), away, 1);
+    change.run();
+    timeline.runUntil(Epochs.startMs(EPOCH + 7) + healMs);
+    cut(away, cluster.coordinatorHosts(), -1);
+    cut(cluster.coordinatorHosts(), away, -1);
+    timeline.runUntil(timeline.nowMs() + thenMs);
+    return missingFrom(EPOCH + 5, EPOCH + 8);
+  }
+
+  private void editTheFirstQuery(UnaryOperator<Query> edit) {
+    PlannedQuery base = cluster.seen.plan().versionsOf(1).getLast();
+    Query edited = edit.apply(base.query());
+    Command.Builder command =
+        AdmissionCodec.editKeepingReservation(base, edited, cluster.seen.plan().version());
+    if (!Planner.measurementFor(edited, 0, cluster.seen.plan()).equals(base.measurement())) {
+      Submit.Builder assessed =
+          command.getEdit().getSubmit().toBuilder()
+              .setLossyFilter(Planner.wantsLossyFilter(edited))
+              .setEnvelopeTotal(1e9)
+              .setEnvelopeBusiestSwitch(1e9);
+      command = AdmissionCodec.edit(base, Command.newBuilder().setSubmit(assessed));
+    }
+    commit(command.setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
+  }
+
   private void assertThatItIsTrue(Question question, Answer answer, IntPredicate inFilter) {
     Map<Long, Long> unlisted =
         new HashMap<>(
@@ -463,19 +519,7 @@ class OutagesTest {
     List<Host> away = cluster.switches.subList(0, 1);
     cut(away, cluster.coordinatorHosts(), 1);
     cut(cluster.coordinatorHosts(), away, 1);
-    PlannedQuery base = cluster.seen.plan().queries().getFirst();
-    Query edited = edit.apply(base.query());
-    Command.Builder command =
-        AdmissionCodec.editKeepingReservation(base, edited, cluster.seen.plan().version());
-    if (!Planner.measurementFor(edited, 0, cluster.seen.plan()).equals(base.measurement())) {
-      Submit.Builder assessed =
-          command.getEdit().getSubmit().toBuilder()
-              .setLossyFilter(Planner.wantsLossyFilter(edited))
-              .setEnvelopeTotal(1e9)
-              .setEnvelopeBusiestSwitch(1e9);
-      command = AdmissionCodec.edit(base, Command.newBuilder().setSubmit(assessed));
-    }
-    commit(command.setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
+    editTheFirstQuery(edit);
     long last = EPOCH + epochs;
     timeline.runUntil(Epochs.closeMs(last));
     cut(away, cluster.coordinatorHosts(), -1);
@@ -1320,7 +1364,10 @@ class OutagesTest {
   }
 
   private void putList(String label) {
-    PrefixList list = PrefixList.of(Map.of(Prefixes.parse("0.0.0.0/0").orElseThrow(), label));
+    putList(PrefixList.of(Map.of(Prefixes.parse("0.0.0.0/0").orElseThrow(), label)));
+  }
+
+  private void putList(PrefixList list) {
     commit(
         Command.newBuilder()
             .setPutList(
