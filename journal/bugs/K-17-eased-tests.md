@@ -1,6 +1,6 @@
 # K-17. Tests and checkers had been eased
 
-**Open.** On full links the simulation's tests still let a revision be late, so a passing sweep does not show that revisions there come within 10 s.
+**Open.** If all coordinators are killed on full links, a report that must be sent again can wait over 10 s behind new epochs, so its revision is late.
 
 ## How it showed
 
@@ -14,7 +14,7 @@ Tests were changed where the system should have been.
 
 ## Fix
 
-- `FULL_LINKS` has all invariants. `SimulationTest` still leaves two of them to marked tests, one for each. About one seed in twenty fails `HealthySwitchesContribute`, and asking for `LateReportsRevised` there failed in seed 6, for [K-11](K-11-late-reports-miss-their-revision.md).
+- `FULL_LINKS` has all invariants. `SimulationTest` leaves only `HealthySwitchesContribute` to a marked test.
 - `NARROW_LINK` draws a queue of 50 ms or of a second.
 - Five coordinators at 0.7 must keep the deadline, and a full link must give 70% of itself to whole switches.
 - `PlanArrives`, `LateNotLost` and `NEW_QUERY` no longer excuse a query that was saved as the majority fell.
@@ -34,9 +34,15 @@ These conditions are the contract's own:
 - The same limit excuses a busy switch's report whose holders were killed within an epoch of its arrival, and then stayed away for longer than its send buffer lasts.
 - `lab check` cannot see when a report arrives, so it gives a held switch the 10 s that a full send buffer takes at 2 Mbps. The simulation counts from the arrival itself.
 
+A switch sent its late epochs oldest first. So a report that a killed home had had whole waited behind an earlier outage's backlog, for 19 s in seed 25. Such a report now goes first (`SendBuffer.next`).
+Sending all recent epochs first was not done: a window that is revised before its earlier epochs [keeps their gaps](W-207-window-revisions-out-of-order.md).
+
+On `FULL_LINKS`, none of 150 seeds with all kinds of fault now has a late revision, and one of 110 in which all coordinators are killed, for two of 40 before.
+In that one, seed 83, a switch sent nothing of the report for 13 s, while new epochs and busier switches had the link.
+
 ## Test
 
-`KnownGapsTest.lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. In its seed 25 all coordinators are killed twice, and reports that had just arrived must be sent again behind the first outage's backlog, which takes 19 s. With all kinds of fault, none of 102 seeds of `FULL_LINKS` had a late revision. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.aReportThatMustBeSentAgainWaitsForNoBacklog` has the two seeds that failed. `lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 

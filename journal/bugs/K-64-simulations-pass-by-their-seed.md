@@ -1,6 +1,6 @@
 # K-64. Simulations pass by their seed
 
-**Open.** If the leader freezes while all coordinators stand still half of the time, about one simulated run in a hundred has an answer up to 0.3 s late.
+**Open.** If the leader freezes while all coordinators stand still half of the time, an answer can be late: 2 of 30 real failovers took 2.6 and 2.9 s, and one simulated run in a hundred is up to 0.3 s late.
 
 ## How it showed
 

@@ -34,7 +34,7 @@ One merge of 1.3 s took 14.8 s. Probes now rank last.
 
 ## Test
 
-Those of the table, and `WorkersTest.probesOfIdleWorkersDoNotTakeTheTurnOfARevision`. A test in `OutdatedReportsTest` that overfills an uplink now takes 45,000 pairs to do so, for 30,000.
+Those of the table, and `WorkersTest.probesOfIdleWorkersDoNotTakeTheTurnOfARevision`. A test in `OutdatedReportsTest` that overfills an uplink now takes 45,000 pairs to do so, for 30,000. A merge that `LastResortTest` needs to be hopeless now takes tasks of 470 ms, since with 400 it mostly ends in time.
 
 ## Cost
 

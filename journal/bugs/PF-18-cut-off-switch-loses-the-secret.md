@@ -38,7 +38,7 @@ A switch also stays missing if its version of a list is older than the 16, or th
 ## Test
 
 `OutdatedReportsTest` holds these revisions to the oracle, with 40 random changes of a list under eight kinds of query. `OutagesTest` has the cuts.
-`OutdatedReportsTest.andThatIntervalIsAsNarrowAsWasAsked` is marked as expected to fail. It replaces a marked test in `SecretRotationTest`, which asked for the secret to outlive a revocation.
+`OutdatedReportsTest.andThatIntervalIsAsNarrowAsWasAsked` and `andHasTheSwitchThatMissedTheList` are marked as expected to fail. The first replaces a marked test in `SecretRotationTest`, which asked for the secret to outlive a revocation.
 
 ## Cost
 

@@ -16,7 +16,8 @@ A window's epochs are revised in order, and each waited for the merge, the commi
 
 They are now merged side by side, and only their answers are made in order, as for [W-1](W-1-window-waits-for-its-backlog.md). So a window is revised about as soon as any other query.
 
-**The rest cannot be fixed,** for the reason given in [K-36](K-36-backlog-takes-long.md): any number of reports may arrive at once, and each takes work.
+Only the last 30 s of reports are owed a revision within 10 s, so the rest could be fixed: revise those epochs first, and each again from its saved pane once the earlier ones are in.
+That was not built. The log would have to take a revision that gains only in earlier epochs, and remember which are owed one, or a failover would bring W-207's gaps back.
 
 ## Test
 

@@ -1,9 +1,9 @@
 package org.highwater.agent;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.highwater.agent.plan.ListBuffer;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.list.PrefixList;
@@ -42,20 +42,31 @@ final class PrefixListCache {
     this.compiler = compiler;
   }
 
-  /** Keeps, or starts on, the plan's lists that hold for this epoch or a later one, and their stand-ins. */
+  /**
+   * Keeps, or starts on, the plan's lists that hold for this epoch or a later one, and their
+   * stand-ins.
+   */
   void follow(Plan plan, long epoch) {
     List<ListVersion> wanted =
         plan.lists().stream().filter(list -> list.lastEpoch() >= epoch).toList();
-    transfers.keySet().retainAll(wanted.stream().flatMap(list -> Stream.of(list.id(), standInFor(list).id())).toList());
+    transfers
+        .keySet()
+        .retainAll(
+            wanted.stream().flatMap(list -> Stream.of(list.id(), standInFor(list).id())).toList());
     for (ListVersion list : wanted) {
       transfers.computeIfAbsent(list.id(), id -> new Transfer(list, compiler.bufferFor(list)));
     }
   }
 
-  /** An older version stands in for each that is still arriving, since an outdated report is better than none. */
+  /**
+   * An older version stands in for each that is still arriving, since an outdated report is better
+   * than none.
+   */
   Plan withStandIns(Plan plan, long epoch) {
     List<ListVersion> usable =
-        plan.lists().stream().map(list -> list.isActiveIn(epoch) ? standInFor(list) : list).toList();
+        plan.lists().stream()
+            .map(list -> list.isActiveIn(epoch) ? standInFor(list) : list)
+            .toList();
     return usable.equals(plan.lists()) ? plan : plan.withLists(usable);
   }
 

@@ -1,6 +1,5 @@
 package org.highwater.agent.uplink;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.codec.EpochMasks;
@@ -176,7 +176,8 @@ final class SendBuffer {
 
   /**
    * An epoch with a frame to send: first those that can still be on time, then those that had
-   * arrived once, whose revision is due sooner than a backlog's, and last those that only another switch's revision needs. Null if none has.
+   * arrived once, whose revision is due sooner than a backlog's, and last those that only another
+   * switch's revision needs. Null if none has.
    */
   @Nullable Held next(long firstTimelyEpoch, boolean timelyOnly) {
     Held next = firstUnsent(epochs.tailMap(firstTimelyEpoch, true), held -> !held.answered);

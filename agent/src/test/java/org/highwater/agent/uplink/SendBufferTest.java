@@ -1,16 +1,16 @@
 package org.highwater.agent.uplink;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import net.jqwik.api.Example;
@@ -90,14 +90,20 @@ class SendBufferTest {
       openEpochDropped |= oldest == openEpoch;
     }
 
-    /** Timely epochs go first, then those that a home has had whole, and otherwise the oldest frame does. */
+    /**
+     * Timely epochs go first, then those that a home has had whole, and otherwise the oldest frame
+     * does.
+     */
     void send() {
       long firstTimely = openEpoch - random.nextInt(2);
       boolean timelyOnly = random.nextBoolean();
       Optional<Frame> expected =
           model.stream()
               .filter(each -> !each.sent && (!timelyOnly || each.epoch >= firstTimely))
-              .min(Comparator.comparing(each -> each.epoch >= firstTimely ? 0 : sentWhole.contains(each.epoch) ? 1 : 2));
+              .min(
+                  Comparator.comparing(
+                      each ->
+                          each.epoch >= firstTimely ? 0 : sentWhole.contains(each.epoch) ? 1 : 2));
       SendBuffer.Held held = buffer.next(firstTimely, timelyOnly);
       assertThat(held != null).isEqualTo(expected.isPresent());
       if (held != null) {
@@ -132,7 +138,8 @@ class SendBufferTest {
         boolean isSmall =
             bytes(model.stream().filter(each -> each.epoch == epoch && !each.discarded))
                 <= Budgets.UNACKNOWLEDGED_BYTES;
-        if (epoch < openEpoch && model.stream().allMatch(each -> each.epoch != epoch || each.sent)) {
+        if (epoch < openEpoch
+            && model.stream().allMatch(each -> each.epoch != epoch || each.sent)) {
           sentWhole.add(epoch);
         }
         int lacked = 0;
@@ -193,7 +200,8 @@ class SendBufferTest {
     requireNonNull(buffer.next(FIRST_EPOCH + 9, true)).sent.set(0);
     buffer.restart(window().build());
 
-    assertThat(requireNonNull(buffer.next(FIRST_EPOCH + 10, false)).epoch).isEqualTo(FIRST_EPOCH + 9);
+    assertThat(requireNonNull(buffer.next(FIRST_EPOCH + 10, false)).epoch)
+        .isEqualTo(FIRST_EPOCH + 9);
   }
 
   @Example

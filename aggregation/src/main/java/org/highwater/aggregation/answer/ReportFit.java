@@ -20,7 +20,6 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.wire.frame.EpochTrailer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Judges by its seal whether a report can count for one query in one epoch. A report is
@@ -48,7 +47,7 @@ public final class ReportFit {
   private final Map<List<Long>, Fit> fitsOfLists = new HashMap<>();
 
   private final Map<List<Long>, Boolean> matchesDiffer = new HashMap<>();
-  private @Nullable List<PlannedQuery> versions;
+  private final Map<Long, Optional<PlannedQuery>> versions = new HashMap<>();
 
   public ReportFit(PlannedQuery planned, Plan plan, long epoch) {
     this.planned = planned;
@@ -131,10 +130,8 @@ public final class ReportFit {
     if (isNeeded != planned.measurement().filter().includesDevice(from.device())) {
       return false;
     }
-    versions = versions == null ? plan.versionsOf(planned.number()) : versions;
-    return versions.stream()
-        .filter(each -> each.addedVersion() <= seal.planVersion())
-        .reduce((older, newer) -> newer)
+    return versions
+        .computeIfAbsent(seal.planVersion(), known -> plan.versionAsOf(planned.number(), known))
         .filter(had -> !isNeeded || had.measurement().id() == planned.measurement().id())
         .filter(had -> had.firstEpoch() <= epoch && ofLists(had, seal.lists()) != Fit.UNUSABLE)
         .isPresent();

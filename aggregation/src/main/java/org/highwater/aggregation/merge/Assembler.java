@@ -37,6 +37,7 @@ import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.KeyLayout;
 import org.highwater.wire.message.Declaration;
 import org.highwater.wire.message.Declarations;
+import org.highwater.wire.message.MergeMessage;
 import org.highwater.wire.message.Part;
 import org.highwater.wire.message.Parts;
 import org.highwater.wire.message.Scan;
@@ -377,15 +378,18 @@ final class Assembler {
     for (int participant = 0; participant < all.size(); participant++) {
       Declarations from = all.get(participant);
       BitSet ids = SwitchSets.read(from.getContributors(sets.get(participant)));
-      for (ByteSource seals = new ByteSource(from.getSeals().toByteArray());
-          seals.remaining() > 0; ) {
-        Contributor each = new Contributor((int) seals.varint(), Frame.readSeal(seals));
-        if (ids.get(each.device())) {
-          contributors.add(each);
-        }
-      }
+      sealsOf(from).stream().filter(each -> ids.get(each.device())).forEach(contributors::add);
     }
     return contributors;
+  }
+
+  private static List<Contributor> sealsOf(Declarations from) {
+    List<Contributor> all = new ArrayList<>();
+    for (ByteSource seals = new ByteSource(from.getSeals().toByteArray());
+        seals.remaining() > 0; ) {
+      all.add(new Contributor((int) seals.varint(), Frame.readSeal(seals)));
+    }
+    return all;
   }
 
   void onTotals(Parts totals) {
@@ -572,6 +576,14 @@ final class Assembler {
   }
 
   private void report(int answers) {
-    merge.send(merge.request.getInitiator(), merge.message(group, 0).setProposed(answers));
+    MergeMessage.Builder outcome = merge.message(group, 0).setProposed(answers);
+    if (group == 0 && merge.request.getRevision()) {
+      declarations.stream()
+          .flatMap(from -> sealsOf(from).stream())
+          .mapToLong(each -> each.seal().planVersion())
+          .distinct()
+          .forEach(outcome::addPlanVersions);
+    }
+    merge.send(merge.request.getInitiator(), outcome);
   }
 }

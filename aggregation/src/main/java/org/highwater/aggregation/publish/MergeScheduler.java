@@ -122,6 +122,9 @@ public final class MergeScheduler {
     /** A switch with an old plan is missing from some answers for good. */
     final Set<Reports> reportsThatImprovedNothing = new HashSet<>();
 
+    /** Those that its reports were made by, as far as its revisions have found. */
+    final Set<Long> planVersions = new HashSet<>();
+
     /** How many switches the view had whole when last seen, and since when. */
     int available;
 
@@ -511,7 +514,8 @@ public final class MergeScheduler {
   private OwedRevision owedRevision(long epoch, Catalog catalog, BitSet available) {
     EpochState state = epochs.get(epoch);
     Set<Reports> inVain = state == null ? Set.of() : state.reportsThatImprovedNothing;
-    return OwedRevision.of(host.log(), catalog.plan(), epoch, available, inVain);
+    Set<Long> planVersions = state == null ? Set.of() : state.planVersions;
+    return OwedRevision.of(host.log(), catalog.plan(), epoch, available, inVain, planVersions);
   }
 
   /**
@@ -635,6 +639,7 @@ public final class MergeScheduler {
           for (Attempt attempt : List.copyOf(state.attempts)) {
             if (attempt.id == message.getMerge()) {
               attempt.answers += message.getProposed();
+              state.planVersions.addAll(message.getPlanVersionsList());
               finishIfLast(epoch, state, attempt);
             }
           }

@@ -36,9 +36,15 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
   /**
    * @param available the switches whose reports are held
    * @param inVain those that were merged, and improved no answer
+   * @param planVersions those that the merged reports were made by
    */
   static OwedRevision of(
-      AnswerLog log, Plan plan, long epoch, BitSet available, Set<Reports> inVain) {
+      AnswerLog log,
+      Plan plan,
+      long epoch,
+      BitSet available,
+      Set<Reports> inVain,
+      Set<Long> planVersions) {
     DeviceSet held = DeviceSet.copyOf(available);
     Map<Reports, OwedRevision> extensions = new LinkedHashMap<>();
     OwedRevision whole =
@@ -72,7 +78,7 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
         .findFirst()
         .or(
             () ->
-                afterEdits(log, plan, epoch, held)
+                afterEdits(log, plan, epoch, held, planVersions)
                     .filter(each -> !inVain.contains(each.reports))
                     .findFirst())
         .orElseGet(() -> adding(new Reports(new BitSet())));
@@ -80,18 +86,21 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
 
   /**
    * A report of an earlier measurement can only extend an answer, and after that so can any other.
-   * Only their seals show which measurement the lacking switches have made, so each is tried in
-   * turn.
+   * Each measurement that some switch has made is tried in turn.
    */
   private static Stream<OwedRevision> afterEdits(
-      AnswerLog log, Plan plan, long epoch, DeviceSet held) {
+      AnswerLog log, Plan plan, long epoch, DeviceSet held, Set<Long> planVersions) {
     record Turn(DeviceSet lacking, int number) {}
     Map<Turn, List<PlannedQuery>> turns = new LinkedHashMap<>();
     Map<DeviceSet, List<PlannedQuery>> byOwn = new LinkedHashMap<>();
     Map<Long, Integer> counts = new HashMap<>();
     for (PlannedQuery query : plan.asMeasuredEarlier(epoch).reversed()) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
-      if (latest != null && !latest.contributors().containsAll(held)) {
+      if (latest != null
+          && !latest.contributors().containsAll(held)
+          && planVersions.stream()
+              .flatMap(known -> plan.versionAsOf(query.number(), known).stream())
+              .anyMatch(had -> had.measurement().id() == query.measurement().id())) {
         Turn turn =
             new Turn(
                 held.minus(latest.contributors()), counts.merge(query.number(), 1, Integer::sum));

@@ -89,6 +89,13 @@ public record Plan(
         .toList();
   }
 
+  /** The query's newest version that a switch with this version of the plan has. */
+  public Optional<PlannedQuery> versionAsOf(long number, long planVersion) {
+    return versionsOf(number).stream()
+        .filter(each -> each.addedVersion() <= planVersion)
+        .reduce((older, newer) -> newer);
+  }
+
   /**
    * The epoch's queries as they are measured by switches that have missed an edit: one entry for
    * each earlier measurement that differs only in its duplicate filter, or in its switches. A

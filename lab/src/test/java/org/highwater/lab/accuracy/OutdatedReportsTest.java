@@ -196,19 +196,33 @@ class OutdatedReportsTest {
   /** The other query shows that the switch is lost only where no exact total exists. */
   @Test
   void aTotalOfExactInputIsExact() {
+    List<Answer> answers = answersAfterALabelIsRemoved();
+
+    assertThat(answers).extracting(Answer::sampled).containsOnly(DeviceSet.EMPTY);
+    assertThat(answers)
+        .filteredOn(each -> each.contributors().equals(ALL))
+        .extracting(Answer::query)
+        .containsExactly(2L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "PF-18: a switch has no exact total of what matches by a list that it missed",
+      withExceptions = AssertionError.class)
+  void andHasTheSwitchThatMissedTheList() {
+    assertThat(answersAfterALabelIsRemoved())
+        .filteredOn(each -> each.contributors().equals(ALL))
+        .hasSize(2);
+  }
+
+  private List<Answer> answersAfterALabelIsRemoved() {
     sendAtRandom();
     Plan old =
         withLists(
             planOf(OF_LISTS[3], OF_LISTS[4]),
             version(1, 0, Map.of(block(false, 1), "zenith", block(false, 2), "acme")));
     Plan now = begun(old, version(2, EPOCH, Map.of(block(false, 1), "zenith")));
-
-    List<Answer> answers = run(now, old, 1);
-    assertThat(answers).extracting(Answer::sampled).containsOnly(DeviceSet.EMPTY);
-    assertThat(answers)
-        .filteredOn(each -> each.contributors().equals(ALL))
-        .extracting(Answer::query)
-        .containsExactly(2L);
+    return run(now, old, 1);
   }
 
   @Test

@@ -33,7 +33,7 @@ class LastResortTest {
   private static final int EPOCHS = 6;
 
   /** Not even a provisional merge ends in time if each of its tasks takes so long. */
-  private static final int HOPELESS_TASK_MS = 400;
+  private static final int HOPELESS_TASK_MS = 470;
 
   private Timeline timeline;
   private SimulatedCluster cluster;

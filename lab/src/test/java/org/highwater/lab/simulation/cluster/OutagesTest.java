@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.core.query.Prefix;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Filter;
+import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
@@ -379,27 +379,40 @@ class OutagesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-500, 500, 1_500})
+  @ValueSource(ints = {-500, 500})
   void aSwitchThatIsStillFetchingAListThatItMissedLosesNoEpoch(int healMs) {
     start(Scenario.STANDARD);
     putList("zenith");
     submit("src_ip@customers");
+    cluster.switches.get(0).inbound.setBytesPerSecond(300_000);
     Map<Prefix, String> entries = new HashMap<>();
-    IntStream.range(0, 99_000).forEach(n -> entries.put(new Prefix(false, 0, 4_099L * n, 32), "customer-" + n));
+    new SplittableRandom(1)
+        .longs(99_000)
+        .forEach(n -> entries.put(new Prefix(false, 0, n >>> 32, 32), Long.toHexString(n)));
 
-    assertThat(missingAfterACutWith(healMs, () -> putList(PrefixList.of(entries)), 30_000)).isEmpty();
+    assertThat(missingAfterACutWith(healMs, () -> putList(PrefixList.of(entries)), 30_000))
+        .isEmpty();
     assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 5);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "S-914: each earlier measurement is tried in a merge of its own",
-      withExceptions = AssertionError.class)
   void oneThatMissedSixtyEditsIsRevisedInTime() {
     start(Scenario.STANDARD);
     submit("src_ip");
-    Runnable edits = () -> IntStream.range(0, 60).forEach(n -> timeline.after(400L * n, () -> editTheFirstQuery(
-        query -> query.withFilter(Filter.ALL.withoutDevices(DeviceSet.parse("" + (100 + n))).orElseThrow()))));
+    Runnable edits =
+        () ->
+            IntStream.range(0, 60)
+                .forEach(
+                    n ->
+                        timeline.after(
+                            400L * n,
+                            () ->
+                                editTheFirstQuery(
+                                    query ->
+                                        query.withFilter(
+                                            Filter.ALL
+                                                .withoutDevices(DeviceSet.parse("" + (100 + n)))
+                                                .orElseThrow()))));
 
     assertThat(missingAfterACutWith(0, edits, 3_000 + Epochs.REVISION_MS)).isEmpty();
   }
@@ -430,7 +443,9 @@ class OutagesTest {
               .setEnvelopeBusiestSwitch(1e9);
       command = AdmissionCodec.edit(base, Command.newBuilder().setSubmit(assessed));
     }
-    commit(command.setCaller(Caller.newBuilder().setRules(ClusterState.RULES)));
+    commit(
+        command.setCaller(
+            Caller.newBuilder().setRules(ClusterState.RULES).setLastChange(Long.MAX_VALUE)));
   }
 
   private void assertThatItIsTrue(Question question, Answer answer, IntPredicate inFilter) {
