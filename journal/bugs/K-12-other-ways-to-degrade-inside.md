@@ -31,6 +31,10 @@ That study now has 119 of 119 `ok`, and none degraded with seeds 2 and 3 either.
 
 Nothing was tried for the rest. A sampling router leaves too few samples for a query that was admitted on every packet, so its switch would have to be `missing`. The same goes for one that loses more samples than [was allowed for](../../docs/admission.md#sampled-input). A growing fleet needs its distinct counts to be reserved without the reports that small fleets withhold.
 
+**A router that begins to sample cannot be answered as asked.** Take a threshold of 1,000 packets within 10%, and a rate of 1 in 1,000. A source with 850 packets must be left out, and one with 1,150 must be listed.
+They have no sample at all with the chances 0.43 and 0.32, and the switch then sees the same. So no answer that counts that switch is right with a chance of 1 − δ in both.
+`aRouterThatBeginsToSampleIsAnsweredTrulyOfBothHistoriesThatGiveItsSamples` shows that the answer is true of both, and names the cause.
+
 ## Test
 
 `InsideEnvelopeTest.aFloodOfSmallPacketsThatAddsFewBytesIsAnsweredAsAsked`, whose query is now refused, and `aFloodOfSmallPacketsThatFillsTheEnvelopeIsAnsweredAsAsked`, whose queries are admitted, fail without the fix and pass with it.

@@ -258,6 +258,23 @@ class InsideEnvelopeTest {
     assertThat(degradedInside(id -> samples(1_000), 1)).isEmpty();
   }
 
+  /**
+   * Source 77 has 850 packets in one history, and must not be listed. In the other it has 1,150, and
+   * must be. A router that now picks one in 1,000 shows none of them with a chance of over 0.3 each.
+   */
+  @Test
+  void aRouterThatBeginsToSampleIsAnsweredTrulyOfBothHistoriesThatGiveItsSamples() {
+    admit(1, this::fewSources, Stream.of("SELECT src_ip HAVING SUM(packets) > 1000 WITHIN 10%"));
+    inputRate = 1_000;
+
+    run(id -> samples(20), 1);
+    Answer answer = merge.merge().getFirst();
+
+    assertThat(answer.keys()).noneMatch(key -> key.key().contains("0.0.0.77"));
+    assertThat((1 + answer.epsilon()) * answer.threshold()).isGreaterThanOrEqualTo(1_150);
+    assertThat(answer.reason()).startsWith("too few samples: switch 0 sees only 1 packet in 1000");
+  }
+
   private List<Row> samples(int count) {
     long header = Header.of(false, 1, 2, 17, 0);
     return rows(
