@@ -1,6 +1,6 @@
 # S-102. A flood of small packets overloads a switch inside every envelope
 
-**Open.** A flood of over 5 million small packets a second at one switch (half that without helper threads, and fewer if it matches many narrow filters or prefix lists) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
+**Open.** A flood of over 5 million small packets a second at one switch (half that without helper threads, and fewer if it matches many narrowly filtered queries, or many prefix lists are in use) can make sums of bytes `degraded` inside their envelopes. Their bounds stay true.
 
 ## How it showed
 
@@ -28,6 +28,8 @@ An idle network's envelopes are limited by the same price.
 
 At first the first query paid for reading the flood, and a list's first user for its labels. One ordinary query then took an operator's whole quota. The reading is now held from the start, and labels are priced for today's records, as before.
 So a flood can still take more time than was reserved where many lists are in use, or where it matches many narrow filters at once ([Q-8](Q-8-other-shape-inside-the-envelope.md)).
+Charging every filter for the whole flood left `wide` 435 queries with helpers and 398 without, and charging by the root of its part 468 and 410.
+Checking only the sums of one filter together cost `wide` nothing, and cured 32 sums on one customer in virtual time. That is the next step, and has yet to be tried on real processes.
 
 These are the queries of the mix that `wide,seed=1` admitted from one epoch's statistics, as the pricing was built. With no flood it admits 494.
 
@@ -63,5 +65,7 @@ The first replaces a marked test of the same flood, which asked admission about 
 | `lab study storm --workload wide,seed=1` | 496 | 494 |
 | `kestrel`; two links of `dense` | 488; 318 | 488; 318 |
 | `demo`; `wide,switches=200` | 370; 244 | 386; 256, since cheap queries replace expensive ones |
+
+In that study's first storm epoch, 452 answers were `ok` and the last seal left after 978 ms. With this price off they were 465 and 811 ms, and at `d81c78c9` 478 and 429 ms, a step that was not traced. No sum was degraded inside its envelope.
 
 Broad sums of bytes are the ones that suffer, and each takes more of its owner's quota. On three cores, the first case above now has 18 of its 48 queries admitted, and all their answers were `ok` in the flood. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. `AdmissionPolicyTest` therefore counts packets in its 400 cheap queries.

@@ -259,8 +259,9 @@ class InsideEnvelopeTest {
   }
 
   /**
-   * Source 77 has 850 packets in one history, and must not be listed. In the other it has 1,150, and
-   * must be. A router that now picks one in 1,000 shows none of them with a chance of over 0.3 each.
+   * Source 77 has 850 packets in one history, and must not be listed. In the other it has 1,150,
+   * and must be. A router that now picks one in 1,000 shows none of them with a chance of over 0.3
+   * each.
    */
   @Test
   void aRouterThatBeginsToSampleIsAnsweredTrulyOfBothHistoriesThatGiveItsSamples() {
