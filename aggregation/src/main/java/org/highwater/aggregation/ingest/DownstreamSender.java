@@ -147,6 +147,7 @@ final class DownstreamSender {
     Receipt latest = receipts.latest();
     if (!latest.equals(session.toldReceipt)
         && !latest.equals(Receipt.NONE)
+        && mesh.time().hasHadProof()
         && receipts.lackedAmong(session.shownReceipts).isEmpty()) {
       session.shownReceipts = List.of();
       session.toldReceipt = latest;

@@ -294,6 +294,14 @@ public final class Ingest implements Connection.Listener {
     }
   }
 
+  /**
+   * Whether so many outnumber the other switches here. A few may have met an old log themselves.
+   */
+  public boolean areMostAgainstTheLog(int witnesses) {
+    return witnesses
+        > table.sessions().stream().filter(one -> !laterReceipts.isConfirmed(one.device)).count();
+  }
+
   /** Call it often. Returns how many switches have shown that this log is an old one. */
   public int witnessesAgainstTheLog() {
     return laterReceipts.check();

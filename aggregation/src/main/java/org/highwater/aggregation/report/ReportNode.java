@@ -143,7 +143,6 @@ public final class ReportNode {
             name, incarnation, on.budget(), on.dialer(), clock, store, new FromPeers(), metrics);
     time = mesh.time();
     timeMemory = log.timeMemory();
-    timeMemory.recall().ifPresent(time::hearCarried);
     watermark = new EpochWatermark(log, store);
     unfinished = new UnfinishedEpochs(metrics);
     awaited = new AwaitedReports(log);
@@ -355,7 +354,7 @@ public final class ReportNode {
    */
   private void checkReceipts() {
     int witnesses = ingest.witnessesAgainstTheLog();
-    if (!time.hasPassed() || witnesses > 0) {
+    if (!time.hasPassed() || (witnesses > 0 && ingest.areMostAgainstTheLog(witnesses))) {
       // They then go on to tell the other coordinators.
       ingest.refuseThoseAheadOfTheLog();
     }
@@ -427,6 +426,7 @@ public final class ReportNode {
       // A client may be waiting for the switches to hear of it.
       ingestMs = clock.monotonicMs() - TimeBudget.HEARTBEAT_MS;
       if (first) {
+        timeMemory.recall().ifPresent(time::hearCarried);
         cutOff.presumeConnected(catalog.enrolled().toBitSet());
         followLog();
         lastContributors = log.installedSwitches() > 0 ? DeviceSet.EMPTY : recentContributors();

@@ -24,6 +24,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.catalog.Receipts;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -61,6 +62,8 @@ final class ReportNodeFixture implements AnswerLog {
   boolean workersStalled;
 
   boolean caughtUp = true;
+  int installedSwitches;
+  private final Receipts receipts;
   boolean secondIsOutOfTouch;
 
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -118,6 +121,11 @@ final class ReportNodeFixture implements AnswerLog {
 
   /** The first must be "a". */
   ReportNodeFixture(List<String> names) {
+    this(names, Receipts.NONE);
+  }
+
+  ReportNodeFixture(List<String> names, Receipts receipts) {
+    this.receipts = receipts;
     List<Member> members = names.stream().map(ReportNodeFixture::member).toList();
     catalog = new Catalog(CATALOG.plan(), CATALOG.enrolled(), members, Set.of());
     names.forEach(this::start);
@@ -184,10 +192,12 @@ final class ReportNodeFixture implements AnswerLog {
             getClass().getClassLoader(), new Class<?>[] {AnswerLog.class}, calls);
   }
 
+  SwitchStatus.Builder statusOf(boolean home, long incarnation) {
+    return SwitchStatus.newBuilder().setIncarnation(incarnation).setHome(home).setUnixMs(nowMs);
+  }
+
   byte[] status(boolean home, long incarnation) {
-    SwitchStatus.Builder status =
-        SwitchStatus.newBuilder().setIncarnation(incarnation).setHome(home).setUnixMs(nowMs);
-    return Messages.control(Upstream.newBuilder().setStatus(status).build());
+    return Messages.control(Upstream.newBuilder().setStatus(statusOf(home, incarnation)).build());
   }
 
   /** Runs to the answers' deadline at the latest, and checks that nobody else was harmed. */
@@ -243,6 +253,16 @@ final class ReportNodeFixture implements AnswerLog {
   @Override
   public Catalog catalog() {
     return catalog;
+  }
+
+  @Override
+  public int installedSwitches() {
+    return installedSwitches;
+  }
+
+  @Override
+  public Receipts receipts() {
+    return receipts;
   }
 
   @Override

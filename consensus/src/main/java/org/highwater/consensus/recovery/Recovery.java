@@ -123,6 +123,10 @@ public final class Recovery {
     if (onDisk != null && onDisk.cluster().equals(seats.cluster())) {
       seats.onDisk(onDisk);
     } else if (onDisk != null) {
+      if (onDisk.condition() != DiskCondition.NEW) {
+        // The mark knows nothing of this log's past, so only the switches can let it publish.
+        mark.time().forget();
+      }
       enter(onDisk);
     }
     SeatTable table = seats.table();

@@ -156,20 +156,8 @@ public final class Trail {
    */
   public synchronized boolean lacks(Receipt shown) {
     return Claim.ofNumbers(shown.trail())
-        .map(claim -> claim.last().index() > through || hasPartedFrom(claim))
+        .map(claim -> claim.last().index() > through || contradicts(claim))
         .orElse(shown.index() > through);
-  }
-
-  /**
-   * Whether that claim is of another log. The last hash is left out, since a node of this log that
-   * decided one request otherwise would claim another, and a term's first command names its leader.
-   */
-  private boolean hasPartedFrom(Claim other) {
-    Step own = recent.get(other.last().index());
-    if (own != null && other.first() != null && own.term() == other.last().term()) {
-      return contradicts(new Claim(own, other.first()));
-    }
-    return contradicts(other);
   }
 
   /** Whether no one log can hold both trails, whichever of the two has come further. */

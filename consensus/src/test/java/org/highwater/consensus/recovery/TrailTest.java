@@ -73,13 +73,13 @@ class TrailTest {
 
   /** T-702. */
   @Test
-  void aReceiptShowsAnotherLogButNotANodeThatDecidedOtherwise() {
+  void aReceiptShowsAnotherLogEvenIfItsTermBeganAlike() {
     Trail own = go(common(), 2, 11, 100, 0);
     assertThat(restarted(own).lacks(receiptOf(go(common(), 2, 11, 20, 1)))).isTrue();
     assertThat(own.lacks(receiptOf(go(common(), 2, 11, 11, 1)))).isTrue();
     assertThat(own.lacks(receiptOf(go(common(), 1, 11, 20, 0)))).isTrue();
-    Trail odd = go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1);
-    assertThat(own.lacks(receiptOf(odd))).isFalse();
+    Trail later = go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1);
+    assertThat(own.lacks(receiptOf(later))).isTrue();
   }
 
   /** PF-821. */

@@ -13,6 +13,10 @@ public final class TimeMemory {
     return offsetMs;
   }
 
+  public void forget() {
+    offsetMs = OptionalLong.empty();
+  }
+
   public void keep(long ms) {
     offsetMs = OptionalLong.of(ms);
   }

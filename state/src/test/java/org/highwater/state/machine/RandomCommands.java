@@ -81,7 +81,7 @@ final class RandomCommands {
     String token = any(state.tokens().all()).getId();
     return switch (kind) {
       case FORM -> command.setForm(Form.getDefaultInstance());
-      case BEGIN -> command.setBegin(Begin.newBuilder().setKeepsSwitches(true));
+      case BEGIN -> command.setBegin(Begin.newBuilder().setKeepsSwitches(state.timeMs() % 2 == 0));
       case CONFIRM_START ->
           command.setConfirmStart(
               ConfirmStart.newBuilder()

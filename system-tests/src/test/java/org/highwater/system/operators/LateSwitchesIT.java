@@ -33,6 +33,7 @@ class LateSwitchesIT {
       operator.start(A);
       operator.read(A, answerPath(standing, Epochs.at(System.currentTimeMillis()) + 1));
 
+      // The lab's switches share one file of receipts, so a restart would read the stale one's.
       cluster.pause("switch-0", "switch-1");
       cluster.powerOff(A);
       cluster.wipe(A);

@@ -77,8 +77,8 @@ class WrongClocksIT {
       operator.start(Operator.A);
       operator.awaitWords(Operator.A, "/v1/status", "\"awaits_switch_clocks\":true");
       Thread.sleep(Epochs.LENGTH_MS);
-      assertThat(operator.get(Operator.A, Operator.answerPath(query, unpublished)).status())
-          .isEqualTo(503);
+      assertThat(operator.get(Operator.A, Operator.answerPath(query, unpublished)))
+          .matches(reply -> reply.status() == 503 && reply.body().contains("more was saved"));
 
       assertThat(operator.send(Operator.A, "DELETE", "/v1/devices/0-1", cluster.token()).status())
           .isEqualTo(200);

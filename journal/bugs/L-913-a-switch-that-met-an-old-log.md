@@ -1,0 +1,19 @@
+# L-913. A switch that had met an old log was refused for good
+
+**Fixed.** Once the time is proven, a coordinator serves a minority of switches with another log's receipts.
+
+## How it showed
+
+Found by reading, by a model that tested the fix of [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md) and had not written it. A stale switch takes an old log's receipt, and the right disks then come back.
+
+## Cause
+
+That fix refused every switch whose receipt the log lacked.
+
+## Fix
+
+They are refused only where they outnumber the other switches. A log gives no receipts after a power cut until it has a proof of the time.
+
+## Test and cost
+
+`OtherLogsReceiptsTest`. Such a switch keeps its receipt, and so counts against the log until its `switches.receipt` is deleted.
