@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by reading, by a model that tested the fix of [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md) and had not written it. A stale switch takes an old log's receipt, and the right disks then come back.
+Found on real processes by a model that tested the fix of [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md) and had not written it. A stale switch takes an old log's receipt, and the right disks then come back.
 
 ## Cause
 
