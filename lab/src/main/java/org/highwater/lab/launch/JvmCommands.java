@@ -1,5 +1,6 @@
 package org.highwater.lab.launch;
 
+import org.highwater.agent.warmup.WarmUp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -24,6 +25,9 @@ final class JvmCommands {
   private static final int LARGEST_COORDINATOR_HEAP_MB = 24 * 1024;
   private static final int MANY_SWITCHES = 1_000;
   private static final int THREADS_PER_CORE = 2;
+
+  /** One core's time for a whole warm-up of a switch process, with its compilers. */
+  private static final int WARM_UP_CORE_MS = 16_000;
 
   /** The heap limit of a shared process grows by this for each switch. Chosen by judgement. */
   private static final int HEAP_PER_PACKED_SWITCH_MB = 16;
@@ -104,6 +108,10 @@ final class JvmCommands {
         command.addAll(List.of("-XX:-UseG1GC", "-XX:+UseZGC", "-XX:+AlwaysPreTouch"));
         long usualMb = Math.min(heapMb, 128L + ids.size());
         command.addAll(List.of("-Xms" + usualMb + "m", "-XX:SoftMaxHeapSize=" + usualMb + "m"));
+      }
+      if (ids.size() * neighbours >= MANY_SWITCHES && neighbours > cores) {
+        // The warm-up's limit is of elapsed time, in which so many processes would get little done.
+        command.add("-D" + WarmUp.BUDGET_PROPERTY + "=" + WARM_UP_CORE_MS * neighbours / cores);
       }
       command.add("-Xmx" + heapMb + "m");
       command.add("-XX:ActiveProcessorCount=" + Math.min(cores, threads / THREADS_PER_CORE + 2));
