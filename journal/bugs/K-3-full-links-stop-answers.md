@@ -1,6 +1,6 @@
 # K-3. Full links between coordinators stopped all answers
 
-**Open.** Full links cost contributors and not time, unless the log's leader freezes as a merge ends and the election takes over 700 ms, which can make that epoch late. In the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
+**Open.** In the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches and can be late, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
 
 ## How it showed
 
@@ -24,8 +24,8 @@ The switches' first burst on a link of 2 Mbit/s still silences all heartbeats fo
 
 `KnownGapsTest.fullLinksThatDropPacketsKeepTheDeadline...` (four cases) failed before, and passes. So do `InboundLinkTest` and `TrafficStatsQueueTest`. `lab/narrow-links` checks the waits and the 70% on real processes.
 It passes at 9 Mbit/s. At 2 Mbit/s with five coordinators no epoch is late, and it fails for the switches. `lab/overload` has every switch on time with seeds 2494 and 7309.
-`KnownGapsTest.linksThatBecomeVeryNarrowHaveNobodyLeftOut` and `aLeaderThatFreezesOnPacedLinksCostsNoDeadline` are marked as expected to fail. The second first showed a cost of the log's patience, which [a second reader found](../runs/review-of-overloads.md).
-From the cutoff on, the log no longer waits for a leader that a majority has left out, as `aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` shows. Of the marked test's 20 cases, 3 were still late in one run, each with an election of about 700 ms, and none after a shift of timing. So it now has 40 seeds. Next, let a paced merge end sooner.
+`KnownGapsTest.linksThatBecomeVeryNarrowHaveNobodyLeftOut` is marked as expected to fail. `aLeaderThatFreezesOnPacedLinksCostsNoDeadline` was too, until [the merge began sooner](#a-sooner-merge-on-overfull-links). It first showed a cost of the log's patience, which [a second reader found](../runs/review-of-overloads.md).
+From the cutoff on, the log no longer waits for a leader that a majority has left out, as `aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` shows. Of the marked test's 20 cases, 3 were still late in one run, each with an election of about 700 ms, and none after a shift of timing.
 With that, `lab/narrow-links 3.5 5` ran twice on two cores of a busy machine, and no narrow epoch was late. Revision 0 had 7 to 40 switches, where 42 are wanted, and 5 to 24 at `fde09d94`. In one of the two runs the cores were too few even for ample links: one such epoch took 3.35 s, and most lacked switches, as some did at `fde09d94`.
 `CongestionWindowTest` shows that spare copies resume on a path that has become longer. At first they stopped until the next reconnection.
 
@@ -47,3 +47,13 @@ A peer's silence used to get 750 ms if any queue had stood in the last 750 ms. T
 Now only a queue that has stood since the peer's last heartbeat counts, and those three pass.
 
 **A frozen leader is not the only way to be late.** In [two later runs](../runs/fault-tests-of-the-report-path.md) of `lab/narrow-links 3.5 5`, one epoch of eight took 3.1 to 3.2 s with no fault.
+
+## A sooner merge on overfull links
+
+A paced merge ended up to 2,050 ms after the close. A leader that froze just then cost 275 ms to notice, 800 to replace, and 240 for the commit. Of 200 simulated freezes, 14 were late, by up to 320 ms.
+
+A cutoff of 1,200 ms on all paced links cured that, but cost a healthy switch in `FullLinksTest`, where the links can just carry everything.
+So the cutoff is 1,210 ms only if over a tenth of the switches have not delivered the epoch before either (`TimeBudget.overfullCutoffMs`). Such links are busy all the time, so the wait only took them from the next epoch.
+None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of processor time, so the test keeps four of the slowest seeds, and adds the earlier moments at which the merge now runs.
+
+On paced links that keep up, and in the first epoch on overfull ones, the cutoff is 1,570 ms as before. There such a freeze can still be late.

@@ -17,12 +17,17 @@ final class ExpectedSwitches {
    */
   static final int RECONNECT_MS = 2_000;
 
+  /** Fewer switches than one in so many may be behind for reasons of their own. */
+  private static final int MANY_ONE_IN = 10;
+
   private final PeerMesh mesh;
+  private final EpochWatermark watermark;
   private final ReportLocations locations;
   private final IntFunction<BitSet> keepingUp;
 
-  ExpectedSwitches(PeerMesh mesh, ReportLocations locations, IntFunction<BitSet> keepingUp) {
+  ExpectedSwitches(PeerMesh mesh, ReportLocations locations, EpochWatermark watermark, IntFunction<BitSet> keepingUp) {
     this.mesh = mesh;
+    this.watermark = watermark;
     this.locations = locations;
     this.keepingUp = keepingUp;
   }
@@ -37,6 +42,18 @@ final class ExpectedSwitches {
     awaited.andNot(locations.excused(epoch));
     awaited.andNot(available);
     return awaited;
+  }
+
+  /** Whether many of these have not even delivered the epoch before. */
+  boolean areManyAnEpochBehind(BitSet awaited, long epoch, Catalog catalog) {
+    if (catalog.plan().activeIn(epoch - 1).isEmpty()) {
+      return false;
+    }
+    // An epoch whose answers have every switch is no longer held, so both sources are needed.
+    BitSet behind = awaited(epoch - 1, catalog, locations.whole(epoch - 1, mesh.view().members()));
+    behind.andNot(watermark.contributors(catalog, epoch - 1));
+    behind.and(awaited);
+    return behind.cardinality() > Math.max(2, catalog.enrolled().size() / MANY_ONE_IN);
   }
 
   /** Whether some coordinator has heard one of these a moment ago. */

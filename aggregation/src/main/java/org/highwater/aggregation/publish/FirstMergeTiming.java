@@ -76,7 +76,9 @@ final class FirstMergeTiming {
 
   private int cutoffMs(long epoch, Catalog catalog, BitSet awaited) {
     if (mesh.areLinksPaced()) {
-      return budget.pacedCutoffMs();
+      return expected.areManyAnEpochBehind(awaited, epoch, catalog)
+          ? budget.overfullCutoffMs()
+          : budget.pacedCutoffMs();
     }
     int lost = catalog.aggregators().size() - mesh.view().members().size();
     return lost > 0 && !isLarge(epoch) && expected.isAnySending(awaited)

@@ -171,7 +171,7 @@ public final class MergeScheduler {
     this.merges = merges;
     this.locations = locations;
     this.watermark = watermark;
-    ExpectedSwitches expected = new ExpectedSwitches(mesh, locations, keepingUp);
+    ExpectedSwitches expected = new ExpectedSwitches(mesh, locations, watermark, keepingUp);
     timing = new FirstMergeTiming(budget, mesh, locations, expected);
     this.random = random;
     this.metrics = metrics;

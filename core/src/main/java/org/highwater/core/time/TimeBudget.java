@@ -187,6 +187,15 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
   }
 
   /**
+   * On links that cannot carry all reports, waiting only takes the link from the next epoch. So the
+   * merge begins soon enough for an election to follow it, even if the merge and the commit each lose a packet.
+   */
+  public int overfullCutoffMs() {
+    int afterCutoffMs = messagesMs() + suspicionMs() + electionMs() + commitMs() + 2 * PAUSE_TOLERANCE_MS + HEARTBEAT_MS;
+    return Math.max(earliestCutoffMs(), Epochs.DEADLINE_MS - afterCutoffMs);
+  }
+
+  /**
    * How long an epoch may wait for switches that are still sending, after a coordinator was lost.
    * The usual cutoff keeps time for two merges at the full capacity. A view that has lost all the
    * coordinators that it can spare needs only one, and any other must still leave time for an
