@@ -55,5 +55,6 @@ A paced merge ended up to 2,050 ms after the close. A leader that froze just the
 A cutoff of 1,200 ms on all paced links cured that, but cost a healthy switch in `FullLinksTest`, where the links can just carry everything.
 So the cutoff is 1,210 ms only if over a tenth of the switches have not delivered the epoch before either (`TimeBudget.overfullCutoffMs`). Such links are busy all the time, so the wait only took them from the next epoch.
 None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of processor time, so the test keeps four of the slowest seeds, and adds the earlier moments at which the merge now runs.
+`aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` still freezes the leader 130 ms after the cutoff, which is now at 1,340 ms and not 1,700. It also checks that an answer is then due.
 
 On paced links that keep up, and in the first epoch on overfull ones, the cutoff is 1,570 ms as before. There such a freeze can still be late.

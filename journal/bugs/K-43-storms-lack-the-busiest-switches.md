@@ -1,6 +1,6 @@
 # K-43. In a storm, first answers lack the busiest switches
 
-**Open.** Where many switches share cores that a storm fills, revision 0 can lack the busiest, which only a revision adds.
+**Open.** Where switches share cores that a storm fills, revision 0 lacks the busiest until a revision adds them. With cores to spare it has them all, but a fifth of the answers to the storm's first epoch can be `degraded`.
 
 ## How it showed
 
@@ -35,9 +35,20 @@ So a busy switch needs under a third of a core, and did not get it. The generato
 4. `PlanCompiler` keeps an epoch's plans by which device filters apply.
 5. A switch's own statuses say whether it is always late, so one timely status has it awaited again (`SwitchSession.keepsUp`). The history of missed cutoffs is gone.
 
-These were tried, each on one switch process of a run, and gained under 5%: huge pages, a heap touched in advance, the parallel collector, eight times as many records in a poll, and sampling by the network's traffic where a switch stands alone.
+These were tried, each on one switch process of a run, and gained under 5%: huge pages, a heap touched in advance, the parallel collector, and sampling by the network's traffic where a switch stands alone. Eight times as many records in a poll saved a calm busy switch 4 to 14%.
+
+## What remains
+
+[In the runs](../runs/storms-and-cold-fleets.md), 3,000 switches on 32 cores were all in revision 0. **With 4,000 the benchmark still fails.** By the switches' own times, they and the coordinators then need about 170 s of processor time an epoch, and the machine has 160.
+
+One more trial counted a switch's wait for its turn against its `ProcessorBudget`, and read traces in larger steps. The busy switches had nearly caught up by the storm's fifth epoch, and revision 0 had 87% of the traffic. That is no pass, and sheds more, so it was not kept.
+
+With the busy switches in, only 77 to 83% of the first epoch's answers are `ok`, where the benchmark wants 95%. Most of the others are distinct counts that one newly busy switch had thinned a hundredfold. That was not traced.
+Such a switch has 1.15 MB to send, so any lag leaves its uplink short. Since the first fix it may also wait up to 900 ms for its first tuning, as it does in later epochs. Look there next.
 
 ## Test
+
+The remainder has no marked test, since it needs the whole machine.
 
 `PreAggregationTest.goesOnWhenADuplicateFilterGrows`, `PollQueueTest`, and `KnownGapsTest.aBusySwitchThatMissedThreeCutoffsIsAwaitedUntilTheNext`.
 

@@ -55,6 +55,8 @@ Why the switch was behind was not traced. Next, look at the 2.5 s for which it w
 At `b8ea05bf` [that seed passed](../runs/promises-after-the-third-fixes.md), with every switch in revision 0 through all 24 kills. One busy switch still missed revision 0 in 4 of 119 epochs, which `lab check` excuses because they began without a majority.
 Two of them closed about 3 s after the majority had returned.
 
+One cause of such misses after an outage has since been found in the simulation, and [fixed](K-66-checkers-excuse-what-is-promised.md). Seed 7305 was not repeated.
+
 `everyInvariantHoldsOnFullLinks` and `aNarrowLinkWithAShortQueueCostsNoHealthySwitchInAnySeed` are marked as expected to fail. Each runs seeds until one fails: 3 of 60 did in the first, and 3 of 200 in the second's first fault.
 
 ## Cost

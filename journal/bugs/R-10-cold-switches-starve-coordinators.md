@@ -68,3 +68,10 @@ Merges that are merely slow no longer need the last resort. The three marked tes
 Three cold coordinators on one shared core each, with 400 switches of `kestrel`, did not get a whole first answer in 18 epochs. One's worker got a fifth of its core, and most of its Java samples were in code that C2 had not compiled.
 
 [A longer warm-up and smaller compilations](../cold-aggregators.md) shorten a large fleet's cold start. They do not help cores that are starved, so the marked tests stand.
+
+## The lab cut its switches' warm-up short
+
+A switch process warms up for 3 s of elapsed time. Eighty that start together on 32 cores got little done in that, so they compiled during the first epochs, and starved the coordinators.
+The lab now gives each 16 s of a core, where a fleet of 1,000 or more has more processes than there are cores (`JvmCommands`). Such a lab starts up to 37 s later.
+
+In [two runs](../runs/storms-and-cold-fleets.md#a-cold-fleet-and-a-kill) every epoch without a fault then had all 4,000 switches, where six first answers of 16 had lacked some. The epoch of the kill lacked a third of them in one of the two, whose logs were not kept.

@@ -49,6 +49,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [The first chaos runs with fixed seats](chaos-with-fixed-seats.md)
 - [Trying for a wrong answer from live input](trying-for-a-wrong-answer.md)
 - [An hour of trying to lose data](trying-to-lose-data.md)
+- [Storms, cold fleets and narrow links](storms-and-cold-fleets.md)
 - [Fault tests of the report path, with lazy spare copies](fault-tests-of-the-report-path.md)
 - [The promises, after the redesigns of the two paths](promises-after-the-redesigns.md)
 - [The promises on the new paths](promises-on-the-new-paths.md), before and after the last changes
