@@ -1,6 +1,6 @@
 # K-43. In a storm, first answers lack the busiest switches
 
-**Open.** Where switches share cores that a storm fills, revision 0 lacks the busiest until a revision adds them. With cores to spare it has them all, but a fifth of the answers to the storm's first epoch can be `degraded`.
+**Open.** Where switches share cores that a storm fills, revision 0 lacks the busiest until a revision adds them. With cores to spare it has them all, but over 5% of the answers to the storm's first epoch can be `degraded`.
 
 ## How it showed
 
@@ -29,11 +29,14 @@ So a busy switch needs under a third of a core, and did not get it. The generato
 
 ## Fix
 
-1. The cache ends only if it no longer fits (`PreAggregation.fitsIn`).
+1. The cache goes on if it would last until the first tuning (`PreAggregation.lastsUntilTuning`).
 2. `PollQueue` gives heavy switches two thirds of a thread while others are due too, unless those are 700 ms overdue.
 3. It turns to the sockets every 5 ms.
 4. `PlanCompiler` keeps an epoch's plans by which device filters apply.
 5. A switch's own statuses say whether it is always late, so one timely status has it awaited again (`SwitchSession.keepsUp`). The history of missed cutoffs is gone.
+
+At first the cache went on wherever it fitted. Another model noticed that this harmed newly busy switches, which then waited for tuning with an idle uplink.
+In `lab study storm --workload wide,seed=1 --one-in 3`, the first epoch's widest bound was 8.5 times its epsilon without the fix, 102 times with that form, and is 6.4 times now. The last seal came after 453, 1,054 and 440 ms.
 
 These were tried, each on one switch process of a run, and gained under 5%: huge pages, a heap touched in advance, the parallel collector, and sampling by the network's traffic where a switch stands alone. Eight times as many records in a poll saved a calm busy switch 4 to 14%.
 
@@ -43,8 +46,7 @@ These were tried, each on one switch process of a run, and gained under 5%: huge
 
 One more trial counted a switch's wait for its turn against its `ProcessorBudget`, and read traces in larger steps. The busy switches had nearly caught up by the storm's fifth epoch, and revision 0 had 87% of the traffic. That is no pass, and sheds more, so it was not kept.
 
-With the busy switches in, only 77 to 83% of the first epoch's answers are `ok`, where the benchmark wants 95%. Most of the others are distinct counts that one newly busy switch had thinned a hundredfold. That was not traced.
-Such a switch has 1.15 MB to send, so any lag leaves its uplink short. Since the first fix it may also wait up to 900 ms for its first tuning, as it does in later epochs. Look there next.
+Those runs had the first form of the fix. With the busy switches in, only 77 to 83% of the first epoch's answers were `ok`, where the benchmark wants 95%. In virtual time 94% are now.
 
 ## Test
 

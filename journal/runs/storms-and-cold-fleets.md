@@ -12,7 +12,7 @@ The runs with 4,000 switches had seed 318447, and logged each switch's times. Th
 | `d81c78c9` | 4,000; other work took half of it | 13.6% | 2.9% | 68% | 2,438 |
 | the same | the same | 37.8% | 14.4% | not noted | 2,378 |
 | with the plans' cache | 4,000; quiet | 98.6% | 78.1% | 99.8% | 2,096 |
-| K-43's five fixes | 4,000; nearly quiet | 99.6% | 79.3% | 83% | 1,990 |
+| K-43's five fixes, in their first form | 4,000; nearly quiet | 99.6% | 79.3% | 83% | 1,990 |
 | those, admission's later prices, and two trials that were not kept | 4,000; quiet | 99.7% | 86.9% | 79% | 1,985 |
 | the same without the trials, seed 774013 | 3,000; quiet | **100%** | **100%** | 77% | 1,504 |
 | the same, seed 318447 | 200; eight shared cores | 100% | 100% | 98% | 467 |

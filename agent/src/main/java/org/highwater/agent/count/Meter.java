@@ -325,7 +325,7 @@ public final class Meter {
   }
 
   private void shrinkSumsTo(int limit) {
-    if (!preAggregation.fitsIn(limit - budget.lent())) {
+    if (!preAggregation.lastsUntilTuning(limit - budget.lent(), reporter.elapsedMs())) {
       preAggregation.end(rules);
     }
     sums.shrinkTo(limit - budget.lent());

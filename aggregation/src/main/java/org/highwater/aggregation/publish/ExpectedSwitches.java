@@ -25,7 +25,11 @@ final class ExpectedSwitches {
   private final ReportLocations locations;
   private final IntFunction<BitSet> keepingUp;
 
-  ExpectedSwitches(PeerMesh mesh, ReportLocations locations, EpochWatermark watermark, IntFunction<BitSet> keepingUp) {
+  ExpectedSwitches(
+      PeerMesh mesh,
+      ReportLocations locations,
+      EpochWatermark watermark,
+      IntFunction<BitSet> keepingUp) {
     this.mesh = mesh;
     this.watermark = watermark;
     this.locations = locations;

@@ -188,10 +188,17 @@ public record TimeBudget(int roundTripMs, long linkBitsPerSecond) {
 
   /**
    * On links that cannot carry all reports, waiting only takes the link from the next epoch. So the
-   * merge begins soon enough for an election to follow it, even if the merge and the commit each lose a packet.
+   * merge begins soon enough for an election to follow it, even if the merge and the commit each
+   * lose a packet.
    */
   public int overfullCutoffMs() {
-    int afterCutoffMs = messagesMs() + suspicionMs() + electionMs() + commitMs() + 2 * PAUSE_TOLERANCE_MS + HEARTBEAT_MS;
+    int afterCutoffMs =
+        messagesMs()
+            + suspicionMs()
+            + electionMs()
+            + commitMs()
+            + 2 * PAUSE_TOLERANCE_MS
+            + HEARTBEAT_MS;
     return Math.max(earliestCutoffMs(), Epochs.DEADLINE_MS - afterCutoffMs);
   }
 

@@ -1,6 +1,5 @@
 package org.highwater.lab.launch;
 
-import org.highwater.agent.warmup.WarmUp;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.OperatingSystemMXBean;
@@ -15,6 +14,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.highwater.agent.warmup.WarmUp;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
 import org.highwater.lab.switches.LabSwitch;

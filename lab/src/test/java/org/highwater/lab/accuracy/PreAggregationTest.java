@@ -89,8 +89,9 @@ class PreAggregationTest {
   }
 
   /** In a storm's first epoch that happens at every switch, before any threshold has risen. */
-  @Test
-  void goesOnWhenADuplicateFilterGrows() {
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({"at a light switch, 1000, true", "but not at a busy one, 10, false"})
+  void goesOnWhenADuplicateFilterGrows(String where, int elapsedMs, boolean goesOn) {
     List<Query> queries = unfilteredSums(0.1);
     Measure targets = Measure.distinct(List.of(KeyPart.whole(Field.DST_IP)));
     queries.add(query(Field.SRC_IP, targets, Filter.ALL, Threshold.absolute(10), 0.1));
@@ -102,9 +103,10 @@ class PreAggregationTest {
       rows.add(Row.v4(flow, flow, 100));
     }
 
+    meter.observe(elapsedMs, 0);
     Pipeline.measure(meter, rows, null);
 
-    assertThat(meter.rules().cached).isTrue();
+    assertThat(meter.rules().cached).isEqualTo(goesOn);
   }
 
   private static List<Query> unfilteredSums(double epsilon) {

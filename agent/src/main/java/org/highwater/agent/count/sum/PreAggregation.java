@@ -37,6 +37,9 @@ public final class PreAggregation {
   /** A switch that presumes lets so many records wait, until their pace has borne that out. */
   private static final int TRIAL_RECORDS = 4_096;
 
+  /** How far into an epoch its first tuning has usually come. */
+  private static final double FIRST_TUNING_MS = 600;
+
   // A thread's working space, which holds nothing between calls.
   private static final ThreadLocal<SampledBatch> SELECTION =
       ThreadLocal.withInitial(SampledBatch::new);
@@ -106,12 +109,19 @@ public final class PreAggregation {
 
   /** Whether the next records may not fit. */
   public boolean isAboutToOverflow() {
-    return cached && !fitsIn(budget.pool() - budget.filters());
+    return cached && !fits(cache.size(), budget.pool() - budget.filters());
   }
 
-  /** Whether it could take the next records, if the sums had only so many counters. */
-  public boolean fitsIn(int counters) {
-    return cache.size() + RecordBatch.CAPACITY <= MAX_PART * counters;
+  /**
+   * Whether so many counters would do until the first tuning, at the pace so far. A busy switch's
+   * would not, and its uplink cannot afford to stand idle while it waits for that.
+   */
+  public boolean lastsUntilTuning(int counters, int elapsedMs) {
+    return fits(cache.size() * Math.max(1, FIRST_TUNING_MS / Math.max(1, elapsedMs)), counters);
+  }
+
+  private static boolean fits(double flows, int counters) {
+    return flows + RecordBatch.CAPACITY <= MAX_PART * counters;
   }
 
   /** Has the sums count all that waits. Flows come as they began, and so heavy ones early. */
