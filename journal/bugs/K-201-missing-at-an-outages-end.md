@@ -11,9 +11,13 @@ Found by a model that read what the journal admitted, in seed 104 of [a campaign
 Not traced. The guess was that a busy switch had discarded frames which a coordinator acknowledged before catching up, and then lost. The simulation does not bear that out.
 It did show two other ways to such a loss, in which the switch counts no dropped epoch either: another contributor's report was gone ([K-11](K-11-late-reports-miss-their-revision.md)), or the switch had been cut off during the outage ([R-501](R-501-cut-during-an-outage.md)).
 
+A third way fits the record too. A storm leaves a busy switch little room for its backlog, which goes oldest first, and epochs were then closed after 40 s with no count at the switch.
+In 24 simulated outages of all five coordinators, of 6 to 35 s at every phase of a storm, the last epochs of the backlog were revised up to 40 s after their close.
+None lost the epoch in which the outage ended, or the two before it. The campaign's own build was not tried.
+
 ## Fix
 
-Neither of those loses a switch any more. It is not known whether one of them was the cause.
+None of those loses a switch any more. It is not known whether one of them was the cause.
 
 ## Test
 

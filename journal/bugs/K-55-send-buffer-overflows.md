@@ -29,6 +29,11 @@ None was kept: each that saves the epochs breaks another promise.
 **No fix is possible within the budget.** An admitted set of queries may need 1.25 MB of reports an epoch to be `ok`. A switch has 2.5 MB for reports and 64,000 counters, whatever the length of the cut.
 So from the third such epoch on it must forget what an `ok` answer needs, and in a long enough cut, what any answer needs: even each epoch's exact total takes room.
 
+The buffer takes 2.2 MB of the 2.5, and the rest is for reports that are being built. `SendBufferTest` holds it to a model that drops an epoch only when undelivered frames alone exceed that.
+In [24 simulated outages](K-201-missing-at-an-outages-end.md), none of 6 s lost an epoch, and those of 12 s at most one.
+
+The limit forces a loss, but not which. Dropping an epoch's pairs and keeping its sums would save the switch for more queries. That was not built: frames mix the two, and are named by their sequence.
+
 ## Test
 
 `OutagesTest.norInALongerOne` is marked as expected to fail. The test before it has a cut that the buffer bridges.

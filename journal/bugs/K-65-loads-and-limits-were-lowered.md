@@ -39,3 +39,4 @@ Those of the table, and `WorkersTest.probesOfIdleWorkersDoNotTakeTheTurnOfARevis
 ## Cost
 
 A switch that is a little beyond its envelopes may seal 1.06 s after the close, as one inside them may, and not 0.3 s. With degraded counts it may have 30 kB more to send.
+In one run each of `lab study storm` on `wide`, it made no difference to the first epoch: 457 answers were `ok`, and the last seal took 1.05 s.

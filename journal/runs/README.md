@@ -28,6 +28,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 ## Fault tests, and checks of the promises
 
 - [The first campaign](first-fault-campaign.md)
+- [Sweeps for lost and late reports](no-report-given-up.md)
 - [Faults on separate machines](faults-on-separate-machines.md)
 - [The promises, checked before the report path was rewritten](fault-check-before-the-rewrite.md)
 - [The promises, checked after the report path was rewritten](fault-check-after-the-rewrite.md)
