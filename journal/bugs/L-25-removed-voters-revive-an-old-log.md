@@ -105,4 +105,5 @@ Changes that name no epoch are still saved meanwhile, since retiring switches, a
 If the switches have lost their receipts too, there is no fix. Every running process then has the bytes that it had at the earlier moment, so it does what it would have done after a power cut then, and there promise 2 has it go on.
 The same holds while most switches are away, if one that was cut off since before the copies has kept running. It proves the time, as it must after a reboot of the voters at that moment, and the old log publishes until [most switches return](O-812-a-carrier-of-the-time-ends-the-guard.md).
 By a reading, a receipt also shows nothing if the copies lack only a few entries of their last term, or both logs began the next with the same command, and the old log has since taken a snapshot and restarted: a saved trail has only each term's first command.
+Also by a reading, a wiped non-voter whose mark is another cluster's can give an old log the time. Neither has been tried, and both could be fixed.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

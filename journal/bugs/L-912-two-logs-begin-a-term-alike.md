@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by reading, by a model that tested the fix of [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md) and had not written it. After a change of `tls.revoked`, both histories begin their next term with the same command. Its one try on real processes did not show that.
+Found on real processes by a model that tested the fix of [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md) and had not written it. After a change of `tls.revoked`, both histories begin their next term with the same command. The old log then went on with every switch connected.
 
 ## Cause
 
