@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;

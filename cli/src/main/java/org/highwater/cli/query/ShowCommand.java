@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.cli.print.Column;

@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.print.AnswerPrinter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,5 +1,6 @@
 package org.highwater.cli.query;
 
+import org.highwater.cli.print.AnswerPrinter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package org.highwater.cli.query;
+package org.highwater.cli.print;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,9 +12,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.highwater.cli.print.Column;
-import org.highwater.cli.print.Figures;
-import org.highwater.cli.print.Output;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.SavedQuery;
 import org.highwater.client.UnavailableException;
@@ -31,8 +28,8 @@ import org.highwater.language.QueryText;
 import org.jspecify.annotations.Nullable;
 
 /** Prints answers. Whatever makes one less than whole and on time is said in capitals. */
-final class AnswerPrinter {
-  static final int DEFAULT_TOP = 20;
+public final class AnswerPrinter {
+  public static final int DEFAULT_TOP = 20;
 
   private static final int MISSING_CHARS = 60;
   private static final List<Column> CSV_COLUMNS =
@@ -70,13 +67,13 @@ final class AnswerPrinter {
   /**
    * @param top how many keys a table shows; scripts always get all
    */
-  AnswerPrinter(HighwaterClient client, Output output, int top) {
+  public AnswerPrinter(HighwaterClient client, Output output, int top) {
     this.client = client;
     this.output = output;
     this.top = top <= 0 ? Integer.MAX_VALUE : top;
   }
 
-  void print(@Nullable SavedQuery saved, JsonNode json) {
+  public void print(@Nullable SavedQuery saved, JsonNode json) {
     if (!output.isForPeople()) {
       output.table(json, output.isJson() ? List.of() : rows(json), CSV_COLUMNS);
       return;
@@ -119,7 +116,7 @@ final class AnswerPrinter {
   }
 
   /** Asks for the switches' names when it first has a key with a switch in it. */
-  String keyText(Query query, Answer.ListedKey listed) {
+  public String keyText(Query query, Answer.ListedKey listed) {
     if (deviceNames == null && query.key().contains(KeyPart.whole(Field.DEVICE))) {
       try {
         deviceNames = client.deviceNames();
@@ -132,7 +129,7 @@ final class AnswerPrinter {
   }
 
   /** The version that an answer answers. Empty if the cluster does not tell it. */
-  Optional<Query> versionOf(SavedQuery saved, Answer answer) {
+  public Optional<Query> versionOf(SavedQuery saved, Answer answer) {
     if (answer.version() == saved.json().path("version").asInt(1)) {
       return Optional.of(queryOf(saved));
     }
@@ -154,12 +151,12 @@ final class AnswerPrinter {
         .map(each -> QueryJson.parse(each.path("query")));
   }
 
-  static Query queryOf(SavedQuery saved) {
+  public static Query queryOf(SavedQuery saved) {
     return QueryJson.parse(saved.json().path("query"));
   }
 
   /** A row a key. An answer without keys still gets one, so that no epoch seems to be missing. */
-  static List<ObjectNode> rows(JsonNode answer) {
+  public static List<ObjectNode> rows(JsonNode answer) {
     ObjectNode head = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) answer);
     head.remove(List.of("keys", "gaps"));
     head.put(
