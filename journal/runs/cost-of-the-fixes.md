@@ -40,3 +40,21 @@ The same benchmark and method, with `bce141b2` against `eef24718`. The latter co
 No difference is beyond the spread. The first run of `bce141b2` waited 64 s for its virtual processors, and the others under 7 s. All six fail on [K-43](../bugs/K-43-storms-lack-the-busiest-switches.md).
 
 One run of `d81c78c9`, on a like machine, had no wrong or missing answer. The slowest took 1,964 ms, 497 were admitted in 6.1 s, and revision 0 had 98.7% of the switches and 80.8% of the traffic.
+
+## The fixes for floods and revision 0
+
+The same benchmark and method, with `d81c78c9` against `c46685f8`. The host was busy, so the first row says how long each run's virtual processors waited for it, in all. One more run of `d81c78c9` waited 2,299 s, and had not ended after 330 s.
+
+| | `d81c78c9` | `c46685f8` |
+| --- | --- | --- |
+| wait for the host, s | 76, 222 | 48, 353, 1,042 |
+| wrong or missing answers | none | none |
+| slowest answer, ms | 1,970, 2,102 | 2,153, 2,154, 2,886 |
+| admitted of 500 | 498, 497 | 498, 498, 498 |
+| time to admit them, s | 6.7, 5.6 | 7.0, 7.8, 6.3 |
+| slowest submission in the storm, s | 1.7, 1.8 | 4.0, 5.0, 7.4 |
+| traffic in revision 0, % | 75, 66 | 82, 77, 34 |
+| not `ok` inside the envelope, two epochs on | 0, 3 | 0, 0, 0 |
+| switches' CPU an epoch, s | 109, 106 | 100, 95, 79 |
+
+Submissions are slower, most likely by PF-502's wait for statistics. All five runs fail on K-43.

@@ -1,11 +1,11 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;

@@ -1,6 +1,5 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;

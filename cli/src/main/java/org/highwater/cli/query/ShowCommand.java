@@ -1,8 +1,8 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;

@@ -1,6 +1,5 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.client.AnswerEvent;

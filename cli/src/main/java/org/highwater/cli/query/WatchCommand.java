@@ -1,9 +1,9 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import org.highwater.cli.exit.CommandException;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Figures;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.EpochTimes;

@@ -1,6 +1,5 @@
 package org.highwater.cli.query;
 
-import org.highwater.cli.print.AnswerPrinter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
+import org.highwater.cli.print.AnswerPrinter;
 import org.highwater.cli.print.Output;
 import org.highwater.client.ClientSettings;
 import org.highwater.client.HighwaterClient;
