@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Found by the model that fixed [I-301](I-301-two-timeouts-of-a-minute.md), in a survey of 60 random routers ([record](../runs/inputs-after-the-last-fixes.md)). Eleven had timeouts of 60 s and 60 s, and lost 45 more epochs among them than before. One that rebooted was in none of its 14.
+Found by the model that fixed [I-301](I-301-two-timeouts-of-a-minute.md), in a survey of 60 random routers ([record](../runs/inputs-after-the-last-fixes.md)). Eleven had timeouts of 60 s and 60 s, and lost 48 more epochs among them than before. One that rebooted was in none of its 14.
 
 ## Cause
 

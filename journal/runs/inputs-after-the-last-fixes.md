@@ -11,6 +11,8 @@ These are the independent testers' cases and surveys, each run once on two share
 At `2f1303e7` the 39 and the 26 were run again, and all passed but one. With a real pmacct, I-102's flood was listed as 10,014 and 2,992 packets, for 9,960 and 3,040.
 That is 25 ms of its traffic across a close. The sender shared its cores with three other clusters, so it may not have sent evenly, but that was not shown.
 
+At `c46685f8` only the cases of I-914 to I-919, PF-822 and the first forms of PF-814 were run, without their controls. All pass.
+
 ## Surveys of 60 random routers
 
 No epoch was wrong in any, with `stamp_by_arrival` or without. Four flow routers' queries were refused in each.
