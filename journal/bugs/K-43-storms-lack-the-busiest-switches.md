@@ -1,6 +1,6 @@
 # K-43. In a storm, first answers lack the busiest switches
 
-**Open.** Where switches share cores that a storm fills, revision 0 lacks the busiest until a revision adds them. With cores to spare it has them all, but over 5% of the answers to the storm's first epoch can be `degraded`.
+**Open.** Where switches share cores that a storm fills, revision 0 can lack the busiest. The benchmark has passed once with the last fix, and its other seed has not been run since.
 
 ## How it showed
 
@@ -42,11 +42,13 @@ These were tried, each on one switch process of a run, and gained under 5%: huge
 
 ## What remains
 
-[In the runs](../runs/storms-and-cold-fleets.md), 3,000 switches on 32 cores were all in revision 0. **With 4,000 the benchmark still fails.** By the switches' own times, they and the coordinators then need about 170 s of processor time an epoch, and the machine has 160.
+[With the last fix](../runs/storms-and-cold-fleets.md), the benchmark passed with 4,000 switches and seed 774013: every switch was in revision 0, within 1,342 ms. That is one run, and **seed 318447 has not been repeated.**
+
+With the fix's first form that seed failed. By the switches' own times, they and the coordinators needed about 170 s of processor time an epoch, and the machine has 160. So the margin is likely small.
 
 One more trial counted a switch's wait for its turn against its `ProcessorBudget`, and read traces in larger steps. The busy switches had nearly caught up by the storm's fifth epoch, and revision 0 had 87% of the traffic. That is no pass, and sheds more, so it was not kept.
 
-Those runs had the first form of the fix. With the busy switches in, only 77 to 83% of the first epoch's answers were `ok`, where the benchmark wants 95%. In virtual time 94% are now.
+With that form, only 77 to 83% of the first epoch's answers were `ok`, where the benchmark wants 95%. In virtual time 94% are now.
 
 ## Test
 

@@ -14,7 +14,7 @@ Unknown. Every run shared its cores. The symptoms resemble [R-10](R-10-cold-swit
 
 ## Fix
 
-None. Next, run `lab chaos`, `lab/campaign` and `lab/overload` on idle cores, and trace what still fails.
+None. In [later runs](../runs/storms-and-cold-fleets.md) with cores to spare, `lab/overload` had every switch on time, and a campaign of ten faults passed. Next, run the whole campaign on idle cores.
 
 ## Test
 

@@ -4,8 +4,8 @@ Single runs on real processes, on one 32-core AMD EPYC VM. No answer that was ch
 
 ## `lab bench storm-up`
 
-The runs with 4,000 switches had seed 318447, and logged each switch's times. The quiet ones were shortened with `--warm-up 3 --epochs 5`. In two of them the four switch processes had different options, which [K-43](../bugs/K-43-storms-lack-the-busiest-switches.md) lists.
-**All but the last failed.**
+The first five runs had seed 318447, and logged each switch's times. The quiet ones among them were shortened with `--warm-up 3 --epochs 5`. In two of them the four switch processes had different options, which [K-43](../bugs/K-43-storms-lack-the-busiest-switches.md) lists.
+**All but the last two failed.**
 
 | code | switches; machine | switches in revision 0 | traffic | `ok` in the storm's epoch | slowest, ms |
 | --- | --- | ---: | ---: | ---: | ---: |
@@ -16,8 +16,9 @@ The runs with 4,000 switches had seed 318447, and logged each switch's times. Th
 | those, admission's later prices, and two trials that were not kept | 4,000; quiet | 99.7% | 86.9% | 79% | 1,985 |
 | the same without the trials, seed 774013 | 3,000; quiet | **100%** | **100%** | 77% | 1,504 |
 | the same, seed 318447 | 200; eight shared cores | 100% | 100% | 98% | 467 |
+| **`3ccfd588`, seed 774013, at full length** | 4,000; a load of 27 at the end | **100%** | **100%** | 96.6% | 1,342 |
 
-Seed 774013 with 4,000 switches, the recorded storm on `kestrel`, and 3,000 switches without the fixes were not run.
+Seed 318447 at `3ccfd588`, the recorded storm on `kestrel`, and 3,000 switches without the fixes were not run.
 
 ## A cold fleet, and a kill
 
@@ -29,6 +30,10 @@ Seed 774013 with 4,000 switches, the recorded storm on `kestrel`, and 3,000 swit
 | with the coordinators' debug log, and ended six epochs sooner | 6 of 6 | all, after 1.96 s |
 
 With 1,000 switches on eight shared cores, one run of two also failed in the kill's epoch alone, with 465 switches.
+
+## A short campaign
+
+`lab/campaign DIR 2 101 2 5` passed at `3ccfd588`, on eight cores: two clusters with five faults each, and a longest wait of 1,052 ms. The whole campaign was not run.
 
 ## Narrow links
 
