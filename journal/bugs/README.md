@@ -266,6 +266,19 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-306](A-306-combining-accents-split-a-label.md). Composed and combining accents split a customer
 - [A-501](A-501-second-switch-fails.md). A route went in mid-flood when a second switch failed
 - [A-502](A-502-share-without-a-live-router.md). A share fired for a bystander while a live router was missing from its query
+- [A-811](A-811-scrapes-pass-over-a-flood.md). Prometheus lacked 100 s of answers after a router's switch died
+- [A-812](A-812-label-copied-from-the-file.md). A label copied from its own file matched nothing
+- [A-813](A-813-import-drops-rows.md). `lists import` dropped rows without a word
+- [A-814](A-814-import-misreads-limits.md). `lists import` misread limits by up to 1,000 times
+- [A-815](A-815-past-answers-by-the-new-version.md). After an edit, past answers were described by the new version
+- [A-816](A-816-console-goes-back-in-time.md). The console's live view went back in time
+- [A-817](A-817-new-console-lacks-the-routers.md). With 500 queries, a newly opened console lacked the routers that export flows
+- [A-818](A-818-refused-routes-wait-a-minute.md). A route that had no room waited a minute after there was some
+- [A-819](A-819-sign-on-is-always-remembered.md). Sign-on kept the token in the browser, though Remember was not ticked
+- [A-820](A-820-follow-up-of-the-old-filter.md). After a filter's edit, Follow up showed the old filter's traffic
+- [A-821](A-821-lost-exports-raise-a-bystander.md). A share fired for a bystander when a router lost 15 s of exports
+- [A-822](A-822-query-owner-steers-anothers-routes.md). A query's owner can steer another owner's routes
+- [A-913](A-913-import-still-misreads-limits.md). `lists import` read `500.000` as 500, and missed a unit before brackets
 - [C-101](C-101-edit-undoes-a-colleagues.md). The console's edit undid a colleague's
 - [C-102](C-102-follow-ups-cancelled-without-warning.md). Cancelling follow-ups removed their rules without a word
 - [C-103](C-103-renamed-follow-up-is-lost.md). A renamed follow-up stood on, and was shown as not running
@@ -329,6 +342,19 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-607](I-607-cards-with-two-rates.md). Line cards with different rates were `missing`, and no line helped
 - [I-608](I-608-router-taken-for-a-probe.md). One sample from a router to itself made it a probe
 - [I-609](I-609-arrival-without-a-long-flow.md). Routers that are stamped by arrival were `missing` without a long flow
+- [I-681](I-681-restart-on-another-port.md). A router that restarted on another port was `missing` for a timeout too long
+- [I-682](I-682-pace-of-an-ended-flood.md). A quiet sFlow agent was taken for stalled just after a flood
+- [I-683](I-683-two-long-timeouts-start-late.md). A router with two long timeouts misses its first epochs
+- [I-684](I-684-lull-taken-for-a-stall.md). A quiet router was taken for stalled when a longer flow followed a lull
+- [I-911](I-911-short-stay-in-a-bundle.md). A port that joined a bundle was left out if it was seen again
+- [I-912](I-912-another-cards-totals.md). One card's totals of losses ended the wait for all
+- [I-913](I-913-out-bytes-taken-for-wrapped.md). Many out bytes without packets passed for a wrapped count
+- [I-914](I-914-loss-over-a-restart.md). A total that rose over a restart left `loses_nothing` in force
+- [I-915](I-915-chance-checksum.md). One chance checksum made a card pass for virtual
+- [I-916](I-916-coarse-header-by-arrival.md). By arrival, a header's uptime in whole seconds was taken for exact
+- [I-917](I-917-batches-from-egress.md). Batches of samples from egress kept a router `missing`
+- [I-918](I-918-unusable-uptimes-by-arrival.md). By arrival, NetFlow with unusable uptimes was `missing`
+- [I-919](I-919-replaced-template-of-totals.md). A replaced template of totals was still awaited
 - [K-22](K-22-two-voters-lose-queries.md). Two voters lose acknowledged queries
 - [K-23](K-23-fast-voters-publish-the-future.md). Fast voters publish future epochs
 - [K-24](K-24-late-change-of-rate.md). A late change of rate scaled a long flow wrongly
@@ -364,12 +390,13 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-63](K-63-tests-of-wrong-counts.md). Tests demanded the wrong count
 - [K-64](K-64-simulations-pass-by-their-seed.md). Simulations pass by their seed
 - [K-65](K-65-loads-and-limits-were-lowered.md). Loads and limits of several tests were lowered
-- [K-66](K-66-checkers-excuse-what-is-promised.md). The checkers excuse what is promised
+- [K-66](K-66-checkers-excuse-what-is-promised.md). The checkers excused what is promised
 - [K-67](K-67-much-is-unchecked.md). Several kinds of fault are unchecked
 - [K-201](K-201-missing-at-an-outages-end.md). A healthy switch was in no revision of the epoch in which an outage ended
 - [K-202](K-202-switch-and-home-die-before-the-copy.md). A revision is lost if a light switch and its home die before its spare copy is made
 - [K-203](K-203-survivor-stops-storing.md). In a simulated outage the one working coordinator stopped storing after 42 s
 - [K-211](K-211-elections-put-a-backlog-off.md). Each election puts an outage's backlog off
+- [K-222](K-222-one-collector-in-two-spellings.md). A collector in two letter cases became two
 - [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
 - [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
 - [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster
@@ -390,6 +417,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-604](L-604-corrected-voters-lack-proof.md). Voters whose slow clocks were put right lacked a proof of the time
 - [L-606](L-606-fast-voters-at-an-upgrade.md). Fast voters published the future just after an upgrade
 - [L-607](L-607-moving-switch-counts-twice.md). A fast switch that changed homes counted as two
+- [L-801](L-801-copied-files-are-never-synced.md). A power cut soon after a copy of the data directories lost every log
+- [L-911](L-911-a-mark-carries-the-time-to-an-old-cluster.md). Disks from before a resize went on at once if the switches were away
+- [L-912](L-912-two-logs-begin-a-term-alike.md). A receipt missed an old log whose next term began alike
+- [L-913](L-913-a-switch-that-met-an-old-log.md). A switch that had met an old log was refused for good
 - [O-101](O-101-forced-start-from-an-older-log.md). A forced start by the runbook drops queries that a surviving disk holds
 - [O-103](O-103-dead-name-server-freezes-switches.md). A dead name server freezes switches
 - [O-104](O-104-second-upgrade-reuses-the-id.md). Upgrading again after going back keeps the cluster's id
@@ -414,6 +445,14 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-503](O-503-incident-narrows.md). An incident stated a peak that its target never had
 - [O-504](O-504-going-back-further-reuses-ids.md). Going back to `d24b93b8` reused ids and changed answers
 - [O-505](O-505-cancels-wait-behind-explains.md). Cancels waited behind others' explains
+- [O-506](O-506-alert-rules-fill-the-heap.md). Alert rules could fill the heap
+- [O-507](O-507-histories-fill-the-heap.md). Readers of histories could end a coordinator
+- [O-508](O-508-readers-of-the-switches-hold-every-thread.md). Readers of the switches held every thread of the API
+- [O-801](O-801-second-upgrade-waits-for-the-first.md). A second upgrade waited for the entries of the first
+- [O-811](O-811-disks-from-before-a-resize.md). Disks from before a resize went on under the old id
+- [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md). One carrier of the time let an old log go on for good
+- [O-813](O-813-an-old-disk-that-knows-no-switch.md). An old disk that knew no switch ignored later receipts
+- [O-814](O-814-a-restore-with-another-fleet.md). A sole voter's restore never began without the backup's switches
 - [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
 - [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute
@@ -430,6 +469,18 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [PF-502](PF-502-filtered-envelopes-miss-a-new-flood.md). Filtered queries on a new flood got envelopes below its traffic
 - [PF-503](PF-503-batch-runs-out-of-keys.md). A batch saved queries and replied only 429
 - [PF-504](PF-504-restart-after-an-overlap.md). A switch that had once run twice was late after its next restart
+- [PF-811](PF-811-pmacct-skips-first-fragments.md). A flood of fragments made pmacct skip more than its bound allowed
+- [PF-812](PF-812-pmacct-skips-long-headers.md). A watched pmacct skipped IPv6 behind a long header
+- [PF-813](PF-813-header-uptime-in-whole-seconds.md). A header's uptime in whole seconds moved flows into the next epoch
+- [PF-814](PF-814-bundled-flood-with-another-output.md). A port that joined a bundle was left out unless its flood went to the core
+- [PF-815](PF-815-out-bytes-without-packets.md). Replies were in no bound if only their bytes were exported
+- [PF-816](PF-816-probe-on-any.md). A local probe on `any` counted forwarded packets twice
+- [PF-817](PF-817-a-duplicate-stops-the-proof.md). After a power cut, a duplicate switch stopped all answers
+- [PF-818](PF-818-switch-wakes-in-an-outage.md). A switch that woke during a short outage was lost from new queries
+- [PF-819](PF-819-flood-at-one-switch-on-a-common-port.md). A flood at one switch, on a port that all switches carry, got low envelopes
+- [PF-820](PF-820-large-records-missed-again.md). An envelope missed a large record after a forecast, or among over 32
+- [PF-821](PF-821-a-sound-log-is-called-old.md). After a plain power cut, coordinators called their own log old
+- [PF-822](PF-822-netflow-ahead-by-arrival.md). By arrival, NetFlow from a clock that is ahead was counted early
 - [R-101](R-101-two-processes-of-one-switch.md). Two processes of one switch gave `ok` answers without its traffic
 - [R-102](R-102-rows-crowd-out-reports.md). In an outage, the last coordinator stopped storing reports with most of its memory free
 - [R-103](R-103-backlog-outlasts-the-window.md). After a long outage, epochs were closed while their backlog was still coming
@@ -455,6 +506,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [S-203](S-203-scaled-counts-of-few-samples.md). Scaled counts of few samples were scaled again
 - [S-204](S-204-writer-without-a-byte.md). A pipe's writer that wrote nothing ended the switch
 - [S-205](S-205-template-for-each-protocol.md). A template for each protocol made a sampling router `missing`
+- [S-911](S-911-distinct-flood-at-one-switch.md). PF-819 remained for distinct counts
+- [S-913](S-913-switch-drops-a-list-that-is-arriving.md). A switch that came back after a list's change lost an epoch of its queries
+- [S-914](S-914-many-missed-edits-delay-a-revision.md). Each missed edit delayed a switch's revision
 - [T-401](T-401-cancel-with-a-site-down.md). With a coordinator and a switch down, a cancelled query's alerts keep firing
 - [T-402](T-402-window-backlog-delays-revisions.md). After a long cut, a window's newest epochs are revised late
 - [T-701](T-701-lagging-follower-taken-for-an-old-log.md). A follower that lagged could take its log for an old one
