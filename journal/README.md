@@ -119,6 +119,7 @@ The sections below list every decision.
 - [Editing a standing query](query-edits.md)
 - [A route matches only what its query counted](routes-match-the-query.md)
 - [Alerts that catch up](alerts-catch-up.md)
+- [Shares of the whole network](shares-of-the-whole-network.md)
 - [A console that says what it knows](console-says-what-it-knows.md)
 
 ## The lab and the code
@@ -134,4 +135,5 @@ The sections below list every decision.
 ## Bugs and runs
 
 - [Bugs](bugs/README.md) has one file for each bug that was known at `71beb445` or has been found since.
+- [Unreproduced faults](unreproduced-faults.md) are leads from the record, with no test.
 - [Runs](runs/README.md) has the benchmarks, fault tests and reviews, including those that failed. [Toward the targets](runs/toward-the-targets.md) says which targets are met and missed.

@@ -5,7 +5,6 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 
 ## Benchmarks
 
-- [What the fixes cost in a storm](cost-of-the-fixes.md)
 - [The baseline](baseline.md), and [`74932ab` against it](against-the-baseline.md)
 - [Against pmacct and packet sampling](against-packet-sampling.md)
 - [The scenarios at full size](scenarios.md)
@@ -24,6 +23,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Every target, as measured](toward-the-targets.md)
 - [Storms before and after the cheaper merge](the-cheaper-merge.md)
 - [Awkward exporters, on the final inputs](awkward-exporters.md)
+- [What the fixes cost in a storm](cost-of-the-fixes.md)
+- [Floods at one switch](floods-at-one-switch.md)
 
 ## Fault tests, and checks of the promises
 
@@ -54,6 +55,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Fault tests of the report path, with lazy spare copies](fault-tests-of-the-report-path.md)
 - [The promises, after the redesigns of the two paths](promises-after-the-redesigns.md)
 - [The promises on the new paths](promises-on-the-new-paths.md), before and after the last changes
+- [Fault runs after the switches became witnesses](campaign-with-receipts.md)
+- [Inputs on real processes, after the last fixes](inputs-after-the-last-fixes.md)
 
 ## Trials as a user
 
@@ -136,6 +139,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [A second reading of batches, roles and streams](second-reading-roles.md)
 - [A second reading of late exports and the checks of probes](second-reading-routers.md)
 - [A second reading of the token buckets](second-reading-sums.md)
+- [The documents of `0f1b7579`, against the promises](review-of-the-documents.md)
 
 ## Tests that were restated or deleted
 
