@@ -2,6 +2,8 @@
 
 **Open.** A switch that uses its whole uplink, and reaches no coordinator for over about 10 s, is missing from its oldest epochs for good.
 
+By a reading, a quieter one can be too, after a longer outage or resize, or if full disks hold answers up until the coordinators' memory is full (K-30). The room for waiting reports is limited in each.
+
 ## How it showed
 
 Found by a model that listed the known bugs, by reading the guarantees.

@@ -1,7 +1,7 @@
 # K-7. One switch's key degrades all answers, and its frames outlived its revocation
 
 **Open.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
-Its frames no longer outlive the revocation, and a second report keeps no late switch out of a revision.
+Its frames no longer outlive the revocation, and a second report keeps no late switch out of a revision. Envelopes that its claims raised stay raised, since an envelope never shrinks.
 
 ## How it showed
 

@@ -386,7 +386,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-58](K-58-busy-switch-priced-as-four-times-the-next.md). A truly busy switch is priced as four times the next
 - [K-59](K-59-route-lapses-after-a-gap.md). After a gap, a route lapsed in mid-flood
 - [K-60](K-60-watch-ends-early-or-never.md). `query watch` missed the last revisions, and hung across a forced start
-- [K-61](K-61-documents-are-untrue.md). Documents are untrue, or contradict each other
+- [K-61](K-61-documents-are-untrue.md). Documents were untrue, or contradicted each other
 - [K-63](K-63-tests-of-wrong-counts.md). Tests demanded the wrong count
 - [K-64](K-64-simulations-pass-by-their-seed.md). Simulations pass by their seed
 - [K-65](K-65-loads-and-limits-were-lowered.md). Loads and limits of several tests were lowered
@@ -396,7 +396,10 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [K-202](K-202-switch-and-home-die-before-the-copy.md). A revision is lost if a light switch and its home die before its spare copy is made
 - [K-203](K-203-survivor-stops-storing.md). In a simulated outage the one working coordinator stopped storing after 42 s
 - [K-211](K-211-elections-put-a-backlog-off.md). Each election puts an outage's backlog off
+- [K-217](K-217-repeated-refusal-differs.md). A retry of a refused query can get another reply
 - [K-222](K-222-one-collector-in-two-spellings.md). A collector in two letter cases became two
+- [K-301](K-301-alerts-expire-undelivered.md). An alert that waits past the retention is never delivered
+- [K-302](K-302-tiny-delta-is-nominal.md). A tiny delta is admitted, but not guaranteed
 - [L-101](L-101-unsaved-entries-beneath-a-snapshot.md). After a network cut, a coordinator serves other answers and never rejoins
 - [L-102](L-102-bad-bit-taken-for-a-torn-write.md). One bad bit in the open log file deletes acknowledged queries
 - [L-103](L-103-damaged-store-is-copied-to-all.md). One bad bit in a store spreads to every coordinator, and stops the cluster

@@ -35,6 +35,7 @@ import org.highwater.state.message.Form;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AlertsTest extends TwoNodes {
   private static final String RULES = "/v1/alerts/rules";
@@ -333,6 +334,22 @@ class AlertsTest extends TwoNodes {
     }
     assertThat(accepted).extracting(alert -> alert.path("state").asText()).endsWith("resolved");
     assertThat(accepted).allMatch(alert -> alert.path("incident").equals(fired.path("incident")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "K-301: an alert is lost with its answer",
+      withExceptions = AssertionError.class)
+  void anAlertThatWaitsPastRetentionIsStillDelivered() throws InterruptedException {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    for (int epoch = 1; epoch <= 30; epoch++) {
+      publish(epoch, epoch == 30 ? 1 : 0);
+    }
+    passEpochs(30);
+    try (Alerter leader = lead(a, true)) {
+      assertThat(accepted.take().path("since_epoch").asLong()).isEqualTo(firstEpoch);
+    }
   }
 
   @Test

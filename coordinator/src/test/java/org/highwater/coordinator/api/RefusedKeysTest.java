@@ -5,7 +5,9 @@ import static org.highwater.coordinator.api.Node.ADMIN;
 import static org.highwater.coordinator.api.Node.QUERY;
 
 import org.highwater.coordinator.api.Node.Response;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An idempotency key holds a refusal to its request, as it does a success. */
 class RefusedKeysTest extends TwoNodes {
@@ -18,6 +20,25 @@ class RefusedKeysTest extends TwoNodes {
 
     assertThat(submit(b, ADMIN, QUERY).status()).isEqualTo(409);
     assertThat(submit(b, ADMIN, " " + TOO_COSTLY).status()).isEqualTo(422);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = "K-217: a repeat is priced anew", withExceptions = AssertionError.class)
+  void aRetryOfARefusedQueryGetsTheSameReply() {
+    String scan =
+        """
+        {"key": ["src_ip"], "measure": {"distinct": ["dst_ip"]}, "epsilon": 0.15,
+         "filter": {"dst_port": [[%d, 65535]]}, "threshold": {"absolute": 2000}}""";
+    int standing = 0;
+    while (a.send(ADMIN, "POST", "/v1/queries", scan.formatted(standing)).status() == 201) {
+      standing++;
+    }
+    Response first = submit(a, ADMIN, scan.formatted(standing));
+    a.send(ADMIN, "DELETE", "/v1/queries/q-1", null);
+    passEpochs(3);
+
+    assertThat(submit(a, ADMIN, scan.formatted(standing)).json()).isEqualTo(first.json());
   }
 
   @Test
