@@ -2,12 +2,17 @@ package org.highwater.traffic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.LongFunction;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,7 +22,7 @@ class DeclaredLossesTest extends ScriptedRouter {
   private static final String DECLARED = "exporter_declared_losses";
 
   private int statisticsDomain = 1;
-  private final KnownStreams saved = new KnownStreams();
+  private KnownStreams saved = new KnownStreams();
 
   @Override
   void start() {
@@ -231,5 +236,138 @@ class DeclaredLossesTest extends ScriptedRouter {
         });
 
     assertThat(counted(4, VICTIM)).isEqualTo(500);
+  }
+
+  /** Each source port numbers its own records. */
+  private void exportFrom(int port, int domain, int template, Fields record) {
+    router = new InetSocketAddress(ROUTER.getAddress(), port);
+    send(
+        nowMs,
+        ByteBuffer.wrap(datagram(10 * port + domain, template, record)).putInt(12, domain).array());
+  }
+
+  /**
+   * The first meter sends only its template, or one statement too, or states its totals as often.
+   */
+  @ParameterizedTest
+  @CsvSource({"300, 0", "301, 0", "300, 1", "300, 12", "301, 12"})
+  void oneMetersStatementsDoNotStandInForThoseFromAnotherPort(int template, int statements) {
+    run(
+        120,
+        ms -> {
+          exportFrom(1, 1, FLOWS, flow(VICTIM, 10));
+          if (ms == 50) {
+            send(ms, Ipfix.message(0, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
+          }
+          exportFrom(2, 2, FLOWS, flow(OTHER, 10));
+          if (ms % 10_000 == 1_050 && ms / 10_000 < statements) {
+            exportFrom(1, 0, OPTIONS, total(164, 0));
+          } else if (ms % 10_000 == 2_050) {
+            router = new InetSocketAddress(ROUTER.getAddress(), 2);
+            ByteBuffer message = ByteBuffer.wrap(datagram(0, template, total(164, 0)));
+            send(ms, message.putInt(8, 5_000 + message.getInt(8)).array());
+          }
+        });
+
+    if (statements > 1) {
+      assertThat(counted(4, VICTIM)).isEqualTo(500);
+    } else {
+      assertMissing(4, "exporter_losses_unconfirmed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 200000", "1, 200000", "0, 45000", "1, 45000"})
+  void aPortThatTheMeterHasLeftIsNotWaitedFor(int domain, int backMs) {
+    streams = 1;
+    run(
+        80,
+        ms -> {
+          int port = ms > 22_000 && ms < backMs ? 2 : 1;
+          if (ms % 10_000 == 50) {
+            exportFrom(port, domain, OPTIONS, total(164, 1_000));
+          }
+          exportFrom(port, 1, FLOWS, flow(VICTIM, 10));
+        });
+
+    for (int epoch : new int[] {6, 11, 12}) {
+      assertThat(counted(epoch, VICTIM)).isEqualTo(500);
+    }
+  }
+
+  private void stateTwoCardsOnce(int first, int second) {
+    run(
+        120,
+        ms -> {
+          if (ms == 50) {
+            export(1, OPTIONS, about(141, 1).with(164, first), about(141, 2).with(164, second));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 9, false", "0, 9, false", "2, 5, false", "100, 5, true", "0, 5, true"})
+  void eachCardsTotalIsComparedOverARestart(int first, int second, boolean contributes) {
+    facts.add(StatedFact.LOSES_NOTHING);
+    stateTwoCardsOnce(100, 5);
+    stateTwoCardsOnce(first, second);
+
+    assertThat(collector.isComplete(4)).isEqualTo(contributes);
+  }
+
+  @Test
+  void aNewProcessThatHasLostSinceTheLastRunVoidsTheLine() {
+    facts.add(StatedFact.LOSES_NOTHING);
+    stateEvery(600, ms -> about(143, 1).with(164, 0));
+    run(20, ms -> export(1, FLOWS, flow(VICTIM, 10)));
+    stateEvery(600, ms -> about(143, 2).with(164, 7));
+
+    assertMissing(4, "exporter_losses_unconfirmed");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "0, true"})
+  void soDoesATotalThatWasClearedAndHasRisenAgain(int after, boolean contributes) {
+    facts.add(StatedFact.LOSES_NOTHING);
+    run(
+        500,
+        ms -> {
+          if (ms % 150_000 == 50) {
+            export(1, OPTIONS, total(164, ms < 22_000 ? 9 : after));
+          }
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+
+    assertThat(collector.isComplete(65)).isEqualTo(contributes);
+  }
+
+  @Test
+  void anOldLossDoesNotVoidALineThatWasAddedBeforeItsFirstStatement() {
+    run(
+        20,
+        ms -> {
+          send(ms, Ipfix.message(2, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
+          export(1, FLOWS, flow(VICTIM, 10));
+        });
+    facts.add(StatedFact.LOSES_NOTHING);
+    statisticsDomain = 2;
+    stateEvery(600, ms -> total(164, 1_000));
+
+    assertThat(counted(4, VICTIM)).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"01000100000000000003e8, true", "0200010000000000000000, false"})
+  void aMemoWithOneSumIsStillRead(String memo, boolean contributes, @TempDir Path folder)
+      throws IOException {
+    Path file = Files.writeString(folder.resolve("streams"), "here\n192.0.2.1 999 10 1 " + memo);
+    saved = new KnownStreams(file, "here");
+    streams = 1;
+    facts.add(StatedFact.LOSES_NOTHING);
+    stateEvery(600, ms -> total(164, 1_000));
+    saved.flush();
+
+    assertThat(collector.isComplete(4)).isEqualTo(contributes);
   }
 }

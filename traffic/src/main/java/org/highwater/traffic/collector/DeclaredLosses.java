@@ -1,10 +1,12 @@
 package org.highwater.traffic.collector;
 
-import java.net.InetAddress;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
@@ -21,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An epoch needs a statement that covers it. Where that cannot come in time, the operator may
  * state {@link StatedFact#LOSES_NOTHING}, which holds until a total rises. A restart of the switch
  * forgets neither that the router has totals, nor that they have risen.
+ *
+ * <p>Each stream states its own, since meters on one host may differ only in their source port.
  */
 final class DeclaredLosses {
   /** Chosen, not measured: more processes than one router has. */
@@ -39,11 +43,6 @@ final class DeclaredLosses {
 
   private static final long STATED = Long.MIN_VALUE;
 
-  // A memo is one of these, a count of templates and a sum of totals. Any preamble is longer.
-  private static final String HAS_TOTALS = "01";
-  private static final String HAS_LOST = "02";
-  private static final int MEMO_DIGITS = 22;
-
   private static final int SHORTEST_PACKET_BYTES = 20;
 
   /** IPv6's longest payload, and its header. */
@@ -57,7 +56,7 @@ final class DeclaredLosses {
   private record Statement(
       LossTotals totals, long countedMs, long arrivedMs, long intervalMs, boolean rising) {}
 
-  private record Scope(InetAddress sender, long domain, long values) {}
+  private record Scope(StreamId stream, long values) {}
 
   private final Router router;
   private final Map<Scope, Statement> byScope = new HashMap<>();
@@ -66,31 +65,51 @@ final class DeclaredLosses {
   /** By template, until when its first record is awaited; {@link #STATED} once that has come. */
   private final Map<Scope, Long> awaitedUntilMs = new HashMap<>();
 
-  // An earlier run knew of so many templates, whose records are awaited until this time.
-  private int recalledTemplates;
-  private long recalledSum;
+  // What an earlier run knew. Its templates' records are awaited until this time.
+  private LossMemo recalled = LossMemo.NONE;
   private long recalledUntilMs = Long.MIN_VALUE;
+
+  private BiPredicate<StreamId, StreamId> hasMovedTo = (from, to) -> false;
 
   DeclaredLosses(Router router) {
     this.router = router;
   }
 
-  /**
-   * The stream has these templates of totals. They replace any of its domain's that went unused.
-   */
+  /** Sets who says whether an exporter has left one stream for another. */
+  void followMoves(BiPredicate<StreamId, StreamId> hasMovedTo) {
+    this.hasMovedTo = hasMovedTo;
+  }
+
+  /** Whether another stream now states this one's totals. */
+  private boolean hasMoved(Scope scope) {
+    return awaitedUntilMs.keySet().stream()
+        .anyMatch(each -> hasMovedTo.test(scope.stream(), each.stream()));
+  }
+
+  private <T> Stream<Map.Entry<Scope, T>> unmoved(Map<Scope, T> all) {
+    return all.entrySet().stream().filter(each -> !hasMoved(each.getKey()));
+  }
+
+  /** False if it stays full. */
+  private boolean makeRoom(Map<Scope, ?> all) {
+    if (all.size() >= MAX_SCOPES) {
+      all.keySet().removeIf(this::hasMoved);
+    }
+    return all.size() < MAX_SCOPES;
+  }
+
+  /** The stream has these templates of totals. They replace any of its own that went unused. */
   void expect(StreamId id, List<Integer> templates, long nowMs) {
-    List<Scope> present =
-        templates.stream().map(each -> new Scope(id.sender(), id.domain(), each)).toList();
+    List<Scope> present = templates.stream().map(each -> new Scope(id, each)).toList();
     awaitedUntilMs
         .entrySet()
         .removeIf(
             each ->
                 each.getValue() != STATED
-                    && each.getKey().sender().equals(id.sender())
-                    && each.getKey().domain() == id.domain()
+                    && each.getKey().stream().equals(id)
                     && !present.contains(each.getKey()));
     for (Scope each : present) {
-      if (awaitedUntilMs.size() < MAX_SCOPES) {
+      if (makeRoom(awaitedUntilMs)) {
         awaitedUntilMs.putIfAbsent(each, nowMs + FORGOTTEN_AFTER_MS);
       }
     }
@@ -98,80 +117,88 @@ final class DeclaredLosses {
 
   /** How many templates' first records are awaited. */
   private long unstated(long nowMs) {
-    long announced = awaitedUntilMs.values().stream().filter(untilMs -> nowMs < untilMs).count();
-    long stated = awaitedUntilMs.values().stream().filter(untilMs -> untilMs == STATED).count();
-    return Math.max(announced, nowMs < recalledUntilMs ? recalledTemplates - stated : 0);
+    List<Long> deadlines = unmoved(awaitedUntilMs).map(Map.Entry::getValue).toList();
+    long announced = deadlines.stream().filter(untilMs -> nowMs < untilMs).count();
+    long stated = deadlines.stream().filter(untilMs -> untilMs == STATED).count();
+    return Math.max(announced, nowMs < recalledUntilMs ? recalled.templates() - stated : 0);
   }
 
-  /** What the switch's next run must know, in hex; empty if nothing. */
+  /** A {@link LossMemo} in hex; empty if the router has no totals. */
   String memo(long nowMs) {
-    Map<Scope, Statement> present = new HashMap<>(byScope);
-    present.values().removeIf(each -> nowMs >= endedByMs(each));
+    List<Map.Entry<Scope, Statement>> present =
+        unmoved(byScope).filter(each -> nowMs < endedByMs(each.getValue())).toList();
     long unstated = unstated(nowMs);
-    long templates =
-        unstated
-            + present.entrySet().stream()
-                .map(
-                    each ->
-                        new Scope(
-                            each.getKey().sender(),
-                            each.getKey().domain(),
-                            each.getValue().totals().template()))
-                .distinct()
-                .count();
+    long stated =
+        present.stream()
+            .map(each -> new Scope(each.getKey().stream(), each.getValue().totals().template()))
+            .distinct()
+            .count();
+    int templates = (int) (unstated + stated);
     if (templates == 0) {
       return "";
     }
     boolean cleared =
-        unstated == 0 && present.values().stream().allMatch(each -> each.totals().areZero());
+        unstated == 0 && present.stream().allMatch(each -> each.getValue().totals().areZero());
     if (hasLost && !cleared) {
-      return "%s%04x%016x".formatted(HAS_LOST, templates, 0);
+      return new LossMemo(LossMemo.State.HAS_LOST, templates, Set.of()).toHex();
     }
-    return "%s%04x%016x"
-        .formatted(HAS_TOTALS, templates, Math.max(sum(), unstated > 0 ? recalledSum : 0));
-  }
-
-  /** It rises with any total. */
-  private long sum() {
-    return byScope.values().stream()
-        .map(Statement::totals)
-        .mapToLong(each -> each.packets() + each.bytes() + each.records())
-        .sum();
+    Set<Long> digests =
+        present.stream()
+            .map(each -> LossMemo.digest(each.getKey().stream(), each.getValue().totals()))
+            .collect(Collectors.toSet());
+    LossMemo earlier = nowMs < recalledUntilMs ? recalled : LossMemo.NONE;
+    LossMemo.State state =
+        unstated == 0 || earlier.state() == LossMemo.State.ALL_STATED
+            ? LossMemo.State.ALL_STATED
+            : LossMemo.State.PARTLY_STATED;
+    return new LossMemo(state, templates, earlier.updatedBy(digests)).toHex();
   }
 
   /** Takes an earlier run's {@link #memo}. False if the text is none. */
   boolean recall(String saved, long nowMs) {
-    if (saved.length() != MEMO_DIGITS) {
+    LossMemo memo = LossMemo.parse(saved);
+    if (memo == null) {
       return false;
     }
-    hasLost |= saved.startsWith(HAS_LOST);
-    recalledTemplates = HexFormat.fromHexDigits(saved, 2, 6);
-    recalledSum = HexFormat.fromHexDigitsToLong(saved, 6, MEMO_DIGITS);
+    recalled = memo;
+    hasLost |= memo.state() == LossMemo.State.HAS_LOST;
     recalledUntilMs = nowMs + FORGOTTEN_AFTER_MS;
     return true;
   }
 
   /** Takes totals that were read between these two times. */
   void take(StreamId id, LossTotals totals, long countedMs, long arrivedMs) {
-    Scope scope = new Scope(id.sender(), id.domain(), totals.scope());
+    Scope scope = new Scope(id, totals.scope());
     byScope.values().removeIf(each -> arrivedMs - each.arrivedMs() > FORGOTTEN_AFTER_MS);
-    boolean continuesEarlierRun = arrivedMs < recalledUntilMs && unstated(arrivedMs) > 0;
-    awaitedUntilMs.replace(new Scope(id.sender(), id.domain(), totals.template()), STATED);
-    Statement last = byScope.get(scope);
+    awaitedUntilMs.replace(new Scope(id, totals.template()), STATED);
+    Statement last = lastOf(scope);
     boolean rising = last != null && !totals.equals(last.totals());
     if (last != null && rising) {
       account(id, last, totals, arrivedMs);
     } else if (last == null && !totals.areZero()) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
+      hasLost |= arrivedMs < recalledUntilMs && recalled.contradicts(LossMemo.digest(id, totals));
     }
     if (last != null && arrivedMs - last.arrivedMs() >= JITTER_MS) {
       forgetEndedProcesses(scope, last);
     }
-    if (last != null || byScope.size() < MAX_SCOPES) {
+    if (byScope.containsKey(scope) || makeRoom(byScope)) {
       long intervalMs = last == null ? 0 : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
     }
-    hasLost |= continuesEarlierRun && sum() > recalledSum;
+  }
+
+  /** In its own stream, or in one that its exporter has left for that. */
+  private @Nullable Statement lastOf(Scope scope) {
+    return byScope.entrySet().stream()
+        .filter(each -> each.getKey().values() == scope.values())
+        .filter(
+            each ->
+                each.getKey().equals(scope)
+                    || hasMovedTo.test(each.getKey().stream(), scope.stream()))
+        .map(Map.Entry::getValue)
+        .max(Comparator.comparingLong(Statement::arrivedMs))
+        .orElse(null);
   }
 
   /** A process that was losing nothing has ended if two rounds of its template have lacked it. */
@@ -180,8 +207,7 @@ final class DeclaredLosses {
         .entrySet()
         .removeIf(
             each ->
-                each.getKey().sender().equals(repeated.sender())
-                    && each.getKey().domain() == repeated.domain()
+                each.getKey().stream().equals(repeated.stream())
                     && each.getValue().totals().template() == before.totals().template()
                     && each.getValue().arrivedMs() + each.getValue().intervalMs() + JITTER_MS
                         < before.arrivedMs()
@@ -191,7 +217,8 @@ final class DeclaredLosses {
   private void account(StreamId id, Statement last, LossTotals totals, long nowMs) {
     long packets = totals.packets() - last.totals().packets();
     long bytes = totals.bytes() - last.totals().bytes();
-    hasLost |= packets > 0 || bytes > 0 || totals.records() > last.totals().records();
+    // One that has fallen was cleared, and has risen since unless it is 0.
+    hasLost |= !totals.areZero();
     if (packets < 0 || bytes < 0 || (packets | bytes) == 0 || packets > Integer.MAX_VALUE) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, nowMs);
       return;
@@ -256,6 +283,6 @@ final class DeclaredLosses {
 
   private Stream<Statement> uncovering() {
     long closeMs = Epochs.closeMs(router.epochs.first());
-    return byScope.values().stream().filter(each -> coveredUntilMs(each) < closeMs);
+    return unmoved(byScope).map(Map.Entry::getValue).filter(each -> coveredUntilMs(each) < closeMs);
   }
 }

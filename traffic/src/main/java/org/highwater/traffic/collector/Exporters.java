@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.flow.RecordBatch;
@@ -83,6 +84,22 @@ final class Exporters {
 
   Exporters(Router router) {
     this.router = router;
+    router.declaredLosses.followMoves(this::hasMovedTo);
+  }
+
+  /** A stream of options alone has not moved while traffic is awaited from its source port. */
+  private boolean hasMovedTo(StreamId from, StreamId to) {
+    if (!from.differsOnlyInPort(to)) {
+      return false;
+    }
+    Exporter left = byId.get(from);
+    Exporter taken = byId.get(to);
+    if (left == null || taken == null) {
+      return taken != null;
+    }
+    return taken.lastDatagram > left.lastDatagram
+        && (left.superseded
+            || awaited().noneMatch(each -> Objects.equals(each.sentFrom, left.sentFrom)));
   }
 
   /** Waits for a stream that carried traffic before the switch started. */
