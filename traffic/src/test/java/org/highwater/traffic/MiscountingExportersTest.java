@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -503,6 +504,33 @@ class MiscountingExportersTest extends ScriptedRouter {
     run(30, ms -> export(1, FLOWS, packets(VICTIM, 1).with(22, 0).with(21, 0)));
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  private void exportAtUptime(long uptimeMs, long stamp) {
+    byte[] datagram = datagram(1, FLOWS, packets(VICTIM, 1).with(22, stamp).with(21, stamp));
+    send(nowMs, ByteBuffer.wrap(datagram).putInt(4, (int) uptimeMs).array());
+  }
+
+  /** For 85 s, a flow from the moment of the boot may really come. */
+  @ParameterizedTest
+  @CsvSource({"337, 18", "120337, 1", "1700337, 1"})
+  void soItDoesSoonAfterItsRoutersBoot(int uptimeMs, int firstEpoch) {
+    netflow = true;
+    byArrival = true;
+    run(110, ms -> exportAtUptime(uptimeMs + ms, 0));
+
+    assertThat(counted(firstEpoch, VICTIM)).isEqualTo(50);
+    assertThat(LongStream.range(1, firstEpoch - 1L)).noneMatch(collector::isComplete);
+  }
+
+  @Test
+  void anUptimeThatWrapsToZeroIsStillBelieved() {
+    netflow = true;
+    byArrival = true;
+    run(30, ms -> exportAtUptime(ms - 14_550, ms - 15_550));
+
+    assertThat(counted(2, VICTIM)).isEqualTo(50);
+    assertThat(counted(3, VICTIM)).isEqualTo(50);
   }
 
   /** Each header's uptime is cut by 950 ms. A burst ends 600 ms before the close. */

@@ -83,6 +83,9 @@ final class FlowIntake extends StreamIntake {
   /** The templates that have had flows from the edge. */
   private final BitSet edgeTemplates = new BitSet();
 
+  /** The templates whose flows have had an uptime other than 0. */
+  private final BitSet stampedTemplates = new BitSet();
+
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
 
@@ -261,7 +264,17 @@ final class FlowIntake extends StreamIntake {
     }
     if (!settings.stampByArrival()) {
       flow(one, flow, place, 0);
+    } else if (flow.uptimes() != null
+        && flow.uptimes().endMs() == 0
+        && !stampedTemplates.get(flow.template())) {
+      if (flow.uptimes().headerMs() > 0
+          && flow.uptimes().headerMs() <= CollectorSettings.MAX_DELAY_MS) {
+        // It may have no time, or be from the moment of the boot.
+        spoil(Counter.EXPORTER_UPTIME_UNPLACED);
+      }
+      flow(one, flow, place, 0);
     } else if (flow.uptimes() != null && RecordAges.fits(0, flow.uptimes().ageMs())) {
+      stampedTemplates.set(flow.template());
       long headerMs = flow.uptimes().headerMs();
       takeUptime(headerMs);
       boolean mayBeCut = headerMs % 1_000 == 0 || flow.laterMs() > CoarseSpread.CUT_MS;
