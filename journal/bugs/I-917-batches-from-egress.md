@@ -20,4 +20,4 @@ It allows 1,000, and as much credit.
 
 ## Cost
 
-A bundled port's flood without an output is noticed only after 1,000 to 2,000 samples.
+A bundled port's flood without an output was noticed only after 1,000 to 2,000 samples, until [I-973](I-973-short-bundled-flood.md) was fixed.

@@ -279,12 +279,98 @@ class EdgeListTest {
     }
 
     @Test
+    void norIfTheBundleIsAsBusy() {
+      norAreTheyWhateverTheirOutput(0, 1);
+    }
+
+    /** At 12 s the port stops naming itself. It has joined the bundle, or receives nothing. */
+    private void stopNamingItself(boolean joins, boolean sentOnBefore, boolean polled) {
+      run(
+          "1 100",
+          1,
+          4,
+          ms -> {
+            agent.enter(100, 1);
+            if (ms < 12_000) {
+              agent.enter(1, 1);
+            } else if (joins) {
+              agent.count(1, 1);
+            }
+            if (ms >= 12_000 || sentOnBefore) {
+              agent.sample(1, 100, 0, 1);
+            }
+            if (polled) {
+              pollEverySecond(ms, 1, 100);
+            }
+          });
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, true", "true, false"})
+    void aPortThatSendsTheBundlesTrafficOnMayStopReceiving(boolean sentOnBefore, boolean polled) {
+      stopNamingItself(/* joins= */ false, sentOnBefore, polled);
+
+      assertThat(missing(4)).isEmpty();
+    }
+
+    @Test
+    void countersShowThatItHasJoinedInstead() {
+      stopNamingItself(/* joins= */ true, /* sentOnBefore= */ true, /* polled= */ true);
+
+      assertThat(missing(4)).contains(3L).doesNotContain(1L);
+    }
+
+    @Test
     @ExpectedToFail(
         value =
             "PF-814: a new member's samples without an output pass for its busy bundle's egress",
         withExceptions = AssertionError.class)
-    void norIfTheBundleIsAsBusy() {
-      norAreTheyWhateverTheirOutput(0, 1);
+    void thatIsNoticedWithoutThemToo() {
+      stopNamingItself(/* joins= */ true, /* sentOnBefore= */ true, /* polled= */ false);
+
+      assertThat(missing(4)).contains(3L);
+    }
+
+    /** The port has sent on a few of the bundle's packets before. The flood lasts for a second. */
+    @ParameterizedTest
+    @ValueSource(ints = {11_000, 14_000})
+    void norIsAShortFlood(int fromMs) {
+      run(
+          "1 100",
+          1,
+          5,
+          ms -> {
+            agent.sample(100, 100, 9, 1);
+            if (ms < fromMs) {
+              agent.sample(1, ms % 1_000 == 500 ? 100 : 1, 0, 1);
+            } else if (ms < fromMs + 1_000L) {
+              agent.sample(1, 100, 0, 15);
+            }
+          });
+
+      assertThat(missing(5)).contains(2L).doesNotContain(1L, 4L, 5L);
+      assertThat(collector.problem(2)).contains("port 1 samples traffic that enters by 100");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"950, 900", "900, 950", "50, 950", "950, 50"})
+    void eitherSidesBatchMayComeAlmostASecondLater(int leavingMs, int enteringMs) {
+      run(
+          "1 100",
+          1,
+          6,
+          ms -> {
+            agent.sample(1, 1, 9, 1);
+            agent.sample(100, 100, 9, 1);
+            if (ms == 14_000L + leavingMs) {
+              agent.sample(1, 100, 0, 400);
+            }
+            if (ms == 14_000L + enteringMs + (enteringMs < leavingMs ? 1_000 : 0)) {
+              agent.sample(100, 100, 0, 400);
+            }
+          });
+
+      assertThat(missing(6)).isEmpty();
     }
 
     @ParameterizedTest

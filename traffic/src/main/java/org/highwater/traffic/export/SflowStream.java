@@ -13,6 +13,7 @@ import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.sflow.FlowSample;
 import org.highwater.traffic.sflow.GatewayRecord;
+import org.highwater.traffic.sflow.JoinedPorts;
 import org.highwater.traffic.sflow.PacketRecords;
 import org.highwater.traffic.sflow.PortBalances;
 import org.highwater.traffic.sflow.PortCounters;
@@ -103,6 +104,11 @@ final class SflowStream implements ExportStream {
   }
 
   @Override
+  public @Nullable String suspectedPort(long beforeMs) {
+    return directions.joinedPorts().suspectedBefore(beforeMs);
+  }
+
+  @Override
   public long stampedMs() {
     return lag.stampedMs();
   }
@@ -114,6 +120,11 @@ final class SflowStream implements ExportStream {
     subAgent = xdr.u32();
     largestDatagramBytes = Math.max(largestDatagramBytes, length);
     balances.arrived(sink.earliestArrivalMs(), sink.latestArrivalMs());
+    String joined =
+        directions.joinedPorts().arrived(sink.earliestArrivalMs(), sink.latestArrivalMs());
+    if (joined != null) {
+      sink.lose(Counter.EDGE_INTERFACES_UNMATCHED, joined);
+    }
     if (!checkSequence((int) xdr.u32(), sink)) {
       return false;
     }
@@ -228,10 +239,7 @@ final class SflowStream implements ExportStream {
       case RENAMED ->
           sink.lose(
               Counter.EDGE_INTERFACES_UNMATCHED,
-              "the listed port "
-                  + sample.sampler()
-                  + " samples traffic that enters by "
-                  + sample.input());
+              JoinedPorts.describe(sample.sampler(), sample.input()));
       case TURNING -> doubt(Counter.RECORDS_UNKNOWN_DIRECTION, outcome, rate, sink);
       case NO_INPUT -> doubt(Counter.RECORDS_UNKNOWN_INTERFACE, outcome, rate, sink);
       case UNUSABLE_INPUT -> sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);

@@ -57,10 +57,6 @@ public final class SampleDirections {
 
     long ingressRate;
 
-    // Of its own samples from ingress: the last rate, and the packets that all stand for.
-    long ownRate;
-    long enteredPackets;
-
     /** Is 1 after each sample from ingress, and falls with each from egress. */
     double ingressCredit;
 
@@ -76,12 +72,7 @@ public final class SampleDirections {
     long leavesAs;
   }
 
-  private record Path(long input, long sampler) {}
-
-  /** The packets by which a path was over its input's allowance, when so many had entered. */
-  private record Excess(double packets, long enteredPackets) {}
-
-  private final Map<Path, Excess> excesses = new HashMap<>();
+  private final JoinedPorts joined = new JoinedPorts();
   private final EdgeInterfaces edges;
   private final PortBalances balances;
   private final Map<Long, Port> ports = new HashMap<>();
@@ -96,6 +87,10 @@ public final class SampleDirections {
   public SampleDirections(EdgeInterfaces edges, PortBalances balances) {
     this.balances = balances;
     this.edges = edges;
+  }
+
+  public JoinedPorts joinedPorts() {
+    return joined;
   }
 
   public boolean hasNamedAnInput() {
@@ -121,8 +116,7 @@ public final class SampleDirections {
     namedAnInput |= sample.inputPort() != 0;
     if (isIndex(input) && sample.sampler() == input) {
       port(input).ingressSubAgent = subAgent;
-      port(input).ownRate = sample.rate();
-      port(input).enteredPackets += sample.rate();
+      joined.entered(sample);
     } else if (sample.wasTakenAtItsOutput()) {
       port(sample.sampler()).samplesEgress = true;
     }
@@ -138,7 +132,7 @@ public final class SampleDirections {
       if (sample.output() != 0 && !sample.leftBySeveralPorts() && !leftByItsBundle(sample)) {
         return Direction.PERHAPS_ENTERING;
       }
-      if (unicast && outnumbersItsInput(sample)) {
+      if (unicast && joined.takeUndirected(sample, balances.arePolled())) {
         return Direction.RENAMED;
       }
     }
@@ -220,25 +214,6 @@ public final class SampleDirections {
 
   private boolean leftByItsBundle(FlowSample sample) {
     return edges.contains(sample.output()) && !samplesItsIngress(sample.output());
-  }
-
-  /**
-   * No more unicast packets leave by a port than came in by their input. This is a CUSUM test for
-   * over twice as many, with room for either side's samples to come first in a batch.
-   */
-  private boolean outnumbersItsInput(FlowSample sample) {
-    if (excesses.size() >= MAX_PORTS) {
-      excesses.clear();
-    }
-    Port input = port(sample.input());
-    Path path = new Path(sample.input(), sample.sampler());
-    Excess last = excesses.getOrDefault(path, new Excess(0, input.enteredPackets));
-    double limit = (double) MAX_FLOODED_ONLY_LEAVING * Math.max(sample.rate(), input.ownRate);
-    double allowed = 2.0 * (double) (input.enteredPackets - last.enteredPackets());
-    double packets =
-        Math.clamp(last.packets() - allowed, -limit, 2 * limit) + (double) sample.rate();
-    excesses.put(path, new Excess(packets, input.enteredPackets));
-    return packets > limit;
   }
 
   /** Whether a listed port that used to name itself now names a port that samples too. */
