@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Behind a remote tcpdump, packets that a card merged to 1,500 bytes or less count as one if they are UDP, or if their checksum does not show the merge.
+**Open.** Behind a remote tcpdump, packets that a card merged to 1,500 bytes or less count as one if their checksum does not show the merge, or if they are UDP and no flow has had both merged and single ones.
 
 ## How it showed
 
@@ -56,11 +56,17 @@ A remote probe is `missing` until `frames_are_plain: true` states that its card 
 The checksum alone now puts IPv6, and a packet that no other follows, in the bound with a segment for each byte (`soAreThoseOfAConnectionsLastPacket`, `soAreThoseOverIpv6UnlessTheCardIsVirtual`). A successor with a whole checksum counts the segments too, where it was overlooked.
 A virtual card that has shown no unmerged packet with that checksum needs `frames_are_plain`, or its bounds are wide.
 
+## Merged UDP
+
+With real GRO and tcpdump, 850 datagrams an epoch came as 250 packets, and 6 `ok` answers of 6 lacked their key.
+TCP's rule does not carry over. UDP has no bare acknowledgements by which to know a virtual card, and an unconnected socket's ids skip by themselves.
+But on a virtual card all of a flow's checksums are partial. So once one flow has had both kinds, beyond chance, each partial one puts 127 more datagrams in the bound (`soAreMergedDatagramsOnceAFlowHasHadBothKindsOfChecksum`). That costs a checksum and a hash for each UDP packet of another writer's pipe.
+
 ## What remains
 
 - A card that merges in hardware may write a whole checksum. Its record is that of one longer packet. `soAreThoseThatACardMergedAndGaveAWholeChecksum` is marked.
 - A virtual card leaves the partial checksum in all packets, so only IPv4's ids show a merge.
 - One sound packet in 65,536 has that checksum by chance. Doubting each would put about 2% of a sound link's full packets in the bound, so one is believed if 256 others have passed since the last.
-- UDP is not followed. Linux merges it only on request, and it has no bare acknowledgements by which to know a virtual card.
+- UDP whose every packet is merged has the checksums of a virtual card. Linux merges it only on request.
 
 The guide's `ethtool` command and `highwater capture` each prevent all of these.

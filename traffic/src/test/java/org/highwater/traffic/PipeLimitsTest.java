@@ -206,6 +206,55 @@ class PipeLimitsTest extends DrivenPipe {
     assertThat(source.quality(1).loss().dropped().packets()).isEqualTo(hidden);
   }
 
+  /** Between the addresses 2 and 3, so that its pseudo-header has the sum 22 and its length. */
+  private void writeUdp(boolean v6, int port, int checksum) throws Exception {
+    Octets packet =
+        v6
+            ? Octets.big()
+                .ints(4, 6L << 28)
+                .ints(2, 1_008)
+                .ints(1, 17, 64)
+                .address("::2")
+                .address("::3")
+            : Octets.big()
+                .ints(2, 0x4500, 1_028, 0, 0x4000)
+                .ints(1, 64, 17)
+                .ints(2, 0)
+                .ints(4, 2, 3);
+    byte[] headers = packet.ints(2, port, 53, 1_008, checksum).bytes();
+    write(
+        Octets.ordered(true)
+            .ints(4, 6, 0, headers.length, headers.length + 1_000L)
+            .add(headers)
+            .bytes());
+  }
+
+  /** A virtual card leaves the partial checksum in all of a flow's datagrams. One may be chance. */
+  @ParameterizedTest
+  @CsvSource({
+    "false, 1, 0x1234, 4, 381",
+    "true, 1, 0x1234, 4, 381",
+    "false, 1, 0x1234, 1, 0",
+    "false, 1, 1030, 3, 0",
+    "true, 2, 0x1234, 3, 0",
+    "false, 1, 0, 3, 0"
+  })
+  void soAreMergedDatagramsOnceAFlowHasHadBothKindsOfChecksum(
+      boolean v6, int firstPort, int firstChecksum, int partial, int hidden) throws Exception {
+    beginPcap();
+    nowMs = 6_000;
+    for (int each = 0; each < 256; each++) {
+      writeUdp(v6, firstPort, firstChecksum);
+    }
+    for (int each = 0; each < partial; each++) {
+      writeUdp(v6, 1, 1_030);
+    }
+    awaitReader();
+    deliver(new Packet(SEALED_BY_MS, 40));
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1).loss().dropped().packets()).isEqualTo(hidden);
+  }
+
   @Test
   @ExpectedToFail(
       value = "I-36: in a pipe, a small merged packet whose checksum shows nothing counts as one",

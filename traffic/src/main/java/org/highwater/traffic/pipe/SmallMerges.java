@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * <p>That checksum alone shows nothing where chance explains it, or on a virtual card, which leaves
  * it in every packet.
  *
+ * <p>Merged UDP has that checksum too, but no ids or acknowledgements to go by. It is doubted once
+ * a flow has had both kinds of checksum, which none has on a virtual card.
+ *
  * <p>One thread calls {@link #follow}, and any may ask for {@link #uncounted}.
  */
 public final class SmallMerges {
   private static final int IPV4_BYTES = 20;
   private static final int IPV6_BYTES = 40;
   private static final int TCP_BYTES = 20;
+  private static final int UDP_BYTES = 8;
+  private static final int FRAGMENT_BITS = 0x3fff;
   private static final int LONGEST_HEADERS_BYTES = IPV6_BYTES + 60;
 
   /** Chosen, not measured: so many connections are followed at once. */
@@ -34,6 +39,9 @@ public final class SmallMerges {
 
   /** Linux sends no smaller segments of one write. */
   private static final int LEAST_SEGMENT_BYTES = 8;
+
+  /** Linux puts no more datagrams into one packet. */
+  private static final int MOST_DATAGRAMS = 128;
 
   /** Chance gives two such checksums within so many packets once in 17 million. */
   private static final int CHANCE_PACKETS = 256;
@@ -61,19 +69,33 @@ public final class SmallMerges {
   /** When the card last showed that it is virtual. */
   private volatile long virtualEpoch = Long.MIN_VALUE;
 
-  /** Takes the beginning of an IP packet, and gives what it shows of the one before it. */
+  private final long[] flowsWithWholeChecksums = new long[SLOTS];
+  private long datagramsSincePartial;
+
+  /** When the card last showed that it merges UDP. */
+  private long mergedUdpEpoch = Long.MIN_VALUE;
+
+  /**
+   * Takes the beginning of an IP packet, and gives what it shows of itself or the one before it.
+   */
   public @Nullable Merge follow(byte[] bytes, int at, int end, long timeMs) {
     boolean v6 = at < end && u8(bytes, at) >>> 4 == 6;
     int tcp = at + (v6 ? IPV6_BYTES : IPV4_BYTES);
-    if (tcp + TCP_BYTES > end
-        || (!v6 && u8(bytes, at) != 0x45)
-        || u8(bytes, at + (v6 ? 6 : 9)) != Header.TCP) {
+    if (tcp + UDP_BYTES > end || (!v6 && u8(bytes, at) != 0x45)) {
+      return null;
+    }
+    int protocol = u8(bytes, at + (v6 ? 6 : 9));
+    int addresses = at + (v6 ? 8 : 12);
+    if (protocol == Header.UDP && (v6 || (u16(bytes, at + 6) & FRAGMENT_BITS) == 0)) {
+      return followUdp(bytes, addresses, tcp, timeMs);
+    }
+    if (protocol != Header.TCP || tcp + TCP_BYTES > end) {
       return null;
     }
     int tcpBytes = v6 ? u16(bytes, at + 4) : u16(bytes, at + 2) - IPV4_BYTES;
     int headerBytes = (u8(bytes, tcp + 12) >>> 4) * 4;
     int payloadBytes = tcpBytes - headerBytes;
-    boolean partial = hasPartialChecksum(bytes, at + (v6 ? 8 : 12), tcp, tcpBytes);
+    boolean partial = isPartial(u16(bytes, tcp + 16), bytes, addresses, tcp, Header.TCP + tcpBytes);
     long doubted = 0;
     if (partial && packetsSincePartial < CHANCE_PACKETS) {
       doubted = doubt(timeMs, payloadBytes);
@@ -99,6 +121,33 @@ public final class SmallMerges {
       candidates[slot] = new Candidate(successor, timeMs, id, payloadBytes, doubted);
     }
     return merge;
+  }
+
+  private @Nullable Merge followUdp(byte[] bytes, int addresses, int udp, long timeMs) {
+    int udpBytes = u16(bytes, udp + 4);
+    int checksum = u16(bytes, udp + 6);
+    if (checksum == 0) {
+      return null;
+    }
+    long flow = i32(bytes, udp);
+    for (int word = addresses; word < udp; word += Long.BYTES) {
+      flow = Hashing.chain(flow, i64(bytes, word));
+    }
+    int slot = Math.floorMod(flow, SLOTS);
+    if (!isPartial(checksum, bytes, addresses, udp, Header.UDP + udpBytes)) {
+      flowsWithWholeChecksums[slot] = flow;
+      datagramsSincePartial++;
+      return null;
+    }
+    boolean mayBeChance = datagramsSincePartial >= CHANCE_PACKETS;
+    datagramsSincePartial = 0;
+    if (!mayBeChance && flowsWithWholeChecksums[slot] == flow) {
+      mergedUdpEpoch = Epochs.at(timeMs);
+    }
+    long hidden = Math.min(udpBytes - UDP_BYTES, MOST_DATAGRAMS) - 1L;
+    return mayBeChance || hidden <= 0 || mergedUdpEpoch <= Epochs.at(timeMs) - KEPT_EPOCHS
+        ? null
+        : new Merge(timeMs, InputLoss.dropped(hidden, hidden * (IPV6_BYTES + UDP_BYTES)));
   }
 
   private long doubt(long timeMs, int payloadBytes) {
@@ -150,11 +199,12 @@ public final class SmallMerges {
     return InputLoss.dropped(segments, segments * LONGEST_HEADERS_BYTES);
   }
 
-  private static boolean hasPartialChecksum(byte[] bytes, int addresses, int tcp, int tcpBytes) {
-    int sum = Header.TCP + tcpBytes;
-    for (int word = addresses; word < tcp; word += 2) {
+  private static boolean isPartial(
+      int checksum, byte[] bytes, int addresses, int end, int protocolAndLength) {
+    int sum = protocolAndLength;
+    for (int word = addresses; word < end; word += 2) {
       sum += u16(bytes, word);
     }
-    return (sum - u16(bytes, tcp + 16)) % 0xffff == 0;
+    return (sum - checksum) % 0xffff == 0;
   }
 }
