@@ -17,3 +17,4 @@ None is known. Until then, a router that holds a flood of that flow for both tim
 ## Test
 
 `HeldFlowsTest.aRouterThatCutsIdleFlowsCountsFromItsFirstEpoch` is marked. `aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows` is its twin.
+Two cases that passed before that fix, and that it had changed, are back and marked too: `oneThatTheActiveTimeoutEndedShowsThatItCutsIdleFlows` and `theyAlsoShowThatIdleFlowsAreCut`. Their flows all have one key, so a packet may have ended each record.

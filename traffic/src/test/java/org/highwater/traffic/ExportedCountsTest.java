@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flow records whose counts or times do not mean quite what they seem to. */
 class ExportedCountsTest extends DrivenCollector {
@@ -35,6 +36,8 @@ class ExportedCountsTest extends DrivenCollector {
 
   private static final byte[] SOFTFLOWD =
       join(optionsTemplate(300, 143, 2, 160, 2, 305, 2, 306, 2), set(300, shorts(7, 1, 1, 0)));
+
+  private int uptimeAtStartMs = 337;
 
   /** Sends these sets every second, with so many records in them. */
   private void exportEverySecond(int records, LongFunction<byte[]> setsAt) {
@@ -153,6 +156,44 @@ class ExportedCountsTest extends DrivenCollector {
     assertCounted(500);
   }
 
+  private void assertTheOnlyRateAppliesWithoutALine(int scope, int of, int element, int value) {
+    samplingRate = 0;
+    exportEverySecond(2, ms -> join(rate(scope, of, 100), packet(256, ms, 100, element, value)));
+    assertCounted(500);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void theOnlyRateAppliesIfNothingSpeaksAgainstIt() {
+    assertTheOnlyRateAppliesWithoutALine(SAMPLER, 1, INTERFACE, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void soDoesThatOfInterfaceZero() {
+    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 0, INTERFACE, 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void soDoesAnInterfacesToRecordsOfInterfaceZero() {
+    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 1, INTERFACE, 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void soDoesAnInterfacesToRecordsThatNameNone() {
+    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 1, PADDING, 0);
+  }
+
   /** Exports 1,400 packets at 16 s, with their times in these elements, beside one a second. */
   private void exportFlow(int startElement, long start, int endElement, long end) {
     delayMs = 7_000;
@@ -198,7 +239,7 @@ class ExportedCountsTest extends DrivenCollector {
     start();
     for (int second = 1; second <= 30; second++) {
       long ms = second * 1_000L;
-      long uptimeMs = ms + 337;
+      long uptimeMs = ms + uptimeAtStartMs;
       Octets datagram = big().ints(2, 5, 1).ints(4, uptimeMs, second, 0, second, 0);
       datagram
           .ints(4, 1, 2, 3)
@@ -219,6 +260,35 @@ class ExportedCountsTest extends DrivenCollector {
 
   @Test
   void netflowV5CountsIfAnotherStreamHasTheRoutersIpv6() {
+    exportV5BesideIpv6();
+    assertCounted(10);
+  }
+
+  /** A clock of whole seconds may give the uptime 10,000 to a packet from just before the close. */
+  @Test
+  void uptimesOfWholeSecondsMoveOnlyThePacketsAtACloseIntoTheBound() {
+    uptimeAtStartMs = 0;
+    exportV5BesideIpv6();
+    assertCountedAndBounded(9, 2);
+
+    ipv4Only = true;
+    exportWithEdge(true, "7", second -> 0);
+    assertMissing(EPOCH, "records_unknown_interface");
+    exportWithEdge(true, "0", second -> 0);
+    assertCountedAndBounded(4, 2);
+    exportWithEdge(true, "7", second -> second % 2 * 7);
+    assertCountedAndBounded(2, 4);
+    exportWithEdge(true, "7", second -> second % 2 * 8);
+    assertCounted(0);
+  }
+
+  private void assertCountedAndBounded(long counted, long bounded) {
+    assertCounted(counted);
+    assertThat(collector.countedLoss(EPOCH).dropped())
+        .isEqualTo(new InputLoss.Amount(bounded, 100 * bounded));
+  }
+
+  private void exportV5BesideIpv6() {
     ipv4Only = false;
     byte[] template = template(256, 153, 8, 27, 16, 28, 16, 4, 1, 2, 4, 1, 4);
     exportV5(
@@ -233,7 +303,6 @@ class ExportedCountsTest extends DrivenCollector {
           send(second * 1_000L, message(1, second, template, set(256, record.bytes())));
           return 0;
         });
-    assertCounted(10);
   }
 
   /** Exports one packet of TCP every second. */

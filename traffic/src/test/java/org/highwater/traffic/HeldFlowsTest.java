@@ -130,23 +130,18 @@ class HeldFlowsTest extends ScriptedRouter {
     assertThat(collector.isComplete(14)).isFalse();
   }
 
+  private static Fields heldFlow(long ms, int idleMs, boolean cuts) {
+    int lengthMs = cuts && ms % 1_000 == 50 ? 25_000 : 1_000;
+    long startMs = Math.max(1, ms - Math.min(60_000, lengthMs + idleMs));
+    return packets(OTHER, 2).from(startMs, Math.min(ms, startMs + lengthMs - 7));
+  }
+
   /** Flows of 1 s wait out an idle timeout that nothing states. Those of 25 s may be cut sooner. */
   @ParameterizedTest
   @CsvSource({"45000, false, false", "59000, true, true", "15000, false, true"})
   void anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo(int idleMs, boolean cuts, boolean complete) {
     waitAsNeeded(60_000);
-    run(
-        200,
-        ms -> {
-          int lengthMs = cuts && ms % 1_000 == 50 ? 25_000 : 1_000;
-          long startMs = Math.max(1, ms - Math.min(60_000, lengthMs + idleMs));
-          export(
-              1,
-              FLOWS,
-              packets(OTHER, 2)
-                  .from(startMs, Math.min(ms, startMs + lengthMs - 7))
-                  .with(7, ms / 100));
-        });
+    run(200, ms -> export(1, FLOWS, heldFlow(ms, idleMs, cuts).with(7, ms / 100)));
 
     assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete && !cuts);
     assertThat(collector.isComplete(20)).as(collector.problem(20)).isEqualTo(complete);
@@ -276,6 +271,55 @@ class HeldFlowsTest extends ScriptedRouter {
     assertThat(counted(14, OTHER)).isEqualTo(50);
   }
 
+  /** The idle flow has the key of those before and after it. */
+  private boolean countsAfterOneFlowsIdleRecord(int endReason) {
+    waitAsNeeded(0);
+    run(
+        170,
+        ms -> {
+          if (ms % 10_000 == 50) {
+            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
+          }
+          Fields record = ms == 62_050 ? packets(OTHER, 9).from(2_000, 7_007) : flow(OTHER, 1);
+          export(1, FLOWS, record.with(136, endReason));
+        });
+    return collector.isComplete(14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aRecurringFlowThatEndedForAnotherReasonShowsNothing(int endReason) {
+    assertThat(countsAfterOneFlowsIdleRecord(endReason)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
+      withExceptions = AssertionError.class)
+  void oneThatTheActiveTimeoutEndedShowsThatItCutsIdleFlows() {
+    assertThat(countsAfterOneFlowsIdleRecord(2)).isTrue();
+  }
+
+  private boolean countsWithOneKeyAndAnUnstatedIdleTimeout(int idleMs, boolean cuts) {
+    waitAsNeeded(60_000);
+    run(170, ms -> export(1, FLOWS, heldFlow(ms, idleMs, cuts)));
+    return collector.isComplete(14);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"45000, false", "15000, true"})
+  void flowsOfOneKeyShowTheIdleTimeoutToo(int idleMs, boolean complete) {
+    assertThat(countsWithOneKeyAndAnUnstatedIdleTimeout(idleMs, false)).isEqualTo(complete);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
+      withExceptions = AssertionError.class)
+  void theyAlsoShowThatIdleFlowsAreCut() {
+    assertThat(countsWithOneKeyAndAnUnstatedIdleTimeout(59_000, true)).isTrue();
+  }
+
   private enum Successor {
     NONE,
     EXPORTED,
@@ -360,5 +404,77 @@ class HeldFlowsTest extends ScriptedRouter {
         });
 
     assertThat(collector.isComplete(8)).as(collector.problem(8)).isEqualTo(complete);
+  }
+
+  /**
+   * It is silent from 20 to 30 s. Its first long flow then begins, and waits so long for a scan.
+   */
+  private void exportALongFlowAfterAReboot(int scanMs) {
+    waitAsNeeded(0);
+    run(
+        140,
+        ms -> {
+          if (ms == 30_050) {
+            restartNumbers();
+          }
+          if (ms % 1_000 == 50 && (ms < 20_000 || ms > 30_000)) {
+            export(1, OPTIONS, about(149, 1).with(36, 30).with(37, 25));
+          }
+          if (ms == 60_050L + scanMs) {
+            export(1, FLOWS, packets(VICTIM, 300).from(30_050, 60_007));
+          } else if (ms > 55_000) {
+            export(1, FLOWS, packets(OTHER, 1).from(ms - 25_000, ms - 25_000));
+          } else if (ms < 20_000) {
+            export(1, FLOWS, flow(OTHER, 1));
+          }
+        });
+
+    assertThat(counted(9, OTHER)).isEqualTo(50);
+  }
+
+  @Test
+  void theFirstLongFlowAfterARebootIsNoSignOfAStall() {
+    exportALongFlowAfterAReboot(1_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-976: a punctual flow from a fault's last moment passes for a new stall",
+      withExceptions = AssertionError.class)
+  void norIsOneThatWaitedLongerForItsScan() {
+    exportALongFlowAfterAReboot(1_500);
+  }
+
+  /** The flow has 10 packets a second from 6 s on. Its second record is exported at 66 s. */
+  private void repeatAFlowsStart(boolean firstRecordIsHeard) {
+    waitAsNeeded(30_000);
+    longestRecordMs = 30_000;
+    run(
+        150,
+        ms -> {
+          export(1, FLOWS, flow(OTHER, 1));
+          if (ms == 36_050 || ms == 66_050) {
+            byte[] datagram = datagram(1, FLOWS, packets(VICTIM, 300).from(6_050, ms));
+            if (ms == 66_050 || firstRecordIsHeard) {
+              send(ms, datagram);
+            }
+          }
+        });
+
+    assertThat(counted(10, VICTIM)).isBetween(49L, 51L);
+  }
+
+  @Test
+  void aRecordWithARepeatedStartBeginsWhereItsLastOneEnded() {
+    repeatAFlowsStart(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "I-977: a record with a repeated start and no known predecessor costs all open epochs",
+      withExceptions = AssertionError.class)
+  void itCostsNoLaterEpochIfThatOneWasNotHeard() {
+    repeatAFlowsStart(false);
   }
 }

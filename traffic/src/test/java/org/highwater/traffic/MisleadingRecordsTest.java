@@ -3,6 +3,7 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.StatedFact;
@@ -10,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flow records that give a wrong count if they are taken as they stand. */
 class MisleadingRecordsTest extends ScriptedRouter {
@@ -220,13 +222,31 @@ class MisleadingRecordsTest extends ScriptedRouter {
 
   @Test
   void aReplacedSamplerIsForgotten() {
+    replaceASampler(sampler -> about(130, 1).with(48, sampler));
+  }
+
+  @Test
+  void soIsOneThatIsItsOwnScopeIfAllMonitorsSample() {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    replaceASampler(sampler -> about(48, sampler));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void soIsOneThatIsItsOwnScopeWithoutALine() {
+    replaceASampler(sampler -> about(48, sampler));
+  }
+
+  private void replaceASampler(LongFunction<Fields> scopeOf) {
     samplingRate = 0;
     run(
         90,
         ms -> {
           if (ms % 10_000 == 50) {
             long sampler = ms < 30_000 ? 1 : 2;
-            export(1, OPTIONS, about(130, 1).with(48, sampler).with(50, 100 * sampler));
+            export(1, OPTIONS, scopeOf.apply(sampler).with(50, 100 * sampler));
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
@@ -280,11 +300,29 @@ class MisleadingRecordsTest extends ScriptedRouter {
 
   @Test
   void oneMonitorMayHaveATemplateForEachProtocol() {
+    exportTwoProtocols(sampler -> about(130, 1).with(48, sampler));
+  }
+
+  @Test
+  void soMayOneWhoseSamplerIsItsOwnScopeIfAllMonitorsSample() {
+    facts.add(StatedFact.ALL_MONITORS_SAMPLE);
+    exportTwoProtocols(sampler -> about(48, sampler));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
+      withExceptions = AssertionError.class)
+  void soMayOneWhoseSamplerIsItsOwnScopeWithoutALine() {
+    exportTwoProtocols(sampler -> about(48, sampler));
+  }
+
+  private void exportTwoProtocols(LongFunction<Fields> scopeOf) {
     samplingRate = 0;
     run(
         30,
         ms -> {
-          export(1, OPTIONS, about(130, 1).with(48, 1).with(50, 100));
+          export(1, OPTIONS, scopeOf.apply(1).with(50, 100));
           export(1, FLOWS, flow(VICTIM, 1).with(7, 53).with(11, 53));
           Fields icmp = new Fields().with(8, OTHER).with(12, VICTIM).with(4, 1).with(32, 0x800);
           export(1, FLOWS + 1, icmp.with(2, 1).with(1, 84).from(ms, ms));
