@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.LossMemo;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.jspecify.annotations.Nullable;

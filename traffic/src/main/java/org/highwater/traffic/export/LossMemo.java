@@ -1,28 +1,27 @@
-package org.highwater.traffic.collector;
+package org.highwater.traffic.export;
 
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.highwater.core.flow.Hashing;
-import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the switch's next run must know of a router's {@link DeclaredLosses}. In hex it has 2 digits
- * for its state, from 01, then 4 for the templates and 16 for each digest.
+ * What the switch's next run must know of a router's totals of losses. In hex it has 2 digits for
+ * its state, from 01, then 4 for the templates and 16 for each digest.
  *
  * @param templates how many templates of totals the router has
  * @param digests of each scope's last statement
  */
-record LossMemo(State state, int templates, Set<Long> digests) {
-  static final LossMemo NONE = new LossMemo(State.PARTLY_STATED, 0, Set.of());
+public record LossMemo(State state, int templates, Set<Long> digests) {
+  public static final LossMemo NONE = new LossMemo(State.PARTLY_STATED, 0, Set.of());
 
   private static final int HEAD_DIGITS = 6;
   private static final int DIGEST_DIGITS = 16;
 
-  enum State {
+  public enum State {
     PARTLY_STATED("01"),
     HAS_LOST("02"),
     ALL_STATED("03");
@@ -37,7 +36,7 @@ record LossMemo(State state, int templates, Set<Long> digests) {
   /**
    * The upper half stands for the scope, whatever its source port, and the lower for the counts.
    */
-  static long digest(StreamId id, LossTotals totals) {
+  public static long digest(StreamId id, LossTotals totals) {
     long scope =
         Hashing.chain(
             Hashing.chain(totals.scope(), id.domain()), id.sender().getHostAddress().hashCode());
@@ -48,12 +47,12 @@ record LossMemo(State state, int templates, Set<Long> digests) {
   }
 
   /** Whether a statement is known to differ from the last run's. */
-  boolean contradicts(long digest) {
+  public boolean contradicts(long digest) {
     return !digests.contains(digest) && (state == State.ALL_STATED || haveScopeOf(digests, digest));
   }
 
   /** These digests, and its own of other scopes. */
-  Set<Long> updatedBy(Set<Long> newer) {
+  public Set<Long> updatedBy(Set<Long> newer) {
     Set<Long> all = new HashSet<>(newer);
     digests.stream().filter(each -> !haveScopeOf(newer, each)).forEach(all::add);
     return all;
@@ -63,13 +62,13 @@ record LossMemo(State state, int templates, Set<Long> digests) {
     return digests.stream().anyMatch(each -> (each ^ digest) >>> Integer.SIZE == 0);
   }
 
-  String toHex() {
+  public String toHex() {
     return "%s%04x".formatted(state.hex, templates)
         + digests.stream().sorted().map(HexFormat.of()::toHexDigits).collect(Collectors.joining());
   }
 
   /** Null if it is none. A stream's preamble begins with 00. */
-  static @Nullable LossMemo parse(String hex) {
+  public static @Nullable LossMemo parse(String hex) {
     for (State state : State.values()) {
       if (hex.startsWith(state.hex) && hex.length() % DIGEST_DIGITS == HEAD_DIGITS) {
         Set<Long> digests = new HashSet<>();
