@@ -355,6 +355,14 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-917](I-917-batches-from-egress.md). Batches of samples from egress kept a router `missing`
 - [I-918](I-918-unusable-uptimes-by-arrival.md). By arrival, NetFlow with unusable uptimes was `missing`
 - [I-919](I-919-replaced-template-of-totals.md). A replaced template of totals was still awaited
+- [I-971](I-971-totals-from-another-port.md). One meter's totals of losses stood in for another's on the same host
+- [I-972](I-972-one-sum-of-totals.md). A rise of one card's total went unnoticed over a restart
+- [I-973](I-973-short-bundled-flood.md). A bundled port's flood of under 1,000 samples was left out
+- [I-974](I-974-no-uptimes-near-a-boot.md). By arrival, NetFlow without uptimes was `missing` after its router's boot
+- [I-975](I-975-unnamed-sampler-needs-a-line.md). A healthy router with an unnamed sampler needs a line
+- [I-976](I-976-punctual-flow-taken-for-a-stall.md). A punctual flow from a fault's last moment passes for a new stall
+- [I-977](I-977-repeated-start-without-a-predecessor.md). A repeated start without a known predecessor costs all open epochs
+- [I-978](I-978-old-loss-voids-a-new-line.md). An old loss voided a `loses_nothing` that had just been added
 - [K-22](K-22-two-voters-lose-queries.md). Two voters lose acknowledged queries
 - [K-23](K-23-fast-voters-publish-the-future.md). Fast voters publish future epochs
 - [K-24](K-24-late-change-of-rate.md). A late change of rate scaled a long flow wrongly

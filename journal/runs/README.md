@@ -57,6 +57,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [The promises on the new paths](promises-on-the-new-paths.md), before and after the last changes
 - [Fault runs after the switches became witnesses](campaign-with-receipts.md)
 - [Inputs on real processes, after the last fixes](inputs-after-the-last-fixes.md)
+- [Two untraced results of the inputs, and new surveys](inputs-traced-and-surveyed.md)
 
 ## Trials as a user
 
