@@ -16,9 +16,9 @@ import org.jspecify.annotations.Nullable;
  * while no majority forgets: a sole voter on an old disk saves other entries under the same terms
  * and indexes. No I/O. Safe for any thread.
  *
- * <p>It keeps the hash chain's value at the latest commands, and at the first command of each term.
- * A node that has started again leads only in a new term, so the latter tell logs apart however
- * long ago they parted. Where it has kept nothing, it contradicts nothing.
+ * <p>It keeps the hash chain's value at the latest commands, and at each term's first and last. A
+ * node that has started again leads only in a new term, so the latter tell logs apart however long
+ * ago they parted. Where it has kept nothing, it contradicts nothing.
  */
 public final class Trail {
   /** Both were chosen by hand. The first is over half an hour of a quiet cluster's commands. */
@@ -83,6 +83,7 @@ public final class Trail {
   // By index. Each has no gap from its first step on.
   private final NavigableMap<Long, Step> recent = new TreeMap<>();
   private final NavigableMap<Long, Step> firsts = new TreeMap<>();
+  private final NavigableMap<Long, Step> lasts = new TreeMap<>();
   private long through = -1;
 
   /** Of a state whose past is unknown. */
@@ -99,6 +100,7 @@ public final class Trail {
 
   public synchronized void add(Step step) {
     if (!recent.isEmpty() && recent.lastEntry().getValue().term() != step.term()) {
+      keep(recent.lastEntry().getValue(), lasts, MAX_TERMS);
       keep(step, firsts, MAX_TERMS);
     }
     keep(step, recent, MAX_RECENT);
@@ -167,8 +169,16 @@ public final class Trail {
   }
 
   private boolean lacks(Step step) {
-    Step own = floor(recent, step.index());
+    Step own = lastUpTo(step.index());
     return step.index() <= through && own != null && !own.equals(step);
+  }
+
+  /** The last command that was applied up to that entry, if it is known. */
+  private @Nullable Step lastUpTo(long index) {
+    Step last = floor(lasts, index);
+    boolean isBetweenTerms =
+        last != null && firsts.subMap(last.index(), false, index, true).isEmpty();
+    return isBetweenTerms ? last : floor(recent, index);
   }
 
   private static @Nullable Step floor(NavigableMap<Long, Step> steps, long index) {
@@ -189,6 +199,17 @@ public final class Trail {
     return out.putInt(checksum(out)).array();
   }
 
+  /** For a snapshot: {@link #encode}'s bytes, and then up to 105 kB of the steps that they lack. */
+  public synchronized byte[] encodeInFull() {
+    byte[] brief = encode();
+    ByteBuffer out =
+        ByteBuffer.allocate(brief.length + 12 + (recent.size() + lasts.size()) * Step.BYTES);
+    out.put(brief).putInt(recent.size()).putInt(lasts.size());
+    recent.values().forEach(step -> step.putIn(out));
+    lasts.values().forEach(step -> step.putIn(out));
+    return out.putInt(checksum(out)).array();
+  }
+
   /** Damaged bytes give a trail whose past is unknown. */
   public static Trail decode(byte[] bytes) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
@@ -198,11 +219,39 @@ public final class Trail {
       return trail;
     }
     trail.pass(in.getLong());
-    for (int left = in.getInt(); left > 0; left--) {
-      keep(Step.from(in), trail.firsts, MAX_TERMS);
+    trail.firsts.putAll(read(in, in.getInt()));
+    trail.recent.putAll(read(in, 1));
+    if (checksum(in) != in.getInt()) {
+      return new Trail();
     }
-    keep(Step.from(in), trail.recent, MAX_RECENT);
-    return checksum(in) == in.getInt() ? trail : new Trail();
+    trail.addRest(in);
+    return trail;
+  }
+
+  /** Takes what only {@link #encodeInFull} writes, if it is there and sound. */
+  private void addRest(ByteBuffer in) {
+    if (in.remaining() < 12) {
+      return;
+    }
+    long recentCount = Integer.toUnsignedLong(in.getInt());
+    long lastCount = Integer.toUnsignedLong(in.getInt());
+    if (in.remaining() >= (recentCount + lastCount) * Step.BYTES + Integer.BYTES) {
+      Map<Long, Step> moreRecent = read(in, recentCount);
+      Map<Long, Step> moreLasts = read(in, lastCount);
+      if (checksum(in) == in.getInt()) {
+        recent.putAll(moreRecent);
+        lasts.putAll(moreLasts);
+      }
+    }
+  }
+
+  private static Map<Long, Step> read(ByteBuffer in, long count) {
+    Map<Long, Step> steps = new TreeMap<>();
+    for (long left = count; left > 0; left--) {
+      Step step = Step.from(in);
+      steps.put(step.index(), step);
+    }
+    return steps;
   }
 
   private static int checksum(ByteBuffer upToItsPosition) {

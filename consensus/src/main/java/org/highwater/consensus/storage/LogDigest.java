@@ -81,7 +81,7 @@ public final class LogDigest {
         since + "\n" + startsAlone + "\n" + HEX.formatHex(hash) + "\n" + NONCE + nonce + "\n";
     DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
     if (trail.claim().isPresent()) {
-      DurableFiles.write(state.resolve(TRAIL_FILE), trail.encode());
+      DurableFiles.write(state.resolve(TRAIL_FILE), trail.encodeInFull());
     }
   }
 

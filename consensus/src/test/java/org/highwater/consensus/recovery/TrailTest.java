@@ -8,11 +8,14 @@ import java.util.List;
 import java.util.Random;
 import org.highwater.core.catalog.Receipt;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TrailTest {
   /** Nodes lag, restart, and begin with no trail. Terms are short or long. */
-  @Test
-  void nodesOfOneLogNeverDiffer() {
+  @ParameterizedTest(name = "from snapshots: {0}")
+  @ValueSource(booleans = {false, true})
+  void nodesOfOneLogNeverDiffer(boolean inFull) {
     for (int seed = 0; seed < 20; seed++) {
       Random random = new Random(seed);
       List<Trail.Step> log = new ArrayList<>();
@@ -30,7 +33,7 @@ class TrailTest {
           nodes[node].pass(log.get(next[node]).index() - 1 - random.nextInt(2));
         }
         if (random.nextInt(80) == 0) {
-          nodes[node] = Trail.decode(nodes[node].encode());
+          nodes[node] = inFull ? fromSnapshot(nodes[node]) : restarted(nodes[node]);
         }
         for (Trail other : nodes) {
           assertThat(other.contradicts(nodes[node])).isFalse();
@@ -82,6 +85,36 @@ class TrailTest {
     assertThat(own.lacks(receiptOf(later))).isTrue();
   }
 
+  /** L-963. Raft's own entries lie where the lost commands did. */
+  @ParameterizedTest(name = "the old log grows to entry {0}")
+  @ValueSource(longs = {100, 10_000})
+  void soDoesOneForATermsLastCommandsAfterASnapshot(long end) {
+    Trail own = fromSnapshot(go(common(), 2, 15, end, 0));
+    assertThat(own.lacks(receiptOf(go(common(), 1, 11, 12, 0)))).isTrue();
+    assertThat(own.lacks(receiptOf(common()))).isFalse();
+  }
+
+  /** L-963. */
+  @Test
+  void andOneWhoseTermBeganAlike() {
+    Trail own = fromSnapshot(go(common(), 2, 11, 100, 0));
+    assertThat(own.lacks(receiptOf(go(go(common(), 2, 11, 15, 0), 2, 16, 20, 1)))).isTrue();
+    assertThat(own.lacks(receiptOf(go(common(), 2, 11, 20, 0)))).isFalse();
+  }
+
+  @Test
+  void damageToASnapshotsTrailAccusesNobody() {
+    Trail own = go(common(), 2, 15, 20, 0);
+    byte[] bytes = own.encodeInFull();
+    for (int at = 0; at < bytes.length; at++) {
+      byte[] flipped = bytes.clone();
+      flipped[at] ^= (byte) 0x81;
+      for (byte[] damaged : List.of(flipped, Arrays.copyOf(bytes, at))) {
+        assertThat(List.of(own, common())).noneMatch(Trail.decode(damaged)::contradicts);
+      }
+    }
+  }
+
   /** PF-821. */
   @Test
   void aNewLeadersFirstEntryIsNoSignOfAnOldLog() {
@@ -115,6 +148,10 @@ class TrailTest {
 
   private static Trail restarted(Trail trail) {
     return Trail.decode(trail.encode());
+  }
+
+  private static Trail fromSnapshot(Trail trail) {
+    return Trail.decode(trail.encodeInFull());
   }
 
   private static Trail go(Trail trail, long term, long from, long to, long branch) {

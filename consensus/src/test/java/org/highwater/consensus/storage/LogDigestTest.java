@@ -18,6 +18,19 @@ import org.junit.jupiter.api.io.TempDir;
 class LogDigestTest {
   @TempDir Path directory;
 
+  /** L-963. */
+  @Test
+  void aSnapshotKeepsWhatItTakesToCheckAnEarlierClaim() throws IOException {
+    LogDigest own = new LogDigest();
+    LogDigest other = new LogDigest();
+    List.of(1, 3, 4).forEach(index -> add(own, index, "true"));
+    List.of(1, 2).forEach(index -> add(other, index, "true"));
+    own.saveTo(directory);
+    assertThat(other.trail().claim())
+        .get()
+        .matches(LogDigest.load(directory, 4).trail()::contradicts);
+  }
+
   /** Nodes lag, restart from any node's snapshot, and come from a release that saved no digest. */
   @Test
   void honestNodesNeverDiffer() throws IOException {
