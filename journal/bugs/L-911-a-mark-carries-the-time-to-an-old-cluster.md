@@ -12,7 +12,7 @@ The marks were the successor's, so they knew of no commit that the old log lacke
 
 ## Fix
 
-A node forgets that time when it finds another cluster's log on its disk, unless that log is new.
+A node forgot that time when it found another cluster's log on its disk, unless that log was new. [L-962](L-962-wiped-non-voter-gives-an-old-log-the-time.md) has since widened the rule.
 
 ## Test and cost
 

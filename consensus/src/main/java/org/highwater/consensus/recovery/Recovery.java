@@ -123,10 +123,6 @@ public final class Recovery {
     if (onDisk != null && onDisk.cluster().equals(seats.cluster())) {
       seats.onDisk(onDisk);
     } else if (onDisk != null) {
-      if (onDisk.condition() != DiskCondition.NEW) {
-        // The mark knows nothing of this log's past, so only the switches can let it publish.
-        mark.time().forget();
-      }
       enter(onDisk);
     }
     SeatTable table = seats.table();
@@ -315,6 +311,9 @@ public final class Recovery {
       seats.onAnotherDisk();
       onDisk = blank;
     }
+    if (!admit.isNew() && !wouldStopAnOldLog()) {
+      mark.time().forget();
+    }
     boolean remembers = remembers();
     seats.claim(address, random);
     unbrokenRun = remembers ? seats.run() : Run.NONE;
@@ -326,6 +325,16 @@ public final class Recovery {
     stage = Stage.CLAIMING;
     mark.startOver(holder(), true);
     sync();
+  }
+
+  /**
+   * Whether every roll call is held to this mark. Any other must not give the log the time, which
+   * ends its wait for the switches. The voters do not wait for a non-voter, and the mark of another
+   * cluster knows nothing of this one's commits.
+   */
+  private boolean wouldStopAnOldLog() {
+    return seats.cluster().seats().contains(seats.table().name())
+        && !mark.committed().equals(LogPosition.NONE);
   }
 
   /**

@@ -106,6 +106,14 @@ final class SimulatedProcess {
     return serves;
   }
 
+  DurabilityMark mark() {
+    return mark;
+  }
+
+  boolean isAdmitted() {
+    return recovery.isAdmitted();
+  }
+
   String waitingFor() {
     return waitingFor;
   }
