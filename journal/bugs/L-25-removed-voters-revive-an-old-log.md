@@ -100,10 +100,10 @@ A switch keeps a receipt that the log contradicts. `HistoriesIT.soDoSwitchesThat
 What remains is that every machine which answers is in a state that it was in before: each seat has an old disk, and the switches are away, or have lost their receipts too.
 That is the state after a power cut at that earlier moment, in which the switches are slower to return. The cluster then serves what it has.
 It [stops if the switches return](L-601-late-switches-are-ignored.md) with later receipts. Until then, the list of queries and a read of what it lacks are 503 (`QueriesTest.nothingIsCalledAbsentWhileTheSwitchesMayKnowOfIt`), which every cluster pays after a power cut.
-Changes that name no epoch are still saved meanwhile, since retiring switches, and a token to do that with, are the operator's way out of the wait.
+[So is most else](L-961-old-log-shows-a-stale-state.md). Changes of switches, coordinators, tokens and revocations are still saved meanwhile, since retiring switches, and a token to do that with, are the operator's way out of the wait.
 
 If the switches have lost their receipts too, there is no fix. Every running process then has the bytes that it had at the earlier moment, so it does what it would have done after a power cut then, and there promise 2 has it go on.
 The same holds while most switches are away, if one that was cut off since before the copies has kept running. It proves the time, as it must after a reboot of the voters at that moment, and the old log publishes until [most switches return](O-812-a-carrier-of-the-time-ends-the-guard.md).
-By a reading, a receipt also shows nothing if the copies lack only a few entries of their last term, or both logs began the next with the same command, and the old log has since taken a snapshot and restarted: a saved trail has only each term's first command.
-Also by a reading, a wiped non-voter whose mark is another cluster's can give an old log the time. Neither has been tried, and both could be fixed.
+Two more ways were suspected by reading, and then reproduced and fixed: [a wiped non-voter](L-962-wiped-non-voter-gives-an-old-log-the-time.md), and [a snapshot](L-963-a-snapshot-hides-an-old-log.md).
+By a reading, a receipt still shows nothing if both logs began its term with the same command, and the old log has saved 4,096 commands beyond it.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.

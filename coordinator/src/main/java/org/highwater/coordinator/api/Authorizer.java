@@ -83,6 +83,7 @@ final class Authorizer {
               if (failure != null) {
                 throw new Problem(Problem.Kind.UNAVAILABLE, failure.getMessage());
               }
+              backend.requireWholeLog();
               return backend
                   .state()
                   .tokens()

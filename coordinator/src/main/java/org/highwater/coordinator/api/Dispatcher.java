@@ -207,14 +207,10 @@ final class Dispatcher {
   }
 
   private Reply replyTo(Endpoint endpoint, Call call) {
-    try {
-      return endpoint.handler().apply(call);
-    } catch (Problem problem) {
-      if (problem.kind == Problem.Kind.NOT_FOUND && endpoint.method().equals(HttpMethod.GET)) {
-        backend.requireWholeLog();
-      }
-      throw problem;
+    if (endpoint.needsWholeLog()) {
+      backend.requireWholeLog();
     }
+    return endpoint.handler().apply(call);
   }
 
   private void enqueue(
@@ -312,7 +308,8 @@ final class Dispatcher {
     try {
       return step.get();
     } catch (Problem problem) {
-      return counted(problem);
+      boolean deniesASave = problem.kind == Problem.Kind.NOT_FOUND && endpoint.role() != null;
+      return counted(deniesASave ? backend.doubtOfTheLog().orElse(problem) : problem);
     } catch (UncheckedIOException e) {
       LOG.error("{} {} could not read the store", endpoint.method(), endpoint.path(), e);
       return counted(new Problem(Problem.Kind.UNAVAILABLE, "its store cannot be read"));

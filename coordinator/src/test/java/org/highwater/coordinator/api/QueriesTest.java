@@ -159,9 +159,7 @@ class QueriesTest extends TwoNodes {
     long epoch = a.submit().number("first_epoch");
     List<String> paths = List.of("", "/q-1", "/q-2", "/q-1/answers/" + epoch);
     fleet.mayKnowOfMore = true;
-    assertThat(paths)
-        .map(path -> a.get("/v1/queries" + path).status())
-        .containsExactly(503, 200, 503, 503);
+    assertThat(paths).map(path -> a.get("/v1/queries" + path).status()).containsOnly(503);
     fleet.mayKnowOfMore = false;
     assertThat(paths)
         .map(path -> a.get("/v1/queries" + path).status())

@@ -147,11 +147,23 @@ public record Backend(
 
   /** Says 503 while it is too soon to tell a client that something was never saved. */
   public void requireWholeLog() {
-    if (fleet.mayKnowOfMore()) {
-      throw new Problem(
-          Problem.Kind.UNAVAILABLE,
-          "this coordinator may be behind: waiting for the switches, which may know that more was saved");
+    Optional<Problem> doubt = doubtOfTheLog();
+    if (doubt.isPresent()) {
+      throw doubt.get();
     }
+  }
+
+  /** What {@link #requireWholeLog} would throw. */
+  public Optional<Problem> doubtOfTheLog() {
+    if (!fleet.mayKnowOfMore()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        isReady()
+            ? new Problem(
+                Problem.Kind.UNAVAILABLE,
+                "this coordinator may be behind: waiting for the switches, which may know that more was saved")
+            : notReady());
   }
 
   /** Holds back a request that gives envelopes, until admission knows the last whole epoch. */

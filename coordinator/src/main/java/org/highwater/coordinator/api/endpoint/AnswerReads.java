@@ -50,6 +50,7 @@ final class AnswerReads {
     PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
     if (revision == LATEST) {
       backend.catchUp();
+      requireAllUpTo(epoch, query, revision);
     }
     return backend
         .lookUp(() -> Optional.ofNullable(readKept(query.number(), epoch, revision)))
@@ -67,6 +68,7 @@ final class AnswerReads {
 
   private Reply latest(Call call) {
     backend.catchUp();
+    backend.requireWholeLog();
     return current
         .of(Queries.find(backend, call.pathParameter("id")).planned())
         .map(CurrentAnswers.Current::head)
@@ -81,7 +83,19 @@ final class AnswerReads {
     backend.catchUp();
     PlannedQuery query = Queries.find(backend, call.pathParameter("id")).planned();
     AnswerExcerpt excerpt = AnswerExcerpt.askedIn(call, Stream.of(query.query()), false);
+    requireAllUpTo(call.epoch("to").orElse(Long.MAX_VALUE), query, revision);
     return Reply.inItsTurn(() -> page(call, query, revision, excerpt));
+  }
+
+  /** Says 503 if this log may be old, and a later one could have other answers for the request. */
+  private void requireAllUpTo(long epoch, PlannedQuery query, long revision) {
+    Optional<Problem> doubt = backend.doubtOfTheLog();
+    if (doubt.isPresent()
+        && (epoch > backend.state().answers().highestEpoch()
+            || epoch >= backend.state().firstUnpublishedEpoch(query.number())
+            || (revision != 0 && epoch >= backend.state().answers().finalizedBelowEpoch()))) {
+      throw doubt.get();
+    }
   }
 
   private Reply page(Call call, PlannedQuery query, long revision, AnswerExcerpt excerpt) {

@@ -1,6 +1,7 @@
 package org.highwater.coordinator.api.endpoint;
 
 import io.vertx.core.http.HttpMethod;
+import java.util.Set;
 import java.util.function.Function;
 import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Reply;
@@ -17,9 +18,36 @@ import org.jspecify.annotations.Nullable;
  */
 public record Endpoint(
     HttpMethod method, String path, @Nullable Role role, Function<Call, Reply> handler) {
+  /**
+   * What an operator needs to bring the switches back or retire them, and the reads of answers,
+   * which judge each request themselves.
+   */
+  private static final Set<String> SERVED_BY_ANY_LOG =
+      Set.of(
+          Endpoints.STATUS,
+          "/v1/me",
+          "/v1/devices",
+          "/v1/devices/{ids}",
+          "/v1/certificates",
+          "/v1/revocations",
+          "/v1/upgrade",
+          "/v1/queries/{id}/answers",
+          "/v1/queries/{id}/answers/{epoch}",
+          "/v1/answers/stream");
+
   /** A cluster that has yet to begin may need that, to hear most switches' clocks. */
   public boolean enrolsOrRetires() {
     return !method.equals(HttpMethod.GET) && path.equals("/v1/devices/{ids}");
+  }
+
+  /**
+   * A log that may be old must not show its state as current. Nor may it confirm a change of
+   * alerts, which would be lost with it. Changes of queries wait for the time anyway.
+   */
+  public boolean needsWholeLog() {
+    return method.equals(HttpMethod.GET)
+        ? role != null && !SERVED_BY_ANY_LOG.contains(path)
+        : path.startsWith("/v1/alerts") || path.startsWith("/v1/mitigations");
   }
 
   /** The queue in which its requests begin. */

@@ -39,7 +39,6 @@ public final class Queries {
       throw Problem.malformed("pending", "must be await");
     }
     backend.catchUp();
-    backend.requireWholeLog();
     Predicate<StoredQuery> isWanted =
         query ->
             (state == null || state.equals(QueryViews.state(query)))
