@@ -464,6 +464,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md). One carrier of the time let an old log go on for good
 - [O-813](O-813-an-old-disk-that-knows-no-switch.md). An old disk that knew no switch ignored later receipts
 - [O-814](O-814-a-restore-with-another-fleet.md). A sole voter's restore never began without the backup's switches
+- [O-954](O-954-further-column-gives-the-labels.md). After an upgrade, a list's further column gave its labels, and the changelog had no step
 - [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
 - [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute

@@ -4,7 +4,7 @@
 
 ## pmacct's flood was counted as the contract says
 
-The case of [I-102](I-102-both-timeouts.md) takes the packets' own times for the truth, while the contract spreads a record evenly. It was run at `13b823cd` with both counts, and with the sender held up before a close on purpose.
+The case of [I-102](../bugs/I-102-both-timeouts.md) takes the packets' own times for the truth, while the contract spreads a record evenly. It was run at `13b823cd` with both counts, and with the sender held up before a close on purpose.
 
 | hold-up, ms | sender's worst lag, ms | on the wire | spread evenly | answered |
 | ---: | ---: | --- | --- | --- |
@@ -20,8 +20,8 @@ Seed 31877 lost the same number, 51, at `13b823cd`.
 
 | epochs | routers | cause |
 | ---: | --- | --- |
-| 11 | 6, 12, 47 | [I-977](I-977-repeated-start-without-a-predecessor.md) |
-| 8 | 11, 52 | [I-976](I-976-punctual-flow-taken-for-a-stall.md) |
-| 22 | seven with two timeouts of 60 s | [I-683](I-683-two-long-timeouts-start-late.md) |
+| 11 | 6, 12, 47 | [I-977](../bugs/I-977-repeated-start-without-a-predecessor.md) |
+| 8 | 11, 52 | [I-976](../bugs/I-976-punctual-flow-taken-for-a-stall.md) |
+| 22 | seven with two timeouts of 60 s | [I-683](../bugs/I-683-two-long-timeouts-start-late.md) |
 | 5 | 15, with those timeouts too | I-977, after an outage |
 | 5 | 31, with those timeouts too | It has only uptimes and rebooted to a new port, so it counts from its first flow's arrival, 61 s later |
