@@ -12,7 +12,7 @@ The fix of [PF-822](PF-822-netflow-ahead-by-arrival.md) took any uptime to be on
 
 ## Fix
 
-One that does not fit its header ends on arrival, as before.
+One that does not fit its header ends on arrival, as before. [I-943](I-943-a-line-cards-own-uptimes.md) narrowed that to uptimes of 0.
 
 ## Test
 

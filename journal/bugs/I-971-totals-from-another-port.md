@@ -5,6 +5,7 @@
 ## How it showed
 
 Suspected by a model that read the fixes for inputs and had not written them. Two meters stated their totals in one domain, each from its own source port. One lost 90% of a flood and had sent only its template. On real processes, 4 `ok` answers of 4 had 500 packets for 5,000, whether or not the two templates had one number.
+A model that tested the clients and connectors found it too, as I-942. Its case is now `missing` in all 12 epochs.
 
 ## Cause
 

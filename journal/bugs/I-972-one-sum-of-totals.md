@@ -5,6 +5,7 @@
 ## How it showed
 
 Suspected by a model that read the fixes for inputs and had not written them. Two cards had lost 100 and 5 packets. After a restart of the switch they stated 100 and 9, and `loses_nothing` stayed in force. On real processes, 5 `ok` answers of 5 then had 500 packets for 5,000.
+A model that tested the clients and connectors found it too, as I-941. Its case is now `missing` in all 12 epochs.
 
 ## Cause
 

@@ -13,7 +13,7 @@ The fix of [I-918](I-918-unusable-uptimes-by-arrival.md) believed any uptime wit
 ## Fix
 
 An uptime of 0 is none, until its template has had another. Treating every 0 so would misplace a flow as the uptime wraps. In the first 85 s such a flow may really be from the moment of the boot, so it costs the open epochs.
-A line card whose own uptime is a few minutes behind the header's sends what a late exporter does, and stays `missing`.
+A line card whose own uptime is a few minutes behind the header's sends what a late exporter does, and stays `missing` ([I-979](I-979-card-behind-its-header.md)).
 
 ## Test
 

@@ -25,3 +25,13 @@ Seed 31877 lost the same number, 51, at `13b823cd`.
 | 22 | seven with two timeouts of 60 s | [I-683](../bugs/I-683-two-long-timeouts-start-late.md) |
 | 5 | 15, with those timeouts too | I-977, after an outage |
 | 5 | 31, with those timeouts too | It has only uptimes and rebooted to a new port, so it counts from its first flow's arrival, 61 s later |
+
+## After the fixes
+
+These ran once each, with the fixes of I-971 to I-974, I-978, PF-814 and I-36, and before that of [I-943](../bugs/I-943-a-line-cards-own-uptimes.md).
+
+| run | wrong epochs | routers that contributed | promised epochs `missing` |
+| --- | ---: | --- | --- |
+| 26 cases of vendors' exports | 0 | every healthy one | 0 |
+| flows, the new seed 60413 | 0 | 53 of the 54 whose queries were admitted | 18: by their counters, 10 of I-977, 5 of I-976 and 3 of I-683 |
+| sFlow, the same seed | 0 | 60 of 60 | 7, at three agents with 2 samples a second that poll only every 20 s |

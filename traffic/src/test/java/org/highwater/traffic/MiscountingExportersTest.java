@@ -533,6 +533,38 @@ class MiscountingExportersTest extends ScriptedRouter {
     assertThat(counted(3, VICTIM)).isEqualTo(50);
   }
 
+  /** A burst at 212 s is exported 10 s later, among prompt flows and ones that the timeout cuts. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, -7_200_000, 120_000, 5_000})
+  void byArrivalALineCardsOwnUptimesKeepTheirDistances(int offsetMs) {
+    netflow = true;
+    byArrival = true;
+    activeTimeoutMs = 10_000;
+    delayMs = 17_000;
+    run(
+        260,
+        ms -> {
+          long stamp = UPTIME_AT_START_MS + ms + offsetMs;
+          long lengthMs = ms % 10_000 == 1_050 && ms > 10_000 ? 10_000 : 7;
+          export(1, FLOWS, packets(OTHER, 2).with(22, stamp - lengthMs).with(21, stamp));
+          if (ms == 222_050) {
+            export(
+                1, FLOWS, packets(VICTIM, 1_000).with(22, stamp - 10_007).with(21, stamp - 10_000));
+          }
+        });
+
+    assertThat(counted(42, VICTIM)).isEqualTo(1_000);
+    assertThat(counted(44, VICTIM)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "I-979: a card whose uptime is a little behind its header's passes for a late one",
+      withExceptions = AssertionError.class)
+  void soDoThoseOfACardThatBootedTwoMinutesLater() {
+    byArrivalALineCardsOwnUptimesKeepTheirDistances(-120_000);
+  }
+
   /** Each header's uptime is cut by 950 ms. A burst ends 600 ms before the close. */
   @Test
   void byArrivalAHeaderInWholeSecondsIsNotTakenForExact() {

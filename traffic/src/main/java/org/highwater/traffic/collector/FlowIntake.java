@@ -280,6 +280,10 @@ final class FlowIntake extends StreamIntake {
       boolean mayBeCut = headerMs % 1_000 == 0 || flow.laterMs() > CoarseSpread.CUT_MS;
       byUptime.limitAge(headerMs, arrival.latestMs(), mayBeCut ? CoarseSpread.CUT_MS : 0);
       placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
+    } else if (flow.uptimes() != null && flow.uptimes().endMs() != 0) {
+      // It is a line card's own uptime, which the header cannot place.
+      takeUptime(flow.uptimes().endMs());
+      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
     } else if (one.timeMs[0] > 0 && RecordAges.fits(one.timeMs[0], exportMs)) {
       byTime.takeTime(one.timeMs[0], exportMs, arrival.latestMs());
       placeOrHold(one, new Unplaced(flow, place, arrival, byTime, one.timeMs[0]));
