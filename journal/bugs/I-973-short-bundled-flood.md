@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Suspected by a model that read the fixes for inputs and had not written them. A port joined a bundle and took 300 samples without an output in a second. On real processes, the `ok` answer lacked them.
+Suspected by a model that read the fixes for inputs and had not written them. A port joined a bundle and took 300 samples without an output in a second. On real processes, the `ok` answer lacked them. A model that tested the clients and connectors found it too, as I-944. Its case is now `missing` in all 8 epochs of the flood.
 
 ## Cause
 

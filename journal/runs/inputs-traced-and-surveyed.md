@@ -34,4 +34,4 @@ These ran once each, with the fixes of I-971 to I-974, I-978, PF-814 and I-36, a
 | --- | ---: | --- | --- |
 | 26 cases of vendors' exports | 0 | every healthy one | 0 |
 | flows, the new seed 60413 | 0 | 53 of the 54 whose queries were admitted | 18: by their counters, 10 of I-977, 5 of I-976 and 3 of I-683 |
-| sFlow, the same seed | 0 | 60 of 60 | 7, at three agents with 2 samples a second that poll only every 20 s |
+| sFlow, the same seed | 0 | 60 of 60 | 7, at three agents with 2 samples a second that poll only every 20 s. `13b823cd` lost the same 7 |
