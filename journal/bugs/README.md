@@ -355,6 +355,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-917](I-917-batches-from-egress.md). Batches of samples from egress kept a router `missing`
 - [I-918](I-918-unusable-uptimes-by-arrival.md). By arrival, NetFlow with unusable uptimes was `missing`
 - [I-919](I-919-replaced-template-of-totals.md). A replaced template of totals was still awaited
+- [I-943](I-943-a-line-cards-own-uptimes.md). By arrival, flows with a line card's own uptimes were in the wrong epoch
 - [I-971](I-971-totals-from-another-port.md). One meter's totals of losses stood in for another's on the same host
 - [I-972](I-972-one-sum-of-totals.md). A rise of one card's total went unnoticed over a restart
 - [I-973](I-973-short-bundled-flood.md). A bundled port's flood of under 1,000 samples was left out
@@ -363,6 +364,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [I-976](I-976-punctual-flow-taken-for-a-stall.md). A punctual flow from a fault's last moment passes for a new stall
 - [I-977](I-977-repeated-start-without-a-predecessor.md). A repeated start without a known predecessor costs all open epochs
 - [I-978](I-978-old-loss-voids-a-new-line.md). An old loss voided a `loses_nothing` that had just been added
+- [I-979](I-979-card-behind-its-header.md). By arrival, a line card whose uptime is near its header's is placed by that header
 - [K-22](K-22-two-voters-lose-queries.md). Two voters lose acknowledged queries
 - [K-23](K-23-fast-voters-publish-the-future.md). Fast voters publish future epochs
 - [K-24](K-24-late-change-of-rate.md). A late change of rate scaled a long flow wrongly
@@ -432,6 +434,9 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [L-911](L-911-a-mark-carries-the-time-to-an-old-cluster.md). Disks from before a resize went on at once if the switches were away
 - [L-912](L-912-two-logs-begin-a-term-alike.md). A receipt missed an old log whose next term began alike
 - [L-913](L-913-a-switch-that-met-an-old-log.md). A switch that had met an old log was refused for good
+- [L-961](L-961-old-log-shows-a-stale-state.md). An old log that waited for its switches showed its state as current
+- [L-962](L-962-wiped-non-voter-gives-an-old-log-the-time.md). A wiped non-voter let an old log publish
+- [L-963](L-963-a-snapshot-hides-an-old-log.md). After a snapshot and a restart, receipts no longer stopped an old log
 - [O-101](O-101-forced-start-from-an-older-log.md). A forced start by the runbook drops queries that a surviving disk holds
 - [O-103](O-103-dead-name-server-freezes-switches.md). A dead name server freezes switches
 - [O-104](O-104-second-upgrade-reuses-the-id.md). Upgrading again after going back keeps the cluster's id
