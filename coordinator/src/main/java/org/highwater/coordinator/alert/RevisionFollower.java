@@ -16,6 +16,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
@@ -63,6 +64,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   private final AlertRule rule;
   private final AlertTracker tracker;
   private final Answers stored;
+  private final PeakTraffic savedPeaks;
   private final long firstEpoch;
   private final long lastEpoch;
   private final NavigableMap<Long, Integer> finalRevisions = new TreeMap<>();
@@ -84,6 +86,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     this.rule = rule;
     this.tracker = new AlertTracker(rule, query, from, this);
     this.stored = stored;
+    this.savedPeaks = PeakTraffic.from(from.getPeaksList());
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
     lateRevisionEpoch =
@@ -106,7 +109,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
   AlertProgress.Builder progress() {
     AlertProgress.Builder progress =
-        tracker.progress().toBuilder().setLateRevisionEpoch(lateRevisionEpoch);
+        tracker.progress().toBuilder().setLateRevisionEpoch(lateRevisionEpoch).addAllPeaks(savedPeaks.save(nextEpoch()));
     openRevisions.forEach(
         (epoch, revision) ->
             progress.addOpenEpochs(OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
@@ -132,6 +135,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   List<Alert> accept(Answer answer) {
     proofs.clear();
     alarmingKeys.clear();
+    if (answer.total() != null && answer.revision() == 0 && !answer.missing().isEmpty()) {
+      savePeaksOfAbsentSwitches(answer);
+    }
     if (answer.revision() > 0 && awaited != null) {
       awaited = awaited.plus(reporters(answer));
     }
@@ -277,8 +283,26 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   @Override
-  public PeakTraffic peaks() {
+  public long peakAfter(long epoch, int device, Measure.Kind measure) {
+    return Math.max(
+        heardPeaksWith(device).after(epoch, device, measure), savedPeaks.after(epoch, device, measure));
+  }
+
+  private PeakTraffic heardPeaksWith(int device) {
+    TrafficStats newest = stored.statsOf(device);
+    if (newest != null) {
+      stored.peaks().note(device, newest);
+    }
     return stored.peaks();
+  }
+
+  /** No answer shows these switches' traffic, and they may restart with every coordinator. */
+  private void savePeaksOfAbsentSwitches(Answer answer) {
+    coverageOf(nextEpoch() - 1).stream()
+        .map(Coverage::contributors)
+        .reduce(answer.missing(), DeviceSet::minus)
+        .stream()
+        .forEach(device -> savedPeaks.copy(device, heardPeaksWith(device)));
   }
 
   @Override

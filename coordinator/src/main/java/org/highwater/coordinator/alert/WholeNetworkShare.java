@@ -41,7 +41,8 @@ final class WholeNetworkShare {
     /** Of the switch's last sealed epoch; null if this coordinator has heard none. */
     @Nullable TrafficStats statsOf(int device);
 
-    PeakTraffic peaks();
+    /** The most that the switch has stated for a later epoch; 0 if it has stated nothing. */
+    long peakAfter(long epoch, int device, Measure.Kind measure);
   }
 
   /** Bounds the reading after a long outage. By judgement: the longest window, and 12 minutes. */
@@ -60,6 +61,9 @@ final class WholeNetworkShare {
   /** The recent epochs in which a switch had its chance to report: an outage is no silence. */
   private int watchedEpochs;
 
+  /** A switch that has stated nothing after this epoch has been silent for five minutes. */
+  private long silentAfterEpoch;
+
   private WholeNetworkShare(Answer answer, Coverage own, History history) {
     this.answer = answer;
     this.history = history;
@@ -67,6 +71,7 @@ final class WholeNetworkShare {
     recent.add(own);
     int reach = TrafficStats.SILENT_EPOCHS + own.epochs() - 1;
     long oldest = answer.epoch() - MAX_LOOK_BACK_EPOCHS;
+    silentAfterEpoch = answer.epoch() - TrafficStats.SILENT_EPOCHS;
     for (long epoch = answer.epoch() - 1; watchedEpochs < reach && epoch >= oldest; epoch--) {
       List<Coverage> revisions = history.coverageOf(epoch);
       if (!revisions.isEmpty()) {
@@ -76,6 +81,9 @@ final class WholeNetworkShare {
         watchedEpochs += isOutage ? 0 : 1;
       } else if (epoch < history.nextEpoch()) {
         break;
+      }
+      if (watchedEpochs < TrafficStats.SILENT_EPOCHS) {
+        silentAfterEpoch = Math.min(silentAfterEpoch, epoch - 1);
       }
     }
   }
@@ -125,11 +133,7 @@ final class WholeNetworkShare {
   }
 
   private double peakOf(int device) {
-    TrafficStats newest = history.statsOf(device);
-    if (newest != null) {
-      history.peaks().note(device, newest);
-    }
-    return history.peaks().of(device, own.query().measure().kind(), answer.epoch());
+    return history.peakAfter(silentAfterEpoch, device, own.query().measure().kind());
   }
 
   private double statedTrafficOf(DeviceSet switches) {

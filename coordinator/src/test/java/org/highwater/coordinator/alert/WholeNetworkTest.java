@@ -136,7 +136,6 @@ class WholeNetworkTest {
   }
 
   @Test
-  @ExpectedToFail("A-821: what switches have stated is only in memory")
   void norAfterItAndTheCoordinatorHaveRestarted() {
     ModelNetwork network = network("30%", epoch -> 20);
     network.noteStats(1, 0, 400);
@@ -144,6 +143,38 @@ class WholeNetworkTest {
     network.forgetStats();
     network.report(41, 42, WITHOUT_BUSIEST);
     assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 100", "200, 42"})
+  void afterThatRestartAKeyFiresJustWhenItWouldHaveWithoutIt(long bytes, long firesAt) {
+    ModelNetwork network = restartedBesideAnAbsentSwitch(epoch -> epoch < 42 ? 0 : bytes);
+    for (long epoch = 41; epoch < 120; epoch++) {
+      network.noteStats(1, epoch, 0);
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+    }
+    assertThat(network.news()).containsExactly(firesAt + " 53 firing");
+  }
+
+  @Test
+  void aLongOutageBeforeThatRestartIsNoSilence() {
+    ModelNetwork network = restartedBesideAnAbsentSwitch(epoch -> 20);
+    for (long epoch = 41; epoch < 130; epoch++) {
+      network.report(epoch, DeviceSet.parse(WITHOUT_BUSIEST), true);
+    }
+    network.noteStats(1, 130, 0);
+    network.report(130, 200, WITHOUT_BUSIEST);
+    assertThat(network.news()).containsExactly("189 53 firing");
+  }
+
+  private static ModelNetwork restartedBesideAnAbsentSwitch(LongUnaryOperator bytesOfKey) {
+    ModelNetwork network = network("30%", bytesOfKey);
+    for (long epoch = 0; epoch <= 40; epoch++) {
+      network.noteStats(1, epoch, 400);
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+    }
+    network.forgetStats();
+    return network;
   }
 
   @Test
