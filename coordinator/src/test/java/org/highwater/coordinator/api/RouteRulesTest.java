@@ -91,9 +91,52 @@ class RouteRulesTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A-822: only the rule's owner is checked")
   void theOwnerOfTheQueryCannotWidenWhatAnotherOwnersRuleDrops() {
     String lower = "{\"threshold\": {\"share\": 0.04}}";
     assertThat(a.send(queryOwner, "PATCH", "/v1/queries/q-1", lower).status()).isNotEqualTo(200);
+  }
+
+  @Test
+  void norLoosenItsAccuracyOrChangeItsFilter() {
+    assertThat(edit(queryOwner, "\"epsilon\": 0.4")).isEqualTo(409);
+    assertThat(edit(queryOwner, "\"filter\": {\"dst_ip\": [\"192.0.2.0/24\"]}")).isEqualTo(409);
+  }
+
+  @Test
+  void butMayRenameItOrRaiseItsThresholdWhichAnAdministratorMayLower() {
+    assertThat(edit(queryOwner, "\"name\": \"other\"")).isEqualTo(200);
+    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.1}, \"epsilon\": 0.15")).isEqualTo(200);
+    assertThat(edit(Node.ADMIN, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
+  }
+
+  @Test
+  void onesOwnRoutesAndOthersWebhooksHinderNoEdit() {
+    a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-1", "");
+    a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-2", "");
+    String hook = "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:%d\"}";
+    a.send(Node.ADMIN, "PUT", "/v1/alerts/destinations/noc", hook.formatted(destination.getAddress().getPort()));
+    addRule(Node.ADMIN, "q-1", "noc");
+    addRule(queryOwner, "q-1", "bgp");
+    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
+  }
+
+  @Test
+  @ExpectedToFail("A-822: a list's owner is not checked")
+  void theOwnerOfAListCannotWidenWhatAnotherOwnersRuleDrops() {
+    String list = "{\"entries\": {\"%s\": \"acme\"}}";
+    a.send(queryOwner, "PUT", "/v1/lists/customers", list.formatted("192.0.2.0/25"));
+    String query = "{\"text\": \"SELECT dst_ip WHERE dst_ip IN @customers HAVING bytes > 5% WITHIN 20%\"}";
+    addRule(Node.ADMIN, a.send(Node.ADMIN, "POST", "/v1/queries", query).text("id"), "bgp");
+    String wider = list.formatted("192.0.2.0/24");
+    assertThat(a.send(queryOwner, "PUT", "/v1/lists/customers", wider).status()).isNotEqualTo(200);
+  }
+
+  private void addRule(String token, String query, String to) {
+    String rule = "{\"query\": \"%s\", \"destination\": \"%s\"}".formatted(query, to);
+    assertThat(a.send(token, "POST", "/v1/alerts/rules", rule).status()).isEqualTo(201);
+  }
+
+  private int edit(String token, String fields) {
+    return a.send(token, "PATCH", "/v1/queries/q-1", "{" + fields + "}").status();
   }
 }

@@ -149,6 +149,7 @@ public final class Edits {
         QueryBody.patch(
             call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
     RouteRules.checkEdit(backend.state().alerts(), stored.number(), query);
+    RouteRules.checkEditor(backend.state().alerts(), stored, query, call.token());
     return query;
   }
 

@@ -11,6 +11,8 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertRuleOrBuilder;
+import org.highwater.state.message.Role;
+import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredQuery;
 
 /**
@@ -50,6 +52,39 @@ public final class RouteRules {
         alerts.destination(rule.getDestination()).ifPresent(to -> check(to, rule, edited));
       }
     }
+  }
+
+  /**
+   * For an edit by an operator. {@code highwater mitigate} obeys a rule for its owner's sake, and
+   * cannot see who has changed the query since. So this is the one check that it does not repeat.
+   */
+  static void checkEditor(AlertState alerts, StoredQuery stored, Query edited, Token editor) {
+    if (editor.getRole() == Role.ADMINISTRATOR
+        || !stored.mayBeChangedBy(editor)
+        || !stored.isStanding()
+        || listsNoMore(edited, stored.newest().query())) {
+      return;
+    }
+    for (AlertRule rule : alerts.rules()) {
+      if (AlertState.isStanding(rule)
+          && rule.getQuery() == stored.number()
+          && rule.getOnKeys()
+          && !rule.getOwner().equals(editor.getOwner())
+          && alerts.destination(rule.getDestination()).filter(AlertState::announcesRoutes).isPresent()) {
+        throw new Problem(
+            Problem.Kind.CONFLICT,
+            ("this edit could make %s's rule %s drop other traffic at %s. Ask an administrator to"
+                + " make it, or have that rule removed first and added again afterwards")
+                .formatted(rule.getOwner(), AlertState.idOf(rule.getNumber()), rule.getDestination()));
+      }
+    }
+  }
+
+  /** A looser accuracy lists keys that are further below the threshold. */
+  private static boolean listsNoMore(Query edited, Query present) {
+    return edited.epsilon() <= present.epsilon()
+        && edited.delta() <= present.delta()
+        && edited.withEpsilon(present.epsilon()).withDelta(present.delta()).asksNoMoreThan(present);
   }
 
   public static void check(AlertDestination destination, AlertRuleOrBuilder rule, Query query) {
