@@ -141,7 +141,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     if (answer.revision() > 0 && awaited != null) {
       awaited = awaited.plus(reporters(answer));
     }
-    if (answer.revision() > 0 && newestEpoch() >= answer.epoch() + Epochs.revisableEpochs(0)) {
+    if (answer.revision() > 0 && showsSlowExports(newestEpoch() - answer.epoch())) {
       lateRevisionEpoch = Math.max(lateRevisionEpoch, answer.epoch());
     }
     if (answer.epoch() < nextEpoch()) {
@@ -348,6 +348,13 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
   private static DeviceSet unheard(Answer answer) {
     return answer.missingInLastEpoch().minus(answer.leftOut());
+  }
+
+  /** A revision does if it took over the usual wait, or if revisions have lagged for that long. */
+  private boolean showsSlowExports(long lateEpochs) {
+    int usual = Epochs.revisableEpochs(0);
+    return lateEpochs >= usual
+        || (lateEpochs > 0 && finalRevisions.tailMap(nextEpoch() - usual).size() >= usual);
   }
 
   /** How long a revision is waited for: longer while slow exports have lately needed that. */

@@ -109,11 +109,34 @@ final class WholeNetworkShare {
     double stated =
         statedTrafficOf(known.minus(own.contributors()))
             + own.gaps().stream().mapToDouble(this::statedTrafficOf).sum() / own.epochs();
-    Predicate<ListedKey> byStats = key -> hasShareOf(restPerEpoch + stated, key);
+    double wholePerEpoch = Math.max(restPerEpoch + stated, lastTotalWithLateOnesOf(known));
+    Predicate<ListedKey> byStats = key -> hasShareOf(wholePerEpoch, key);
     // Statistics count all of a switch's traffic, so they only bound what a filter matches.
     return stated < UNKNOWN && own.sumsAllTraffic()
         ? byStats
         : byStats.or(byTotals(known, restPerEpoch));
+  }
+
+  /**
+   * What the contributors have lost since a late switch's last revision may have moved to that
+   * switch, and its next revision will tell. This is 0 if no such revision is due.
+   */
+  private double lastTotalWithLateOnesOf(DeviceSet switches) {
+    DeviceSet left = switches.minus(own.ofLastEpoch()).minus(answer.leftOut());
+    double total = 0;
+    for (int age = 1; age <= Epochs.MAX_REVISABLE_EPOCHS && !left.isEmpty(); age++) {
+      List<Coverage> revisions = history.coverageOf(answer.epoch() - age);
+      if (revisions.isEmpty()) {
+        continue;
+      }
+      Coverage latest = revisions.getLast();
+      DeviceSet late = latest.ofLastEpoch().minus(revisions.getFirst().ofLastEpoch());
+      if (!left.intersect(late).isEmpty() && latest.sumsSameTrafficAs(own)) {
+        total = Math.max(total, latest.totalPerEpoch());
+      }
+      left = left.minus(latest.ofLastEpoch());
+    }
+    return total;
   }
 
   /** Of switches that are in no recent answer. */

@@ -69,6 +69,58 @@ class WholeNetworkTest {
     assertThat(network.news()).endsWith("40 53 firing");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"30%", "30% OF matched", "30% OVER 20s"})
+  void trafficThatMovesToALateRouterRaisesNoBystander(String having) {
+    ModelNetwork network = reroutedAt30(having, epoch -> 20);
+    reportWithALateRouter(network, 50);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 31})
+  void aFloodBeforeOrDuringThatMoveDoesNotWaitForTheRouter(int start) {
+    ModelNetwork network = reroutedAt30("30%", epoch -> epoch < start ? 20 : 200);
+    reportWithALateRouter(network, start);
+    assertThat(network.news()).containsExactly(start + " 53 firing");
+  }
+
+  private static ModelNetwork reroutedAt30(String having, LongUnaryOperator bytesOfKey) {
+    return new ModelNetwork(
+        having,
+        (device, epoch) ->
+            Map.of(
+                BACKGROUND,
+                device == (epoch < 30 ? 2 : 1) ? 400L : 10L,
+                53,
+                device == 0 ? bytesOfKey.applyAsLong(epoch) : 0));
+  }
+
+  private static void reportWithALateRouter(ModelNetwork network, long lastEpoch) {
+    network.hasStats = true;
+    network.report(0, 3, WITHOUT_BUSIEST);
+    for (long epoch = 4; epoch <= lastEpoch; epoch++) {
+      network.report(epoch, epoch, WITHOUT_BUSIEST);
+      network.report(epoch - 4, epoch - 4, "1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 15, false", "4, 20, true", "0, 8, true"})
+  void aSteadilyLateRouterIsAwaitedLongerThanASwitchThatIsASecondLate(
+      int lateEpochs, int silentEpochs, boolean isDegraded) {
+    ModelNetwork network = network("1000", epoch -> 0);
+    network.rule.setOnDegraded(true);
+    for (long epoch = 0; epoch <= 40 + silentEpochs; epoch++) {
+      network.report(epoch, epoch, "");
+      long revised = epoch - lateEpochs;
+      if (revised >= 0 && revised < 40) {
+        network.report(revised, revised, "0-3");
+      }
+    }
+    assertThat(network.alerts).hasSize(isDegraded ? 1 : 0);
+  }
+
   @Test
   void aSwitchWhoseInputHasFailedIsNotBelievedToCarryNothing() {
     ModelNetwork network = network("30%", epoch -> 20);
