@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
@@ -14,6 +15,8 @@ import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CurrentAnswersTest extends TwoNodes {
@@ -116,6 +119,25 @@ class CurrentAnswersTest extends TwoNodes {
       }
     }
     assertThat(latestEpoch()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void aFloodWhileItsDelayGrowsSendsNothingBackInTime(int floodEpochs) throws IOException {
+    List<Long> shown = new ArrayList<>();
+    for (int epoch = 0; epoch < 36; epoch++) {
+      int revised = epoch < 7 ? epoch - 3 : epoch < 19 ? -1 : epoch - 15;
+      for (int each : revised < 0 ? List.of(epoch) : List.of(epoch, revised)) {
+        ObjectNode answer = each == epoch ? answer(each, 0, "1-15") : answer(each, 1, "0-15");
+        boolean isFlooded = each >= 9 && each < 9 + floodEpochs;
+        int delayMs = each == epoch ? 100 : (epoch - each) * Epochs.LENGTH_MS + 2_000;
+        publish(isFlooded ? withFlood(answer) : answer, delayMs);
+        if (epoch > 3) {
+          shown.add(latestEpoch());
+        }
+      }
+    }
+    assertThat(shown).isSorted().contains(9L).endsWith(20L);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -136,41 +137,95 @@ final class CurrentAnswers {
                             ? 0
                             : one.missingInLastEpoch().intersect(awaited).size())
                 .thenComparingLong(one -> -one.epoch()))
-        .map(
-            fullest -> {
-              List<Answer> overdue = overdueAfter(fullest, newestFirst, heads);
-              boolean isWorthKeeping =
-                  fullest.missingInLastEpoch().intersect(awaited).isEmpty()
-                      && overdue.reversed().stream().noneMatch(later -> showsMore(later, fullest));
-              return isWorthKeeping || overdue.isEmpty() ? fullest : overdue.getFirst();
-            })
+        .map(fullest -> new Overdue(query.number(), awaited, heads).currentFrom(fullest, newestFirst.getFirst().epoch()))
         .map(answer -> new Current(query, answer, lateIn(answer, heads), newestFirst.getFirst()));
   }
 
-  /** The later answers that have waited an epoch longer than any recent revision took. */
-  private List<Answer> overdueAfter(
-      Answer fullest, List<Answer> newestFirst, AnswerJson.HeadReader heads) {
-    List<Answer> overdue = new ArrayList<>(newestFirst);
-    overdue.removeIf(one -> one.epoch() <= fullest.epoch());
-    long newestEpoch = newestFirst.getFirst().epoch();
-    for (int age = 0; age < RECENT_EPOCHS && !overdue.isEmpty(); age++) {
-      long epoch = fullest.epoch() - age;
-      SplitAnswer json = backend.state().answers().readLatestSplit(fullest.query(), epoch);
-      long delayMs = json == null ? 0 : heads.read(json).publishedAtMs() - Epochs.closeMs(epoch);
-      overdue.removeIf(one -> (newestEpoch - 1 - one.epoch()) * Epochs.LENGTH_MS <= delayMs);
+  /** Decides when one query's current answer gives up on the switches that it awaits. */
+  private final class Overdue {
+    private final long query;
+    private final DeviceSet awaited;
+    private final AnswerJson.HeadReader heads;
+    private final Map<Long, Optional<Answer>> latest = new HashMap<>();
+
+    Overdue(long query, DeviceSet awaited, AnswerJson.HeadReader heads) {
+      this.query = query;
+      this.awaited = awaited;
+      this.heads = heads;
     }
-    return overdue;
+
+    /**
+     * Overdue revisions may come after all. So the choice is also made as it was just before each
+     * of the last revisions, and the newest of them all stays current.
+     */
+    Answer currentFrom(Answer fullest, long newestEpoch) {
+      Answer current = choose(fullest, newestEpoch);
+      Answer next = fullest;
+      for (int age = 1; age < RECENT_EPOCHS; age++) {
+        long newestThen = Math.min(newestEpoch, Epochs.at(next.publishedAtMs()) - 1);
+        if (newestThen <= current.epoch()) {
+          break;
+        }
+        Answer earlier = at(fullest.epoch() - age).filter(this::hasAwaited).orElse(null);
+        if (earlier != null) {
+          Answer then = choose(earlier, newestThen);
+          current = then.epoch() > current.epoch() ? then : current;
+          next = earlier;
+        }
+      }
+      return current;
+    }
+
+    private Answer choose(Answer fullest, long newestEpoch) {
+      List<Answer> overdue =
+          LongStream.rangeClosed(fullest.epoch() + 1, lastOverdueEpoch(fullest, newestEpoch))
+              .mapToObj(this::at)
+              .flatMap(Optional::stream)
+              .toList();
+      return overdue.isEmpty() || (hasAwaited(fullest) && !anyShowsMore(overdue, fullest))
+          ? fullest
+          : overdue.getLast();
+    }
+
+    /** The last that has waited an epoch longer than any recent revision took. */
+    private long lastOverdueEpoch(Answer fullest, long newestEpoch) {
+      long last = newestEpoch;
+      for (int age = 0; age < RECENT_EPOCHS && last > fullest.epoch(); age++) {
+        long delayMs =
+            at(fullest.epoch() - age)
+                .map(one -> one.publishedAtMs() - Epochs.closeMs(one.epoch()))
+                .orElse(0L);
+        last = Math.min(last, newestEpoch - 2 - Math.floorDiv(delayMs, Epochs.LENGTH_MS));
+      }
+      return last;
+    }
+
+    private boolean hasAwaited(Answer answer) {
+      return answer.missingInLastEpoch().intersect(awaited).isEmpty();
+    }
+
+    private Optional<Answer> at(long epoch) {
+      return latest.computeIfAbsent(
+          epoch,
+          unread ->
+              Optional.ofNullable(backend.state().answers().readLatestSplit(query, epoch))
+                  .map(heads::read));
+    }
   }
 
   /**
    * Whether keeping the earlier answer would hide far more of some key than giving it up would.
    * Twice is chosen by hand, so that keys of like size may come and go.
    */
-  private boolean showsMore(Answer later, Answer earlier) {
-    List<ListedKey> now = keysOf(later);
+  private boolean anyShowsMore(List<Answer> laterOnes, Answer earlier) {
     List<ListedKey> then = keysOf(earlier);
-    return greatestExcess(now, then, earlier.threshold())
-        > 2 * greatestExcess(then, now, later.threshold());
+    return laterOnes.stream()
+        .anyMatch(
+            later -> {
+              List<ListedKey> now = keysOf(later);
+              return greatestExcess(now, then, earlier.threshold())
+                  > 2 * greatestExcess(then, now, later.threshold());
+            });
   }
 
   private static double greatestExcess(
