@@ -28,6 +28,10 @@ final class LimitColumn {
   private static final Pattern UNIT_LIKE =
       Pattern.compile("(?i).*(bps|pps|bits?|/s|/sec)|[kmgt](i?b|bytes?)?|(kilo|mega|giga|tera).*");
 
+  /** Words of a heading that change its unit, and are not read. */
+  private static final Pattern UNREAD_SCALE =
+      Pattern.compile("(?i)000|thousand|[mb]illion|per.?(sec|min)");
+
   private static final Pattern BITS_A_SECOND =
       Pattern.compile("^(?i:([kmgt]))(?:b/s|(?i:bits?(?:/s)?))$");
 
@@ -134,12 +138,18 @@ final class LimitColumn {
 
   /** A cell that states no unit has the heading's, and {@code 10G} has it at its own scale. */
   private String withUnit(String text, Row row) {
-    if (Character.isDigit(text.charAt(text.length() - 1))) {
-      return (text + " " + unit).strip();
-    }
+    boolean isBare = Character.isDigit(text.charAt(text.length() - 1));
     Matcher scaled = SCALED.matcher(text);
-    if (!scaled.matches()) {
+    if (!isBare && !scaled.matches()) {
       return text;
+    } else if (UNREAD_SCALE.matcher(headings.cell(column)).find()) {
+      throw sheet.wrong(
+          row,
+          "its heading leaves the unit of "
+              + text
+              + " unclear; write one such as \"Limit (kpps)\"");
+    } else if (isBare) {
+      return (text + " " + unit).strip();
     } else if (!unit.matches("(?i)" + UNIT)) {
       boolean mayBeARate = unit.contains("sec") || !unitsIn(unit).isEmpty();
       return mayBeARate ? text + " " + unit : text;

@@ -87,6 +87,9 @@ class NamesCsvTest {
     prefix,label,Gigabit limit~10.0.0.0/8,a,2        | line 2: "2 Gigabit" is not
     prefix,label,limit (GB)~10.0.0.0/8,a,2           | line 2: "2 GB" is not
     prefix,label,limit~10.0.0.0/8,a,1~11.0.0.0/8,a,2 | line 3: a has the limit 1 further up
+    prefix,label,Limit pps (x1000)~10.0.0.0/8,a,2    | line 2: its heading leaves the unit of 2 unclear
+    prefix,label,Limit bps (millions)~10.0.0.0/8,a,2 | line 2: its heading leaves the unit of 2 unclear
+    prefix,label,Limit per second~10.0.0.0/8,a,2k    | line 2: its heading leaves the unit of 2k unclear
     10.0.0.0/8,a,2 Gbps                              | column 3 needs a heading
     prefix,limit,scans~10.0.0.0/8,2 Gbps,300         | several columns could hold the names
           a,b,10.0.0.0/8                                   | several columns could hold the names
@@ -112,6 +115,12 @@ class NamesCsvTest {
     assertThat(
             open("prefix,label," + heading + "\n10.0.0.0/8,acme,40\n").limits(note -> {}).values())
         .containsExactly(Map.of("acme", "40 Gbps"));
+  }
+
+  @Test
+  void aCellWithItsOwnUnitNeedsNoClearHeading() throws IOException {
+    String text = "prefix,label,Limit per second\n10.0.0.0/8,acme,2 kpps\n";
+    assertThat(open(text).limits(note -> {}).values()).containsExactly(Map.of("acme", "2 kpps"));
   }
 
   @ParameterizedTest
