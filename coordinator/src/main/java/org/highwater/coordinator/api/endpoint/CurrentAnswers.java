@@ -1,14 +1,11 @@
 package org.highwater.coordinator.api.endpoint;
 
-import static java.util.Objects.requireNonNullElse;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Backend;
@@ -47,6 +44,7 @@ final class CurrentAnswers {
   record Current(PlannedQuery query, Answer head, DeviceSet late, Answer newest) {}
 
   private final Backend backend;
+  private final KeyRises rises = new KeyRises(this::keysOf);
   private List<Current> cached = List.of();
   private long cachedSecond;
 
@@ -137,7 +135,10 @@ final class CurrentAnswers {
                             ? 0
                             : one.missingInLastEpoch().intersect(awaited).size())
                 .thenComparingLong(one -> -one.epoch()))
-        .map(fullest -> new Overdue(query.number(), awaited, heads).currentFrom(fullest, newestFirst.getFirst().epoch()))
+        .map(
+            fullest ->
+                new Overdue(query.number(), awaited, heads)
+                    .currentFrom(fullest, newestFirst.getFirst().epoch()))
         .map(answer -> new Current(query, answer, lateIn(answer, heads), newestFirst.getFirst()));
   }
 
@@ -182,7 +183,7 @@ final class CurrentAnswers {
               .mapToObj(this::at)
               .flatMap(Optional::stream)
               .toList();
-      return overdue.isEmpty() || (hasAwaited(fullest) && !anyShowsMore(overdue, fullest))
+      return overdue.isEmpty() || (hasAwaited(fullest) && !rises.anyShowsMore(overdue, fullest))
           ? fullest
           : overdue.getLast();
     }
@@ -211,33 +212,6 @@ final class CurrentAnswers {
               Optional.ofNullable(backend.state().answers().readLatestSplit(query, epoch))
                   .map(heads::read));
     }
-  }
-
-  /**
-   * Whether keeping the earlier answer would hide far more of some key than giving it up would.
-   * Twice is chosen by hand, so that keys of like size may come and go.
-   */
-  private boolean anyShowsMore(List<Answer> laterOnes, Answer earlier) {
-    List<ListedKey> then = keysOf(earlier);
-    return laterOnes.stream()
-        .anyMatch(
-            later -> {
-              List<ListedKey> now = keysOf(later);
-              return greatestExcess(now, then, earlier.threshold())
-                  > 2 * greatestExcess(then, now, later.threshold());
-            });
-  }
-
-  private static double greatestExcess(
-      List<ListedKey> keys, List<ListedKey> others, double unlisted) {
-    Map<List<Object>, Double> most =
-        others.stream().collect(Collectors.toMap(ListedKey::key, ListedKey::upper, Math::max));
-    return keys.stream()
-        .mapToDouble(
-            key ->
-                key.lower()
-                    - most.getOrDefault(key.key(), requireNonNullElse(key.threshold(), unlisted)))
-        .reduce(0, Math::max);
   }
 
   private List<ListedKey> keysOf(Answer head) {
