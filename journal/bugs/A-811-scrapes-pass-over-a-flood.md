@@ -17,6 +17,8 @@ One series cannot lag and later catch up without passing over epochs. Giving up 
 A model that tested that fix showed two gaps. A flood at another late router was still in no scrape (A-911), and the console, which now follows the same choice, froze for 75 s (A-914).
 So once epochs have waited longer than any recent revision took, and one of them shows a key that rose by twice as much as any fell, the newest of them is current. Moving on at any rise failed `soIsOneWhoseDelayGrows`: ordinary changes of keys then hid a router that was only slower than before.
 
+What is left has no fix in the choice of one answer. Until its 90 s are over, a dead router's answers look just like those of one whose delay has grown. Moving on hides the larger flood of a router that is alive, which is A-106, and staying passes over the smaller one. [A-941](A-941-latest-goes-back-for-a-slower-router.md) showed on real processes that such routers do come back.
+
 ## Test
 
 `CurrentAnswersTest.aScrapeThatWaitsForADeadRouterStillHasAFloodElsewhere` and the test after it. Each failed without its fix. `evenIfTheRouterHadALargerFlood` is expected to fail.

@@ -279,7 +279,8 @@ public final class Alerter implements AutoCloseable {
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
     return now.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
-        || PeakTraffic.from(now.getPeaksList()).hasRisenAbove(PeakTraffic.from(saved.getPeaksList()), now.getNextEpoch())
+        || PeakTraffic.from(now.getPeaksList())
+            .hasRisenAbove(PeakTraffic.from(saved.getPeaksList()), now.getNextEpoch())
         || !now.getRefusalsMap().equals(saved.getRefusalsMap())
         || !now.getDeliveryError().equals(saved.getDeliveryError())
         || !firing(now.getTracksList()).equals(firing(saved.getTracksList()))

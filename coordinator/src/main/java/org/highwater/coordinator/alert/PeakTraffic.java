@@ -54,7 +54,8 @@ final class PeakTraffic {
   long after(long epoch, int device, Measure.Kind measure) {
     return statedBy(device).stream()
         .filter(stated -> stated.getEpoch() > epoch)
-        .mapToLong(measure == Measure.Kind.BYTES ? StatedTraffic::getBytes : StatedTraffic::getPackets)
+        .mapToLong(
+            measure == Measure.Kind.BYTES ? StatedTraffic::getBytes : StatedTraffic::getPackets)
         .max()
         .orElse(0);
   }

@@ -109,7 +109,9 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
   AlertProgress.Builder progress() {
     AlertProgress.Builder progress =
-        tracker.progress().toBuilder().setLateRevisionEpoch(lateRevisionEpoch).addAllPeaks(savedPeaks.save(nextEpoch()));
+        tracker.progress().toBuilder()
+            .setLateRevisionEpoch(lateRevisionEpoch)
+            .addAllPeaks(savedPeaks.save(nextEpoch()));
     openRevisions.forEach(
         (epoch, revision) ->
             progress.addOpenEpochs(OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
@@ -285,7 +287,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   @Override
   public long peakAfter(long epoch, int device, Measure.Kind measure) {
     return Math.max(
-        heardPeaksWith(device).after(epoch, device, measure), savedPeaks.after(epoch, device, measure));
+        heardPeaksWith(device).after(epoch, device, measure),
+        savedPeaks.after(epoch, device, measure));
   }
 
   private PeakTraffic heardPeaksWith(int device) {

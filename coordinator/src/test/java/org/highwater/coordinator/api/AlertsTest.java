@@ -160,6 +160,27 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
+  @ExpectedToFail("A-981: a backup knows no alert that fired after it")
+  void soIsOneThatFiredAfterTheBackup() throws Exception {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    Authority authority = Authority.create(directory);
+    Path file = Files.writeString(directory.resolve("backup"), a.get("/v1/backup").raw().body());
+    String backup = BackupFile.unlock(file, Optional.of(authority)).toString();
+    try (Alerter leader = lead(a, true)) {
+      publish(0, 1);
+      accepted.take();
+    }
+    passEpochs(10);
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      long epoch = fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).number("first_epoch");
+      try (Alerter leader = lead(fresh, true)) {
+        fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
+        assertThat(accepted.take().path("state").asText()).isEqualTo("resolved");
+      }
+    }
+  }
+
+  @Test
   void aRevisionOfACancelledQueryStillRaisesItsKey() throws Exception {
     a.send(Node.ADMIN, "POST", RULES, RULE);
     fleet.nowMs = Epochs.startMs(firstEpoch) + 100;

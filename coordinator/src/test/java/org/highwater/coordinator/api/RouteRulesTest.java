@@ -105,7 +105,8 @@ class RouteRulesTest extends TwoNodes {
   @Test
   void butMayRenameItOrRaiseItsThresholdWhichAnAdministratorMayLower() {
     assertThat(edit(queryOwner, "\"name\": \"other\"")).isEqualTo(200);
-    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.1}, \"epsilon\": 0.15")).isEqualTo(200);
+    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.1}, \"epsilon\": 0.15"))
+        .isEqualTo(200);
     assertThat(edit(Node.ADMIN, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
   }
 
@@ -114,7 +115,11 @@ class RouteRulesTest extends TwoNodes {
     a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-1", "");
     a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-2", "");
     String hook = "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:%d\"}";
-    a.send(Node.ADMIN, "PUT", "/v1/alerts/destinations/noc", hook.formatted(destination.getAddress().getPort()));
+    a.send(
+        Node.ADMIN,
+        "PUT",
+        "/v1/alerts/destinations/noc",
+        hook.formatted(destination.getAddress().getPort()));
     addRule(Node.ADMIN, "q-1", "noc");
     addRule(queryOwner, "q-1", "bgp");
     assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
@@ -125,7 +130,8 @@ class RouteRulesTest extends TwoNodes {
   void theOwnerOfAListCannotWidenWhatAnotherOwnersRuleDrops() {
     String list = "{\"entries\": {\"%s\": \"acme\"}}";
     a.send(queryOwner, "PUT", "/v1/lists/customers", list.formatted("192.0.2.0/25"));
-    String query = "{\"text\": \"SELECT dst_ip WHERE dst_ip IN @customers HAVING bytes > 5% WITHIN 20%\"}";
+    String query =
+        "{\"text\": \"SELECT dst_ip WHERE dst_ip IN @customers HAVING bytes > 5% WITHIN 20%\"}";
     addRule(Node.ADMIN, a.send(Node.ADMIN, "POST", "/v1/queries", query).text("id"), "bgp");
     String wider = list.formatted("192.0.2.0/24");
     assertThat(a.send(queryOwner, "PUT", "/v1/lists/customers", wider).status()).isNotEqualTo(200);

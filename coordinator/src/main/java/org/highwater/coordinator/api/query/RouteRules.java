@@ -70,12 +70,16 @@ public final class RouteRules {
           && rule.getQuery() == stored.number()
           && rule.getOnKeys()
           && !rule.getOwner().equals(editor.getOwner())
-          && alerts.destination(rule.getDestination()).filter(AlertState::announcesRoutes).isPresent()) {
+          && alerts
+              .destination(rule.getDestination())
+              .filter(AlertState::announcesRoutes)
+              .isPresent()) {
         throw new Problem(
             Problem.Kind.CONFLICT,
             ("this edit could make %s's rule %s drop other traffic at %s. Ask an administrator to"
-                + " make it, or have that rule removed first and added again afterwards")
-                .formatted(rule.getOwner(), AlertState.idOf(rule.getNumber()), rule.getDestination()));
+                    + " make it, or have that rule removed first and added again afterwards")
+                .formatted(
+                    rule.getOwner(), AlertState.idOf(rule.getNumber()), rule.getDestination()));
       }
     }
   }
