@@ -279,6 +279,14 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [A-821](A-821-lost-exports-raise-a-bystander.md). A share fired for a bystander when a router lost 15 s of exports
 - [A-822](A-822-query-owner-steers-anothers-routes.md). A query's owner can steer another owner's routes
 - [A-913](A-913-import-still-misreads-limits.md). `lists import` read `500.000` as 500, and missed a unit before brackets
+- [A-941](A-941-latest-goes-back-for-a-slower-router.md). The latest answer went 45 s back when a router became slower
+- [A-942](A-942-reroute-raises-a-bystander.md). A reroute to a router that exports flows blackholed a bystander
+- [A-943](A-943-import-drops-a-headings-scale.md). `lists import` dropped a heading's scale
+- [A-944](A-944-slower-router-is-called-degraded.md). A healthy router whose delay grew raised a `degraded` alert
+- [A-945](A-945-slower-router-loses-its-route.md). A route was withdrawn in mid-flood when a router became over 40 s late
+- [A-981](A-981-alert-after-a-backup-is-never-resolved.md). An alert that fired after a backup is never resolved after its restore
+- [A-982](A-982-overdue-router-stalls-the-status.md). While a router was overdue, scrapes and the status took many seconds
+- [A-983](A-983-withdrawal-leaves-a-shared-route.md). `mitigate withdraw` succeeded though the route stayed
 - [C-101](C-101-edit-undoes-a-colleagues.md). The console's edit undid a colleague's
 - [C-102](C-102-follow-ups-cancelled-without-warning.md). Cancelling follow-ups removed their rules without a word
 - [C-103](C-103-renamed-follow-up-is-lost.md). A renamed follow-up stood on, and was shown as not running
