@@ -1,6 +1,6 @@
 # PF-304. Lowering a threshold during a switch's cut loses that switch's late reports
 
-**Open.** A switch that is cut off during an edit stays missing if the new filter matches other traffic there, or if the query has a window and gets a new measurement. After other large edits its revision can be `degraded`.
+**Open.** A switch that is cut off during an edit stays missing if the new filter matches other traffic there, if the query has a window and gets a new measurement, or if it misses over 16 new measurements in a long cut. After other large edits its revision can be `degraded`.
 
 ## How it showed
 
@@ -25,6 +25,8 @@ They merge its switches alone, under its own bound, and [extend the answer](../.
 It is forced by a plan that the switch could not have heard of. An epoch cannot be measured twice. A switch that filtered for TCP has counted nothing of UDP, and one that sampled for a threshold of 2,000 has not sampled enough for 500. To be ready for every edit it would have to keep every packet.
 
 A window takes no report of an earlier measurement. Its panes hold observations and not intervals, so another filter's coupons cannot join them. For a filter that differs only in `device` they could, and that was not built.
+
+A switch that has missed over 16 measurements of one query is [no longer understood](R-931-edit-in-a-long-cut.md).
 
 ## Test
 

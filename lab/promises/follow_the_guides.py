@@ -196,7 +196,7 @@ def deployment():
     def refused(what, kind, text):
         open("bad.yaml", "w").write(text)
         code, output = sh("exec highwater %s --config bad.yaml" % kind, 25)
-        lines = [line for line in output.splitlines() if "ThreadPriorityPolicy" not in line]
+        lines = [line for line in output.splitlines() if "ThreadPriorityPolicy" not in line and line != "WARNING: Using incubator modules: jdk.incubator.vector"]  # The JVM's own.
         expect(code and len(lines) == 1, "%s stops a %s with code %s and %d lines: %s" % (what, kind, code, len(lines), output.strip()[:300]))
     good, api = files["hw1"], re.search(r"^api: .*", files["hw1"], re.M).group(0)
     for address in ("0.0.0.0", "[::]", "192.0.2.1", "[::ffff:192.0.2.1]", "0"):

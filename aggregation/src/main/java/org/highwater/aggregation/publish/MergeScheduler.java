@@ -129,6 +129,12 @@ public final class MergeScheduler {
     int available;
 
     long availableSinceMs;
+
+    /**
+     * How many it had when some were found to have missed an edit. Adding those takes many merges,
+     * and they have had their wait.
+     */
+    int availableAtMissedEdit;
   }
 
   private final MergeDispatcher.Host host;
@@ -378,6 +384,9 @@ public final class MergeScheduler {
     OwedRevision owed = owedRevision(epoch, catalog, available);
     state.revisableSinceMs =
         owed.queries().isEmpty() ? Long.MAX_VALUE : Math.min(state.revisableSinceMs, now);
+    if (owed.trigger() == Trigger.MISSED_EDIT) {
+      state.availableAtMissedEdit = state.available;
+    }
     long earlier = lastOwedInWindows(owed.queries(), epoch, catalog);
     Map<Long, Integer> ahead = windowsBeingMerged(earlier);
     List<PlannedQuery> ready =
@@ -392,6 +401,7 @@ public final class MergeScheduler {
             ? Math.min(now - state.availableSinceMs, mesh.sinceOutageMs())
                 >= extensionDelayMs(catalog)
             : now - state.revisableSinceMs >= REVISION_DELAY_MS
+                || state.available == state.availableAtMissedEdit
                 || DeviceSet.copyOf(available).containsAll(catalog.enrolled());
     if (!ready.isEmpty()
         && hasWaited

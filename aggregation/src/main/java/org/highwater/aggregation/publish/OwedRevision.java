@@ -93,14 +93,14 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
     record Turn(DeviceSet lacking, int number) {}
     Map<Turn, List<PlannedQuery>> turns = new LinkedHashMap<>();
     Map<DeviceSet, List<PlannedQuery>> byOwn = new LinkedHashMap<>();
+    Map<Long, Set<Long>> made = new HashMap<>();
     Map<Long, Integer> counts = new HashMap<>();
     for (PlannedQuery query : plan.asMeasuredEarlier(epoch).reversed()) {
       AnswerLog.Published latest = log.latest(query.number(), epoch);
       if (latest != null
           && !latest.contributors().containsAll(held)
-          && planVersions.stream()
-              .flatMap(known -> plan.versionAsOf(query.number(), known).stream())
-              .anyMatch(had -> had.measurement().id() == query.measurement().id())) {
+          && made.computeIfAbsent(query.number(), number -> measuredBy(plan, number, planVersions))
+              .contains(query.measurement().id())) {
         Turn turn =
             new Turn(
                 held.minus(latest.contributors()), counts.merge(query.number(), 1, Integer::sum));
@@ -123,6 +123,14 @@ record OwedRevision(Trigger trigger, List<PlannedQuery> queries, Reports reports
                                 PlannedQuery::number, each -> each.measurement().id())))));
     byOwn.forEach((lacking, queries) -> all.add(afterEdit(queries, lacking, Map.of())));
     return all.build();
+  }
+
+  /** The ids of the measurements that switches with these versions of the plan make for a query. */
+  private static Set<Long> measuredBy(Plan plan, long number, Set<Long> planVersions) {
+    return planVersions.stream()
+        .flatMap(known -> plan.versionAsOf(number, known).stream())
+        .map(had -> had.measurement().id())
+        .collect(Collectors.toSet());
   }
 
   private static OwedRevision afterEdit(

@@ -11,6 +11,12 @@ import java.util.List;
 public record Superseded(List<PlannedQuery> queries, List<ListVersion> lists) {
   public static final Superseded NONE = new Superseded(List.of(), List.of());
 
+  /**
+   * A query's run ends after so many measurements besides its own, since each is in the schema of
+   * every epoch's merge. Chosen by judgement.
+   */
+  public static final int MAX_OTHER_MEASUREMENTS = 16;
+
   public Superseded {
     queries = List.copyOf(queries);
     lists = List.copyOf(lists);

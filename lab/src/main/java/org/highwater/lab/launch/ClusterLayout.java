@@ -13,6 +13,7 @@ import java.util.Map;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.identity.AdminToken;
 import org.highwater.identity.Authority;
 import org.yaml.snakeyaml.DumperOptions;
@@ -93,7 +94,9 @@ record ClusterLayout(
     root.put("api", ordered("listen", api, "allow_plain_http", true));
     root.put("retention_seconds", retentionSeconds);
     root.put("admission", ordered("headroom", headroom));
-    root.put("network", ordered("round_trip_ms", roundTripMs));
+    if (roundTripMs != TimeBudget.DEFAULT.roundTripMs()) {
+      root.put("network", ordered("round_trip_ms", roundTripMs));
+    }
 
     DumperOptions style = new DumperOptions();
     style.setDefaultFlowStyle(DumperOptions.FlowStyle.BLOCK);

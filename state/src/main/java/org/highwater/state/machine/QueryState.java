@@ -840,7 +840,7 @@ public final class QueryState {
       }
       if (entries.size() > before) {
         countInPlan(query);
-        superseded.addAll(query.measuredAlikeBefore(entries.get(before)));
+        superseded.addAll(query.supersededBefore(entries.get(before)));
       }
     }
     lists.keepSuperseded(name -> entries.stream().anyMatch(entry -> entry.uses(name)));

@@ -1,12 +1,15 @@
 package org.highwater.state.model;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.plan.Superseded;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.SavedQuery;
@@ -119,13 +122,17 @@ public record StoredQuery(
     return with(kept);
   }
 
-  /** The unbroken run of versions just before this one that have its measurement, oldest first. */
-  public List<PlannedQuery> measuredAlikeBefore(PlannedQuery entry) {
+  /** The {@linkplain Superseded superseded} versions just before this one, oldest first. */
+  public List<PlannedQuery> supersededBefore(PlannedQuery entry) {
     List<PlannedQuery> run = new ArrayList<>();
+    Set<Long> measurements = new HashSet<>(Set.of(entry.measurement().id()));
     for (QueryVersion each : versions.reversed()) {
       PlannedQuery earlier = each.planned();
-      if (earlier.queryVersion() == entry.queryVersion() - run.size() - 1
-          && earlier.measurement().id() == entry.measurement().id()) {
+      if (earlier.queryVersion() == entry.queryVersion() - run.size() - 1) {
+        measurements.add(earlier.measurement().id());
+        if (measurements.size() > 1 + Superseded.MAX_OTHER_MEASUREMENTS) {
+          break;
+        }
         run.add(earlier);
       }
     }

@@ -369,6 +369,30 @@ class OutagesTest {
         id -> id != leftOut);
   }
 
+  /** By then the version that the switch measures has left the plan. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void alsoIfThatFilterIsMinutesOld(int leftOut) {
+    Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + leftOut)).orElseThrow();
+
+    assertThat(missingAfterAnEditInACut(24, query -> query.withFilter(others))).isEmpty();
+    assertThatItIsTrue(
+        Question.SOURCES,
+        cluster.seen.revisions(1, EPOCH + 24).getLast().answer(),
+        id -> id != leftOut);
+  }
+
+  @Test
+  void orIfTheNewDuplicateFilterIsMinutesOld() {
+    start(Scenario.STANDARD);
+    submitJson(Question.PAIRS.json().replace(":10}", ":2000}"), true);
+
+    assertThat(missingAfterTheFirstQueryIsEditedInACut(24, query -> query.withThreshold(10)))
+        .isEmpty();
+    assertThatItIsTrue(
+        Question.PAIRS, cluster.seen.revisions(1, EPOCH + 24).getLast().answer(), _ -> true);
+  }
+
   @Test
   void butNotOneThatItsOldFilterLeftOut() {
     assertThat(
@@ -402,19 +426,64 @@ class OutagesTest {
     Runnable edits =
         () ->
             IntStream.range(0, 60)
-                .forEach(
-                    n ->
-                        timeline.after(
-                            400L * n,
-                            () ->
-                                editTheFirstQuery(
-                                    query ->
-                                        query.withFilter(
-                                            Filter.ALL
-                                                .withoutDevices(DeviceSet.parse("" + (100 + n)))
-                                                .orElseThrow()))));
+                .forEach(n -> timeline.after(400L * n, () -> leaveOutOfTheFirstQuery(100 + n)));
 
     assertThat(missingAfterACutWith(0, edits, 3_000 + Epochs.REVISION_MS)).isEmpty();
+  }
+
+  @Test
+  void soIsOneThatMissedSixteenOfThemMinutesAgo() {
+    assertThat(missingLongAfterEdits(16)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("PF-304: coordinators keep only so many of a query's earlier measurements")
+  void orSeventeen() {
+    assertThat(missingLongAfterEdits(17)).isEmpty();
+  }
+
+  private List<String> missingLongAfterEdits(int edits) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cutOffUntil(0, Epochs.closeMs(EPOCH + 24));
+    for (int n = 0; n < edits; n++) {
+      leaveOutOfTheFirstQuery(100 + n);
+      timeline.runUntil(timeline.nowMs() + 400);
+    }
+    timeline.runUntil(Epochs.closeMs(EPOCH + 24) + Epochs.REVISION_MS);
+    return missingFrom(EPOCH + 22, EPOCH + 24);
+  }
+
+  @Test
+  void aDeadSwitchDoesNotDelayTheRevisionsOfThoseThatMissedEdits() {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    cluster.network.crash(cluster.switches.getLast(), false);
+    long healMs = Epochs.closeMs(EPOCH + 5);
+    for (int away = 0; away < 3; away++) {
+      timeline.runUntil(Epochs.startMs(EPOCH) + 2_000L * away);
+      cutOffUntil(away, healMs);
+      leaveOutOfTheFirstQuery(100 + away);
+    }
+    timeline.runUntil(healMs + Epochs.REVISION_MS);
+
+    assertThat(missingFrom(EPOCH + 3, EPOCH + 5))
+        .hasSize(3)
+        .allMatch(each -> each.endsWith("lacks " + (cluster.switches.size() - 1)));
+  }
+
+  private void cutOffUntil(int device, long healMs) {
+    List<Host> away = List.of(cluster.switches.get(device));
+    cut(away, cluster.coordinatorHosts(), 1);
+    cut(cluster.coordinatorHosts(), away, 1);
+    timeline.at(healMs, () -> cut(away, cluster.coordinatorHosts(), -1));
+    timeline.at(healMs, () -> cut(cluster.coordinatorHosts(), away, -1));
+  }
+
+  private void leaveOutOfTheFirstQuery(int device) {
+    Filter others = Filter.ALL.withoutDevices(DeviceSet.parse("" + device)).orElseThrow();
+    editTheFirstQuery(query -> query.withFilter(others));
   }
 
   private List<String> missingAfterACutWith(int healMs, Runnable change, int thenMs) {
