@@ -1,6 +1,6 @@
 # A-982. While a router was overdue, scrapes and the status took many seconds
 
-**Fixed.** Two answers' keys are compared once.
+**Open.** With hundreds of queries of many keys on busy cores, scrapes and the status can take several seconds while a router that exports flows is overdue.
 
 ## How it showed
 
@@ -12,11 +12,13 @@ Since [A-811](A-811-scrapes-pass-over-a-flood.md), each such request parsed two 
 
 ## Fix
 
-`KeyRises` remembers each comparison, so only new answers and revisions are parsed.
+`KeyRises` remembers each comparison, so only new answers and revisions are parsed. In one more run, at a load of 54, scrapes took up to 4.6 s and the status up to 15 s. The loads differ, so the two runs do not measure the gain.
+
+By a reading, the result is still kept only for the second in which its work began, so once that work takes longer, each waiting request repeats it. Letting them share one result is untried.
 
 ## Test
 
-`KeyRisesTest`, which failed without the fix.
+`KeyRisesTest`, which failed without the fix. What is left has no test, since it shows only when processor time is short.
 
 ## Cost
 
