@@ -520,6 +520,8 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [R-602](R-602-outdated-report-beside-a-left-out-router.md). Beside a left-out router, an outdated report never reached a revision
 - [R-603](R-603-inexact-total-after-a-list-change.md). A revision's total can be inexact on exact input
 - [R-610](R-610-first-plan-without-its-lists.md). A switch that got its first plan late did not wait for its lists
+- [R-931](R-931-edit-in-a-long-cut.md). After a long cut, a switch that had missed an edit was in no revision
+- [R-934](R-934-dead-switch-delays-revisions.md). While a switch was dead, revisions after missed edits took 17 s or more
 - [S-101](S-101-flood-takes-its-switch-out.md). A flood took the flooded switch out of every first answer
 - [S-102](S-102-small-packets-inside-envelopes.md). A flood of small packets overloads a switch inside every envelope
 - [S-103](S-103-idle-network-admits-too-strict-a-count.md). An idle network admitted a distinct count that could not be met

@@ -96,6 +96,8 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Testing the fix for a move back](testing-the-fix-for-a-move-back.md)
 - [The last limits of live input that lacked a proof](last-limits-of-live-input.md)
 - [The README, the tutorial and the Debian package, tried as a new user](new-user-trial-of-the-package.md)
+- [Testing slower routers and reroutes](testing-slower-routers-and-reroutes.md)
+- [Testing upgrades and old disks](testing-upgrades-and-old-disks.md)
 
 ## Reviews of code and proofs
 
