@@ -7,6 +7,7 @@ It exits with 1 if a promise was broken.
 """
 import argparse, collections, json, os, re, signal, subprocess, sys, tempfile, time
 import promise_recorder
+from heap_dump import Heap
 from promise_recorder import STANDING, STEADY, T0, now
 from promise_scenarios import Scenario
 
@@ -107,8 +108,12 @@ class Operations(Scenario):
     def send_buffer(self):
         """P42. Each switch's live byte arrays, which its frames are, while the coordinators are away."""
         def held(p):
-            rows = subprocess.check_output(["jcmd", str(p["pid"]), "GC.class_histogram"], text=True)
-            return int(re.search(r"(\d+)\s+\[B ", rows).group(1))
+            """With their headers, whoever holds them. Only the empty room in the encoders' arrays is left out."""
+            with tempfile.TemporaryDirectory(dir=self.args.dir) as directory:
+                subprocess.check_output(["jcmd", str(p["pid"]), "GC.heap_dump", directory + "/heap"])
+                heap = Heap(directory + "/heap")
+            empty = sum(heap.byte_arrays[sink["bytes"]] - sink["size"] for sink in heap.objects("org.highwater.wire.codec.ByteSink"))
+            return sum((16 + length + 7) // 8 * 8 for length in heap.byte_arrays.values()) - empty
         before = [held(p) for p in self.switches]
         for port in range(30):
             query = dict(key=["src_ip", "dst_ip"], measure="bytes", threshold={"share": 0.002}, epsilon=0.02, filter={"dst_port": [[0, 60000 + port]]})
@@ -119,9 +124,10 @@ class Operations(Scenario):
         sizes = [d["stats"]["report_bytes"] for d in self.settle(None, "GET", "/v1/devices")[1]["devices"]]
         print("report bytes an epoch:", sizes)
         most = [0] * len(before)
-        for how in (signal.SIGSTOP, signal.SIGKILL):
+        paused = min(16, 1 + 2_000_000 // max(sizes))
+        for how, epochs in ((signal.SIGSTOP, paused), (signal.SIGKILL, max(paused, 3_000_000 // max(sizes) - paused))):
             self.signal(self.nodes, how)
-            for _ in range(min(16, 1 + 2_000_000 // max(sizes))):
+            for _ in range(epochs):
                 time.sleep(5)
                 most = [max(m, held(p) - b) for m, p, b in zip(most, self.switches, before)]
             self.expect(max(most) <= 2_500_000, "after %s, the switches' byte arrays had grown by at most %s bytes" % (how.name, most))
