@@ -75,3 +75,6 @@ A switch process warms up for 3 s of elapsed time. Eighty that start together on
 The lab now gives each 16 s of a core, where a fleet of 1,000 or more has more processes than there are cores (`JvmCommands`). Such a lab starts up to 37 s later.
 
 In [two runs](../runs/storms-and-cold-fleets.md#a-cold-fleet-and-a-kill) every epoch without a fault then had all 4,000 switches, where six first answers of 16 had lacked some. The epoch of the kill lacked a third of them in one of the two, whose logs were not kept.
+
+That changed the check, and not the product: a fleet that starts with the default warm-up is as cold as before. The benchmarks keep the longer one, since they measure a running fleet.
+`lab/cold-fleet` has the run that failed, with the default of 3 s again. It demands every switch, where that run allowed 1% to be missing.
