@@ -1,6 +1,6 @@
 # K-17. Tests and checkers had been eased
 
-**Open.** If all coordinators are killed on full links, a report that must be sent again can wait over 10 s behind new epochs, so its revision is late.
+**Open.** If all coordinators are killed while their links or a busy switch's uplink are full, a report that must be sent again can wait over 10 s behind new epochs, so its revision is late.
 
 ## How it showed
 
@@ -39,10 +39,17 @@ Sending all recent epochs first was not done: a window that is revised before it
 
 On `FULL_LINKS`, none of 150 seeds with all kinds of fault now has a late revision, and one of 110 in which all coordinators are killed, for two of 40 before.
 In that one, seed 83, a switch sent nothing of the report for 13 s, while new epochs and busier switches had the link.
+Its trace shows more. Some of epoch 8's answers had the switch when all coordinators were killed, and others were not yet made. Afterwards it sent epoch 8's first frame, and then new epochs and the backlog of epoch 3.
+By the code, a switch is told that an epoch is answered once *any* answer has it (`EpochWatermark.review`), and it sends such an epoch last. That fits, but no change was tried.
+
+**A full uplink is enough, and that case is far more common.** On `FULL_UPLINKS` with outages only, 39 of seeds 10 to 400 break a check of late reports. [K-66](K-66-checkers-excuse-what-is-promised.md)'s test ran two of them, and ignored that.
+In 33, a report had arrived and its revision was late. In seed 19 the outage lasted 1.5 s. The storm's new epochs then took nearly all of the uplink, and the revision came 21 s after the report's first arrival.
+In 16, a switch was still lacking when the run ended. Run on for 41 s, none lacked one: their last revisions came 19 to 34 s after the faults.
+No fix was tried. Sending the old epoch first would take the busiest switches out of the next first answers.
 
 ## Test
 
-`KnownGapsTest.aReportThatMustBeSentAgainWaitsForNoBacklog` has the two seeds that failed. `lateReportsAreRevisedWithoutExcuses` is marked as expected to fail. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
+`KnownGapsTest.aReportThatMustBeSentAgainWaitsForNoBacklog` has the two seeds that failed. `lateReportsAreRevisedWithoutExcuses` is marked as expected to fail, and so is `OutagesOnFullUplinksTest.lateReportsAreRevisedInTime`. `CheckerTest.anOutageExcusesNoSwitchThatIsNeverRevisedIn` holds the checker to its rule. The restored tests that still fail are marked for [PF-4](PF-4-healthy-switch-misses-revision-0.md).
 
 ## Cost
 

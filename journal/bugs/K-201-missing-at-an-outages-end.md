@@ -14,6 +14,7 @@ It did show two other ways to such a loss, in which the switch counts no dropped
 A third way fits the record too. A storm leaves a busy switch little room for its backlog, which goes oldest first, and epochs were then closed after 40 s with no count at the switch.
 In 24 simulated outages of all five coordinators, of 6 to 35 s at every phase of a storm, the last epochs of the backlog were revised up to 40 s after their close.
 None lost the epoch in which the outage ended, or the two before it. The campaign's own build was not tried.
+In [391 more runs with outages amid storms](K-17-eased-tests.md), 16 lacked a busy switch 19 s after the last fault, and each got it within 34 s. So a backlog does come that late, but none was lost.
 
 ## Fix
 
@@ -21,7 +22,7 @@ None of those loses a switch any more. It is not known whether one of them was t
 
 ## Test
 
-No test shows it. `OutagesTest.norIsOneLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
+No test shows it, so none is marked: no run of the present code is known to fail in this way. `OutagesTest.norIsOneLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.
 
 ## Cost
 

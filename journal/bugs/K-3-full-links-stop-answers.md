@@ -1,6 +1,6 @@
 # K-3. Full links between coordinators stopped all answers
 
-**Open.** In the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches and can be late, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry.
+**Open.** In the first one or two epochs on links that have just become narrower than the reports, revision 0 has few switches and can be late, some switches move and the leader may change. With five coordinators on 3.5 Mbit/s or less, revision 0 often has under 70% of what the links could carry. A leader that freezes as a merge ends on paced links can make an answer late.
 
 ## How it showed
 
@@ -54,7 +54,9 @@ A paced merge ended up to 2,050 ms after the close. A leader that froze just the
 
 A cutoff of 1,200 ms on all paced links cured that, but cost a healthy switch in `FullLinksTest`, where the links can just carry everything.
 So the cutoff is 1,210 ms only if over a tenth of the switches have not delivered the epoch before either (`TimeBudget.overfullCutoffMs`). Such links are busy all the time, so the wait only took them from the next epoch.
-None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of processor time, so the test keeps four of the slowest seeds, and adds the earlier moments at which the merge now runs.
+None of 400 freezes, in 40 seeds, now takes over 2.9 s. Those take 11 minutes of processor time, so the test was cut to four of the slowest seeds, with the earlier moments at which the merge now runs.
+`FrozenLeaderTest` has all 40 again. It skips only freezes that come after the epoch's answers, and so can show nothing.
 `aLeaderThatFreezesOnPacedLinksIsNotWaitedForWhileFirstAnswersAreDue` still freezes the leader 130 ms after the cutoff, which is now at 1,340 ms and not 1,700. It also checks that an answer is then due.
 
 On paced links that keep up, and in the first epoch on overfull ones, the cutoff is 1,570 ms as before. There such a freeze can still be late.
+In that first epoch it was in four seeds of eight, by 10 to 70 ms, if it came in the merge's last 100 ms. `FrozenLeaderTest.norDoesOneInTheFirstEpochOnSuchLinks` is marked as expected to fail. Paced links that keep up were not tried.

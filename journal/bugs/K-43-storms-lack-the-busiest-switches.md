@@ -52,7 +52,8 @@ With that form, only 77 to 83% of the first epoch's answers were `ok`, where the
 
 ## Test
 
-The remainder has no marked test, since it needs the whole machine.
+**The remainder has no marked test.** It needs the whole machine, and is not known to fail every time even there. Counting takes no time in the simulation, so a test there could only pause a switch, and would fail whatever the product did.
+`lab bench storm-up --seed 318447` is its check.
 
 `PreAggregationTest.goesOnWhenADuplicateFilterGrows`, `PollQueueTest`, and `KnownGapsTest.aBusySwitchThatMissedThreeCutoffsIsAwaitedUntilTheNext`.
 

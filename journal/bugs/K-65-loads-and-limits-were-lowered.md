@@ -35,6 +35,7 @@ One merge of 1.3 s took 14.8 s. Probes now rank last.
 ## Test
 
 Those of the table, and `WorkersTest.probesOfIdleWorkersDoNotTakeTheTurnOfARevision`. A test in `OutdatedReportsTest` that overfills an uplink now takes 45,000 pairs to do so, for 30,000. A merge that `LastResortTest` needs to be hopeless now takes tasks of 470 ms, since with 400 it mostly ends in time.
+Both of its tests run with 400 ms again too. Every answer is on time and true. With three coordinators none then needs the last resort, so its use is demanded of the two clusters together.
 
 ## Cost
 

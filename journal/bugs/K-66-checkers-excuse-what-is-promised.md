@@ -27,7 +27,10 @@ No more can be asked of a full uplink, which needs those 5 s to send an epoch ag
 
 ## Test
 
-`KnownGapsTest.anEpochThatAnOutageMadeLateCostsNoSwitchInTheNext`, and the sweeps of `SimulationTest`.
+`OutagesOnFullUplinksTest`, and the sweeps of `SimulationTest`.
+
+With the fix, the test went from seeds 10 to 400 to six, and looked for one phrase among the violations. All 391 were then run once at `13b823cd`, and no first answer lacked a healthy switch.
+That takes 19 minutes of processor time, so the test has 46 seeds. It demands every invariant but the two of late reports, whose failures the phrase had hidden: see [K-17](K-17-eased-tests.md).
 
 ## Cost
 

@@ -68,4 +68,4 @@ The first replaces a marked test of the same flood, which asked admission about 
 
 In that study's first storm epoch, 452 answers were `ok` and the last seal left after 978 ms. With this price off they were 465 and 811 ms, and at `d81c78c9` 478 and 429 ms. That step came mostly from a change to the flow cache, since corrected: at `3ccfd588` they were 463 and 440 ms. No sum was degraded inside its envelope.
 
-Broad sums of bytes are the ones that suffer, and each takes more of its owner's quota. On three cores, the first case above now has 18 of its 48 queries admitted, and all their answers were `ok` in the flood. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. `AdmissionPolicyTest` therefore counts packets in its 400 cheap queries.
+Broad sums of bytes are the ones that suffer, and each takes more of its owner's quota. On three cores, the first case above now has 18 of its 48 queries admitted, and all their answers were `ok` in the flood. Sixteen switches of 0.3 Gbps took over 400 of "30% within 10%", and now take 136. That is [T-991](T-991-few-broad-shares-of-bytes-fit.md).

@@ -32,12 +32,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AdmissionPolicyTest {
   private static final String SPREADERS =
       "'key':['src_ip'],'measure':{'distinct':['dst_ip']},'threshold':{'absolute':2000}";
 
-  private final TestNetwork network = new TestNetwork();
+  private TestNetwork network = new TestNetwork();
 
   private static Query query(String fields) {
     return QueryJson.parse(("{" + fields + "}").replace('\'', '"').getBytes(UTF_8));
@@ -417,6 +418,19 @@ class AdmissionPolicyTest {
     fill(AdmissionPolicyTest::greedy);
 
     assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(120);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "T-991: the time kept for floods of small packets refuses most broad shares of bytes",
+      withExceptions = AssertionError.class)
+  void andForHundredsOfThem() {
+    for (double threshold : new double[] {300, 600, 2_000, 8_000}) {
+      network = new TestNetwork().carry(200_000);
+
+      assertThat(fill(n -> greedy(n).withThreshold(threshold))).isBetween(1, 60);
+      assertThat(fill(n -> heavy("'src_port':[[%d,65535]]".formatted(n), 0.3))).isGreaterThan(400);
+    }
   }
 
   @Test

@@ -61,6 +61,10 @@ final class ReportNodeFixture implements AnswerLog {
   /** While it is true, the workers of all nodes do nothing. */
   boolean workersStalled;
 
+  /** While it is true, the log commits no answer. */
+  boolean dropsProposals;
+
+  long finalizedBelowEpoch;
   boolean caughtUp = true;
   int installedSwitches;
   private final Receipts receipts;
@@ -279,6 +283,11 @@ final class ReportNodeFixture implements AnswerLog {
   }
 
   @Override
+  public long finalizedBelowEpoch() {
+    return finalizedBelowEpoch;
+  }
+
+  @Override
   public long firstUnpublishedEpoch(long query) {
     return FuzzTargets.EPOCH + (latest(query, FuzzTargets.EPOCH) == null ? 0 : 1);
   }
@@ -293,6 +302,9 @@ final class ReportNodeFixture implements AnswerLog {
 
   @Override
   public CompletableFuture<Void> propose(List<Answer> proposed, Catalog madeBy) {
+    if (dropsProposals) {
+      return new CompletableFuture<>();
+    }
     answers.addAll(proposed);
     return CompletableFuture.completedFuture(null);
   }

@@ -35,15 +35,31 @@ class LastResortTest {
   /** Not even a provisional merge ends in time if each of its tasks takes so long. */
   private static final int HOPELESS_TASK_MS = 470;
 
+  /** With these it mostly does, so it races with the last resort. */
+  private static final int BORDERLINE_TASK_MS = 400;
+
   private Timeline timeline;
   private SimulatedCluster cluster;
 
   @ParameterizedTest
   @ValueSource(longs = {4, 7})
   void aSlowMergeGivesWayToSomeSwitchesAndAReasonAndRevisionsAddTheRest(long seed) {
+    assertThat(answersOvertakenOnTime(seed, HOPELESS_TASK_MS)).isPositive();
+  }
+
+  @Test
+  void soDoesOneThatAlmostEndsInTime() {
+    assertThat(
+            answersOvertakenOnTime(4, BORDERLINE_TASK_MS)
+                + answersOvertakenOnTime(7, BORDERLINE_TASK_MS))
+        .isPositive();
+  }
+
+  /** Checks every answer, and returns how many were the last resort's. */
+  private int answersOvertakenOnTime(long seed, int taskMs) {
     start(seed, Scenario.FULL_UPLINKS);
     slowDown(0);
-    cluster.coordinators.forEach(each -> each.taskMs = HOPELESS_TASK_MS);
+    cluster.coordinators.forEach(each -> each.taskMs = taskMs);
     timeline.runUntil(Epochs.startMs(FIRST + EPOCHS + 4));
 
     int overtaken = 0;
@@ -53,11 +69,11 @@ class LastResortTest {
       assertThat(first.contributors().size()).isPositive();
       if (first.reason() != null && first.reason().contains("could merge alone")) {
         overtaken++;
-        assertThat(revisions.get(revisions.size() - 1).answer().missing().size()).isZero();
       }
+      assertThat(revisions.getLast().answer().missing().size()).isZero();
     }
-    assertThat(overtaken).isPositive();
     assertThat(uses()).isGreaterThanOrEqualTo(overtaken);
+    return overtaken;
   }
 
   @ParameterizedTest
@@ -183,6 +199,15 @@ class LastResortTest {
   /** Faults on top leave some logs behind, and new queries keep coming. */
   @Test
   void itsAnswersAreTrueAndFinalThroughFaults() {
+    answersAreTrueAndFinalThroughFaults(HOPELESS_TASK_MS);
+  }
+
+  @Test
+  void soAreTheyWhenTheyRaceWithAMerge() {
+    answersAreTrueAndFinalThroughFaults(BORDERLINE_TASK_MS);
+  }
+
+  private void answersAreTrueAndFinalThroughFaults(int slowTaskMs) {
     List<String> ofTruth = List.of("Saved", "Final", "Accurate", "CountedOnce", "NothingDamaged");
     double uses = 0;
     for (long seed = 1; seed <= 36; seed++) {
@@ -195,7 +220,7 @@ class LastResortTest {
       operator.aimAt(faults.turnsMs());
       slowDown(300);
       // Odd seeds are answered by provisional merges, and even ones by each coordinator alone.
-      int taskMs = seed % 2 == 0 ? HOPELESS_TASK_MS : 0;
+      int taskMs = seed % 2 == 0 ? slowTaskMs : 0;
       cluster.coordinators.forEach(each -> each.taskMs += taskMs);
       timeline.runUntil(faults.endMs());
       cluster.coordinators.forEach(each -> each.taskMs -= taskMs);

@@ -21,6 +21,10 @@ public interface Invariant {
     return new LateReportsRevised();
   }
 
+  static Invariant ofLostReports() {
+    return new LateNotLost();
+  }
+
   /** Those of every run, and those that only this scenario puts to the test. */
   static List<Invariant> of(Scenario scenario) {
     return scenario.hasFloods()
