@@ -24,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** A spreadsheet with one row for each router. docs/how-to/fleet.md describes its columns. */
 final class FleetFile {
   private static final Pattern ID = Pattern.compile("[0-9]{1,7}");
+
+  /** With spaces, only a leading zero tells a number from a list. */
+  private static final Pattern GROUPED_DIGITS =
+      Pattern.compile("[1-9][0-9]{0,2}((,[0-9]{3})+|(?=.* 0)( [0-9]{3})+)");
+
   private static final List<String> OWN_COLUMNS =
       List.of("id", "name", "collector", "max_sampling_rate");
 
@@ -58,6 +63,7 @@ final class FleetFile {
         throw sheet.wrong(rows.getFirst(), "two columns are headed " + column);
       }
     }
+    sheet.refuseCommentsWith(ID.asMatchPredicate(), columns.indexOf("id"));
     Map<String, Integer> idsByName = new HashMap<>();
     Map<String, String> spellings = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (Spreadsheet.Row row : rows.subList(1, rows.size())) {
@@ -150,6 +156,15 @@ final class FleetFile {
             "[1-9][0-9]{0,6}",
             "a sampling rate, such as 4096");
     cells.keySet().retainAll(SwitchConfig.SOURCE_KEYS);
+    cells.forEach(
+        (column, cell) -> {
+          if (column.endsWith("_interfaces") && GROUPED_DIGITS.matcher(cell).matches()) {
+            throw sheet.wrong(
+                row,
+                "\"%s\" may be one number or several: write no thousands separator, and put spaces between the items of a list"
+                    .formatted(cell));
+          }
+        });
     if (collector.isEmpty() == cells.containsKey("from")) {
       throw sheet.wrong(row, "collector and from go together");
     }

@@ -70,13 +70,7 @@ final class NamesCsv {
     thingColumn =
         chooseThings(columnsWhere(column -> isThing.test(entries.getFirst().cell(column))));
     above.stream().filter(row -> isMistypedEntry(row, above)).forEach(this::thingOf);
-    for (Row comment : sheet.comments()) {
-      if (isThing.test(comment.cell(thingColumn))) {
-        throw sheet.wrong(
-            comment,
-            "it begins with #, so it may be an entry or a comment; put quotes around its first cell, or delete the line");
-      }
-    }
+    sheet.refuseCommentsWith(isThing, thingColumn);
     nameColumn = chooseNames();
   }
 

@@ -90,6 +90,17 @@ public record Spreadsheet(Path file, String separator, List<Row> rows, List<Row>
     return malformed(file, problem);
   }
 
+  /** Refuses a line that begins with #, and has such a value in that column. */
+  public void refuseCommentsWith(Predicate<String> isEntry, int column) {
+    for (Row comment : comments) {
+      if (isEntry.test(comment.cell(column))) {
+        throw wrong(
+            comment,
+            "it begins with #, so it may be an entry or a comment; put quotes around its first cell, or delete the line");
+      }
+    }
+  }
+
   private long splitRowsWith(Predicate<String> cell) {
     return rows.stream()
         .limit(ROWS_JUDGED)

@@ -19,6 +19,8 @@ class FleetFileTest {
       strings = {
         "id,name\n7,fra-1\n8,\n",
         "\uFEFFID;Name\r\n7;fra-1\r\n;\r\n8;\r\n",
+        "id,name\n# Frankfurt\n7,fra-1\n#9,gone\n8,\n",
+        "id,name,collector,from,edge_interfaces\n7,fra-1,c,a.ipfix,501 502\n8,,c,b.ipfix,\"1,2\"\n",
         "sep=|\nid|name\n7|fra-1\n8\n",
         "Routers, 2027\n\nname\tnote\tid\n fra-1 \t\"a, b\"\t007\n\t\t8\n"
       })
@@ -40,6 +42,9 @@ class FleetFileTest {
           id,name~seven,a | line 2: "seven" is not a switch's id
           id,name~7,a b | line 2: "a b" is not a name
           id,name~7,a,b | line 2: it has more cells
+          rack,id~A1,0~#2,7 | line 3: it begins with #
+          id,collector,from,edge_interfaces~7,fra,a.ipfix,"1,001" | may be one number or several
+          id,collector,from,edge_interfaces~7,fra,a.ipfix,1 001 | may be one number or several
           id,name,name~7,a,b | two columns are headed name
           id,collector,from~7,fra,a.ipfix~8,FRA,b.ipfix | line 3: collector FRA is fra further up
           id,collector~7,fra | collector and from go together
