@@ -22,7 +22,9 @@ import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
+import org.highwater.state.machine.Samples;
 import org.highwater.state.machine.TokenState;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +47,20 @@ class AdministrationTest extends TwoNodes {
                 .map(one -> one.method() + " " + one.path() + " " + one.role())
                 .map(line -> line.toLowerCase(Locale.ROOT))
                 .toList());
+  }
+
+  /** O-964. */
+  @Test
+  void theStatusMissesNoRetiredSwitchThoughAnAnswerStillDoes() {
+    long epoch = a.submit().number("first_epoch");
+    fleet.nowMs = Epochs.closeMs(epoch);
+    a.publish(List.of(Samples.answer(1, epoch, 0, "0-13")));
+
+    a.send(ADMIN, "DELETE", "/v1/devices/15", null);
+    assertThat(a.get("/v1/status").json().at("/answers/missing").asText()).isEqualTo("14");
+    a.send(ADMIN, "DELETE", "/v1/devices/14", null);
+    assertThat(a.get("/v1/status").json().requiredAt("/answers/incomplete")).isEmpty();
+    assertThat(a.get("/metrics").raw().body()).contains("current_answers_missing_switches 0.0");
   }
 
   @Test

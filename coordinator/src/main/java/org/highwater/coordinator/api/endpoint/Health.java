@@ -58,7 +58,7 @@ public final class Health {
     }
     Gauge.builder(
             "highwater.current.answers.missing.switches",
-            () -> backend.isReady() ? current.missing().size() : 0)
+            () -> backend.isReady() ? enrolledAmong(current.missing(), backend).size() : 0)
         .description("Switches that any standing query's answer lacks after its revisions")
         .register(backend.metrics());
     Gauge.builder("highwater.tokens.expiring", () -> expiringTokens(backend))
@@ -149,15 +149,15 @@ public final class Health {
     for (Answer.Status status : Answer.Status.values()) {
       json.put(Tokens.label(status), current.count(status));
     }
-    DeviceSet late = current.late();
-    json.put("missing", current.missing().toString())
+    DeviceSet late = enrolledAmong(current.late(), backend);
+    json.put("missing", enrolledAmong(current.missing(), backend).toString())
         .put("late", late.minus(waitingForExports).toString())
         .put("delayed_by_exports", late.intersect(waitingForExports).toString());
     addTrailing(json.putArray("trailing"));
     ArrayNode incomplete = json.putArray("incomplete");
     current.all().stream()
         .map(CurrentAnswers.Current::head)
-        .filter(answer -> !answer.missingInLastEpoch().isEmpty())
+        .filter(answer -> !enrolledAmong(answer.missingInLastEpoch(), backend).isEmpty())
         .limit(MAX_QUERIES_NAMED)
         .forEach(answer -> incomplete.add(QueryIds.of(answer.query())));
     ArrayNode notOk = json.putArray("not_ok");
@@ -172,6 +172,11 @@ public final class Health {
                     .put("query", QueryIds.of(answer.query()))
                     .put("status", Tokens.label(answer.status()))
                     .put("reason", answer.reason()));
+  }
+
+  /** A window goes on naming a switch that has been retired, but that one needs no attention. */
+  private static DeviceSet enrolledAmong(DeviceSet switches, Backend backend) {
+    return switches.intersect(backend.state().catalog().enrolled());
   }
 
   /** Grouped, since most queries wait for the same switches. */
