@@ -40,4 +40,4 @@ The same holds after a forced start or a restore, and in an upgrade that needs a
 
 An enrolled id that has never connected is no witness. A new cluster with one switch and nine spare ids must publish, and looks the same as one whose nine other switches are yet to be installed.
 So if the voters and most of the switches that a cluster has ever heard are fast alike, that is [limit C](../../docs/recovery.md#limits).
-A backup of an earlier release names no switch that was heard, and nor does its log if its last minute had no contributor. Such a cluster counts from its first switch, as a new one does.
+A backup of an earlier release names no switch that was heard, and nor does its log if [no kept answer shows one](O-951-a-log-that-knows-no-switch.md). Such a cluster counts from its first switch, as a new one does.

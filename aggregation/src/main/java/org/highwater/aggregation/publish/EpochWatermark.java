@@ -1,5 +1,6 @@
 package org.highwater.aggregation.publish;
 
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -7,6 +8,7 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import org.highwater.aggregation.store.ReportStore;
 import org.highwater.aggregation.window.Windows;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog;
 import org.highwater.core.catalog.Catalog;
@@ -143,6 +145,28 @@ public final class EpochWatermark {
       }
     }
     return switches;
+  }
+
+  /**
+   * The switches of the latest earlier epoch in which its first query had any. Reads the disk, so
+   * it skips ever more epochs beyond the last hour.
+   */
+  public DeviceSet lastContributorsBefore(Catalog catalog, long end) {
+    long epochsPerHour = Duration.ofHours(1).toMillis() / Epochs.LENGTH_MS;
+    for (long epoch = end - 1; epoch > 0; epoch -= 1 + (end - epoch) / epochsPerHour) {
+      List<PlannedQuery> active = catalog.plan().activeIn(epoch);
+      if (active.isEmpty()) {
+        break;
+      }
+      // A router that exports flows is only in revisions.
+      for (int revision = 1; revision >= 0; revision--) {
+        Answer answer = log.answer(active.getFirst().number(), epoch, revision);
+        if (answer != null && !answer.contributorsOfLastEpoch().isEmpty()) {
+          return answer.contributorsOfLastEpoch();
+        }
+      }
+    }
+    return DeviceSet.EMPTY;
   }
 
   /** False for a closed epoch that its switches may forget, as when no query wanted it. */

@@ -374,7 +374,9 @@ public final class ReportNode {
     for (long epoch = end - RECENT_EPOCHS; epoch < end; epoch++) {
       switches.or(watermark.contributors(catalog, epoch));
     }
-    return DeviceSet.copyOf(switches);
+    return switches.isEmpty()
+        ? watermark.lastContributorsBefore(catalog, end)
+        : DeviceSet.copyOf(switches);
   }
 
   private boolean willLackASwitch(long epoch) {

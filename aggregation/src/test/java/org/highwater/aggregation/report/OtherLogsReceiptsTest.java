@@ -10,6 +10,7 @@ import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OtherLogsReceiptsTest implements Receipts {
   private final ReportNodeFixture cluster = new ReportNodeFixture(List.of("a"), this);
@@ -28,6 +29,16 @@ class OtherLogsReceiptsTest implements Receipts {
     show(cluster.honest);
     assertThat(cluster.hostile.closed).isTrue();
     assertThat(isStopped).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "O-951: a log that knows of no switch waits for none",
+      withExceptions = AssertionError.class)
+  void aLogThatKnowsOfNoSwitchWaitsForOneAfterAPowerCut() {
+    cluster.restart("a");
+    cluster.run(10_000);
+    assertThat(cluster.nodes.get("a").fleet().mayKnowOfMore()).isTrue();
   }
 
   private void show(ReportNodeFixture.Link link) {

@@ -165,7 +165,8 @@ final class ReportNodeFixture implements AnswerLog {
 
   /** It loses all that it held. */
   void restart(String name) {
-    linksOf.remove(name).forEach(Link::close);
+    linksOf.getOrDefault(name, List.of()).forEach(Link::close);
+    linksOf.remove(name);
     start(name);
   }
 

@@ -211,6 +211,24 @@ class WrongClocksTest {
     assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs()));
   }
 
+  /** O-951. */
+  @Test
+  void alsoIfTheSwitchesWereStoppedLongBeforeTheUpgrade() {
+    isEarlierRelease = true;
+    startWithQueries();
+    cluster.switches.forEach(host -> cluster.network.crash(host, false));
+    timeline.runUntil(timeline.nowMs() + 200_000);
+    cluster.coordinatorHosts().forEach(host -> cluster.network.crash(host, true));
+    long stopped = Epochs.at(timeline.nowMs());
+    cluster.coordinatorHosts().forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 30_000);
+    assertThat(lastPublishedEpoch()).isLessThan(stopped);
+
+    cluster.switches.forEach(Host::start);
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
+  }
+
   @Test
   void evenIfTheirFirstSwitchIsFast() {
     isEarlierRelease = true;
