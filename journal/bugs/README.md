@@ -477,7 +477,11 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [O-812](O-812-a-carrier-of-the-time-ends-the-guard.md). One carrier of the time let an old log go on for good
 - [O-813](O-813-an-old-disk-that-knows-no-switch.md). An old disk that knew no switch ignored later receipts
 - [O-814](O-814-a-restore-with-another-fleet.md). A sole voter's restore never began without the backup's switches
+- [O-951](O-951-a-log-that-knows-no-switch.md). An old log that knows of no switch waits for none
+- [O-952](O-952-fleet-apply-retires-a-commented-row.md). `fleet apply` retired a router whose row began with `#`
+- [O-953](O-953-thousands-separator-in-an-ifindex.md). `fleet apply` read the interface `1,001` as two
 - [O-954](O-954-further-column-gives-the-labels.md). After an upgrade, a list's further column gave its labels, and the changelog had no step
+- [O-964](O-964-status-misses-a-retired-switch.md). `status` asked for attention to a retired switch
 - [PF-105](PF-105-revision-completes-a-run.md). A revision that completed a rule's duration did not fire it
 - [PF-106](PF-106-key-does-not-hold-a-refusal.md). An idempotency key did not hold a refusal to its request
 - [PF-107](PF-107-slow-clocks-count-late.md). Slow clocks at most switches count only after half a minute
@@ -540,6 +544,7 @@ Each file says how a bug showed, and gives its cause, its fix, its test and what
 - [T-402](T-402-window-backlog-delays-revisions.md). After a long cut, a window's newest epochs are revised late
 - [T-701](T-701-lagging-follower-taken-for-an-old-log.md). A follower that lagged could take its log for an old one
 - [T-703](T-703-expired-token-works-again.md). An expired token worked again beside slow voters
+- [T-991](T-991-few-broad-shares-of-bytes-fit.md). A quiet network takes only about 135 broad shares of bytes
 - [W-201](W-201-old-switch-ignores-new-filters.md). Amid an upgrade, old switches ignored new filters, and answers were `ok` and wrong
 - [W-202](W-202-mixed-coordinators-lose-distinct-counts.md). Amid an upgrade, distinct counts had no keys and no bound
 - [W-203](W-203-old-switch-gets-an-empty-plan.md). Amid an upgrade, an old switch measured nothing and still contributed

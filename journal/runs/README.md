@@ -98,6 +98,7 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [The README, the tutorial and the Debian package, tried as a new user](new-user-trial-of-the-package.md)
 - [Testing slower routers and reroutes](testing-slower-routers-and-reroutes.md)
 - [Testing upgrades and old disks](testing-upgrades-and-old-disks.md)
+- [Testing missed edits, arriving lists and revision 0](testing-missed-edits-and-lists.md)
 
 ## Reviews of code and proofs
 
@@ -171,3 +172,5 @@ These are records of benchmarks, fault tests and reviews, roughly oldest first w
 - [Tests restated for thresholds by label, routing fields and negation](test-changes-labels.md)
 - [Tests that changed with the shorter first tier](test-changes-first-tier.md)
 - [Changes to tests, for steadiness and time](test-changes-steadiness.md)
+- [Recovery's newer tests, without their fixes](recovery-tests-without-their-fixes.md)
+- [What the check of the send buffer counts](test-changes-send-buffer.md)
