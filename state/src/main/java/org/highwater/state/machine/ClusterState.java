@@ -52,7 +52,7 @@ public final class ClusterState implements ReplicatedState {
   public static final int BACKUP_FORMAT = 1;
 
   /** The edition of the rules for requests that every new one names. */
-  public static final int RULES = 7;
+  public static final int RULES = 8;
 
   /** The name is that of the first release, whose snapshots have the same layout. */
   private static final String SNAPSHOT_FILE = "ledger.pb";
