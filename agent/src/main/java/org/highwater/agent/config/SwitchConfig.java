@@ -53,7 +53,6 @@ public record SwitchConfig(
                   "streams",
                   "families",
                   "export_delay_ms",
-                  "stamp_by_arrival",
                   "trust_silence",
                   "sampling_rate",
                   "active_timeout_ms",
@@ -77,7 +76,8 @@ public record SwitchConfig(
       throw root.get("coordinators").wrong("name at least one");
     }
     addresses.forEach(address -> address.parsed("host:port", Addresses::hostAndPort));
-    Setting source = root.get("source").allowing(SOURCE_KEYS.toArray(String[]::new));
+    Setting source =
+        RemovedKeys.refuseIn(root.get("source")).allowing(SOURCE_KEYS.toArray(String[]::new));
     if (!root.get("routers").isPresent()) {
       return List.of(one(root, tls.allowing("authority", "certificate", "key", "revoked"), source));
     }
@@ -86,7 +86,7 @@ public record SwitchConfig(
         Stream.concat(Stream.of("certificate", "key"), SOURCE_KEYS.stream()).toArray(String[]::new);
     Map<Integer, SwitchConfig> byId = new LinkedHashMap<>();
     for (Setting router : root.get("routers").items()) {
-      SwitchConfig config = one(root, router.allowing(routerKeys), router);
+      SwitchConfig config = one(root, RemovedKeys.refuseIn(router).allowing(routerKeys), router);
       if (byId.put(config.id(), config) != null) {
         throw router.get("certificate").wrong("switch " + config.id() + " is given twice");
       }
@@ -124,7 +124,7 @@ public record SwitchConfig(
 
   /** Throws {@link ConfigException} if no switch could start with these keys of {@code source}. */
   public static void checkSource(Setting source) {
-    checkedOptions(source::get, source);
+    checkedOptions(RemovedKeys.refuseIn(source)::get, source);
   }
 
   private static SourceOptions checkedOptions(Function<String, Setting> source, Setting blamed) {
@@ -170,12 +170,7 @@ public record SwitchConfig(
         source.apply("queue_records").integer(SourceOptions.DEFAULT_QUEUE_RECORDS, 0),
         new SourceOptions.Exports(
             texts(source.apply("exporters")),
-            // On, a router counts although its clock is wrong or its records have no end time,
-            // where it would be missing from every epoch. That gain was not measured. It is off
-            // because a record then belongs to the epoch of its arrival, so idle flows count late
-            // by the inactive timeout. Turn it on only for a router that cannot be put right. See
-            // journal/live-exports.md and journal/bugs/I-8-router-clock-behind.md.
-            source.apply("stamp_by_arrival").or(false, Setting::flag),
+            /* stampByArrival= */ false,
             // On, an epoch waits until 29 s after its close for a silent exporter, and not just 3 s
             // beyond a fixed delay, so an idle one reaches a revision. The gain was not measured.
             // It is off because a dead exporter is then given up that much later. Turn it on for

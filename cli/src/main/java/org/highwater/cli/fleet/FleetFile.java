@@ -14,6 +14,7 @@ import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.highwater.agent.config.RemovedKeys;
 import org.highwater.agent.config.SwitchConfig;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.names.Spreadsheet;
@@ -112,7 +113,12 @@ final class FleetFile {
   }
 
   private static boolean isKnown(String column) {
-    return OWN_COLUMNS.contains(column) || SwitchConfig.SOURCE_KEYS.contains(column);
+    return OWN_COLUMNS.contains(column) || isOfSource(column);
+  }
+
+  /** A removed key is kept, so that the check of the source refuses it with advice. */
+  private static boolean isOfSource(String column) {
+    return SwitchConfig.SOURCE_KEYS.contains(column) || RemovedKeys.names().contains(column);
   }
 
   private static List<String> headings(Spreadsheet.Row row) {
@@ -155,7 +161,7 @@ final class FleetFile {
             cells.getOrDefault("max_sampling_rate", cells.get("sampling_rate")),
             "[1-9][0-9]{0,6}",
             "a sampling rate, such as 4096");
-    cells.keySet().retainAll(SwitchConfig.SOURCE_KEYS);
+    cells.keySet().removeIf(column -> !isOfSource(column));
     cells.forEach(
         (column, cell) -> {
           if (column.endsWith("_interfaces") && GROUPED_DIGITS.matcher(cell).matches()) {
