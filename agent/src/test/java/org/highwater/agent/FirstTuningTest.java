@@ -160,7 +160,7 @@ class FirstTuningTest {
   private static Plan fourSums(int switches) {
     List<PlannedQuery> queries = new ArrayList<>();
     for (Field field : List.of(Field.SRC_IP, Field.DST_IP, Field.SRC_PORT, Field.DST_PORT)) {
-      Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.01);
+      Threshold share = Threshold.shareOfTotal(0.01);
       Query query =
           new Query("", List.of(KeyPart.whole(field)), Measure.BYTES, Filter.ALL, share, 0.1, 1e-6);
       long number = queries.size() + 1L;

@@ -2,7 +2,6 @@ package org.highwater.language;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -80,13 +79,12 @@ final class Printer {
   }
 
   private static String threshold(Query query) {
-    Threshold threshold = query.threshold();
-    return threshold.isShare()
-        ? Amounts.percent(threshold.value())
-            + " OF "
-            + threshold.basis().name().toLowerCase(Locale.ROOT)
-        : (threshold.byLabel() == null ? "" : threshold.byLabel() + " ELSE ")
-            + Amounts.threshold(threshold.stated(), query.measure().kind(), query.windowEpochs());
+    return switch (query.threshold()) {
+      case Threshold.Share share -> Amounts.percent(share.value()) + " OF " + share.of();
+      case Threshold.Absolute absolute ->
+          (absolute.byLabel() == null ? "" : absolute.byLabel() + " ELSE ")
+              + Amounts.threshold(absolute.stated(), query.measure().kind(), query.windowEpochs());
+    };
   }
 
   private static List<String> conditions(Filter filter) {

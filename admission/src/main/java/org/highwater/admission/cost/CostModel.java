@@ -169,10 +169,11 @@ public final class CostModel {
     }
     Threshold threshold = query.threshold();
     double base =
-        switch (threshold.basis()) {
-          case ABSOLUTE -> 1;
-          case MATCHED -> total;
-          case TOTAL -> Math.max(total, matching.wholeTotal * wholeGrowth * query.windowEpochs());
+        switch (threshold) {
+          case Threshold.Absolute _ -> 1;
+          case Threshold.ShareOfMatched _ -> total;
+          case Threshold.ShareOfTotal _ ->
+              Math.max(total, matching.wholeTotal * wholeGrowth * query.windowEpochs());
         };
     double share = Math.max(1, threshold.value() * base) / total;
     double flows = matching.flows * growth * query.windowEpochs();

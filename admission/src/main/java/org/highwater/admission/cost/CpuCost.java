@@ -12,6 +12,7 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListCondition;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * What a query takes of each switch's processor. A switch that runs out falls behind and drops out
@@ -114,7 +115,7 @@ public final class CpuCost {
               : COARSE_FROM_UPDATES;
       boolean boundByStart =
           large
-              && query.threshold().isShare()
+              && query.threshold() instanceof Threshold.Share
               && query.epsilon() <= MAX_EPSILON_BOUND_BY_START
               && matching.snapshot.isFastLink(at);
       if (measuredRecords(matching.snapshot, at) > COARSE_FROM_UPDATES
@@ -276,7 +277,11 @@ public final class CpuCost {
   private static double updates(Query query, FilteredTraffic matching, int at, double threshold) {
     double records = matchingRecords(matching, at, matching.snapshot.records[at]);
     double passing = matching.mass[at] / threshold;
-    double times = query.threshold().isShare() ? TIMES_FINAL_THRESHOLD : THRESHOLD_STEP;
+    double times =
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> THRESHOLD_STEP;
+          case Threshold.Share _ -> TIMES_FINAL_THRESHOLD;
+        };
     return Math.min(records, times * passing);
   }
 

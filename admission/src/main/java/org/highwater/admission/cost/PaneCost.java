@@ -64,7 +64,10 @@ public final class PaneCost {
   private double leastKept(double total) {
     double threshold = query.threshold().value();
     double ofEpoch =
-        query.threshold().isShare() ? threshold * total : threshold / query.windowEpochs();
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> threshold / query.windowEpochs();
+          case Threshold.Share _ -> threshold * total;
+        };
     return PaneFloor.ofSum(query, envelope, ofEpoch) + 1.0;
   }
 
@@ -83,7 +86,7 @@ public final class PaneCost {
       return Math.min(most(envelope.total()), ofCoupons(curve, traffic * sampled));
     }
     double total =
-        query.threshold().basis() == Threshold.Basis.TOTAL
+        query.threshold() instanceof Threshold.ShareOfTotal
             ? Math.max(traffic, matching.wholeTotal)
             : traffic;
     double keys = matching.keysWith(leastKept(total), growth);

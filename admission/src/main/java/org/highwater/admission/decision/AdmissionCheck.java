@@ -478,9 +478,9 @@ final class AdmissionCheck {
     // A filter may match so little of the total that a tiny share of that costs nothing.
     boolean ofItsOwn =
         query.effectiveFilter().equals(Filter.ALL)
-            || query.threshold().basis() == Threshold.Basis.MATCHED;
+            || query.threshold() instanceof Threshold.ShareOfMatched;
     if (standing.snapshot.isIdle()
-        && query.threshold().isShare()
+        && query.threshold() instanceof Threshold.Share
         && ofItsOwn
         && counters > usable * MAX_COUNTERS_UNSEEN) {
       return Shortage.of(

@@ -121,9 +121,10 @@ final class CounterOffers {
       return "an epsilon of " + percent(offered.epsilon());
     }
     double value = offered.threshold().stated();
-    return offered.threshold().isShare()
-        ? "a share of " + percent(value)
-        : "a threshold of " + Rates.format(offered, value);
+    return switch (offered.threshold()) {
+      case Threshold.Absolute _ -> "a threshold of " + Rates.format(offered, value);
+      case Threshold.Share _ -> "a share of " + percent(value);
+    };
   }
 
   private static String percent(double fraction) {
@@ -143,10 +144,13 @@ final class CounterOffers {
   }
 
   private OptionalDouble threshold() {
-    boolean share = query.threshold().isShare();
-    double above = Math.max(query.threshold().stated(), share ? 0 : 1);
+    double stated = query.threshold().stated();
     return least(
-        roundNumbers(above, share ? LARGEST_SHARE : LARGEST_ABSOLUTE), query::withThreshold);
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> roundNumbers(Math.max(stated, 1), LARGEST_ABSOLUTE);
+          case Threshold.Share _ -> roundNumbers(stated, LARGEST_SHARE);
+        },
+        query::withThreshold);
   }
 
   private OptionalDouble least(List<Double> candidates, DoubleFunction<Query> loosened) {

@@ -13,6 +13,7 @@ import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * Turns early notices on for the queries whose alerts they would speed up, and off when the rules
@@ -71,7 +72,7 @@ final class EarlyForAlerts {
   private static boolean wouldGain(Query query) {
     return !query.early()
         && !query.measure().isDistinct()
-        && !query.threshold().isShare()
+        && query.threshold() instanceof Threshold.Absolute
         && !query.hasWindow()
         && !query.hasLimit();
   }

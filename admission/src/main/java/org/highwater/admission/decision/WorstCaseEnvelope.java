@@ -16,6 +16,7 @@ import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.plan.Envelope;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * The envelope of a query whose traffic has not been seen: the most that its reservation carries in
@@ -91,14 +92,19 @@ final class WorstCaseEnvelope {
   /** The most traffic that cannot bring more than so many keys near the threshold. */
   private static double listable(Query query, double keys) {
     double leastListed = (1 - query.epsilon()) * query.threshold().value();
-    boolean isShare = query.threshold().isShare();
-    if ((isShare && 1 / leastListed <= keys)
+    if ((query.threshold() instanceof Threshold.Share && 1 / leastListed <= keys)
         || (query.hasLimit() && query.limit() <= keys)
         || (query.key().stream().allMatch(KeyPart::isInHeader)
             && new KeyFields(query.key()).domain(1) <= keys)) {
       return Double.POSITIVE_INFINITY;
     }
-    return keys * Math.max(Envelope.smallestPacket(query), isShare ? 0 : leastListed);
+    return keys
+        * Math.max(
+            Envelope.smallestPacket(query),
+            switch (query.threshold()) {
+              case Threshold.Absolute _ -> leastListed;
+              case Threshold.Share _ -> 0;
+            });
   }
 
   /** What the query's part of each switch carries. */

@@ -365,15 +365,19 @@ public final class FilteredTraffic {
    */
   private double missedOfSum(Threshold threshold) {
     IntPredicate wellKnown =
-        at -> snapshot.isFastLink(at) && threshold.basis() != Threshold.Basis.MATCHED;
+        at -> snapshot.isFastLink(at) && !(threshold instanceof Threshold.ShareOfMatched);
     double known =
         IntStream.of(snapshot.places).filter(wellKnown).mapToDouble(at -> massSums[at]).sum();
     double turnover = FLOW_ERRORS / Math.sqrt(Math.max(1, flows));
+    double ofThreshold =
+        switch (threshold) {
+          case Threshold.Absolute _ -> 0;
+          case Threshold.Share _ -> turnover;
+        };
     double ofRecords = standardErrors * estimated.errorAt(wellKnown.negate());
     double ofPackets = ERRORS_OF_PACKETS * estimated.errorAt(wellKnown);
     return Math.hypot(
-        Math.max(MIN_MISSED, Math.hypot(ofRecords, threshold.isShare() ? turnover : 0))
-            * (total - known),
+        Math.max(MIN_MISSED, Math.hypot(ofRecords, ofThreshold)) * (total - known),
         Math.hypot(ofPackets, turnover) * known);
   }
 
@@ -392,7 +396,7 @@ public final class FilteredTraffic {
    * case is far beyond any switch, even for an ordinary alarm on rare traffic, and refuses nothing.
    */
   public static boolean isShareOfOtherTraffic(Query query) {
-    return query.threshold().basis() == Threshold.Basis.TOTAL
+    return query.threshold() instanceof Threshold.ShareOfTotal
         && !query.effectiveFilter().equals(Filter.ALL);
   }
 

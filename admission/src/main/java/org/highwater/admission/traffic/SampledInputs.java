@@ -212,7 +212,7 @@ public final class SampledInputs {
 
   /** A share of the total has every switch in its threshold, whatever its filter. */
   private boolean affects(Query query) {
-    return query.threshold().basis() == Threshold.Basis.TOTAL
+    return query.threshold() instanceof Threshold.ShareOfTotal
         ? !byDevice.isEmpty()
         : byDevice.keySet().stream().anyMatch(query.filter()::includesDevice);
   }
@@ -235,7 +235,11 @@ public final class SampledInputs {
 
   /** The epsilon of an answer in which the switches have spent all that they are allowed. */
   private double predicted(Query query, FilteredTraffic matching, Envelope envelope) {
-    double growth = query.threshold().isShare() ? SHARE_TRAFFIC : matching.snapshot.growth;
+    double growth =
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> matching.snapshot.growth;
+          case Threshold.Share _ -> SHARE_TRAFFIC;
+        };
     SampledVolume matched =
         volume(query, query.filter(), matching.snapshot, matching.massSums, growth);
     SampledVolume whole = volume(query, Filter.ALL, matching.snapshot, matching.wholeSums, growth);
@@ -253,7 +257,10 @@ public final class SampledInputs {
 
   /** A share's threshold grows as its window fills, so its first answer has the fewest samples. */
   private static int epochsOfWidestBound(Query query) {
-    return query.threshold().isShare() ? 1 : query.windowEpochs();
+    return switch (query.threshold()) {
+      case Threshold.Absolute _ -> query.windowEpochs();
+      case Threshold.Share _ -> 1;
+    };
   }
 
   private SampledVolume volume(

@@ -224,7 +224,7 @@ public final class CompiledPlan {
             .map(planned -> new ErrorBudgetAllocator(planned.query(), planned.envelope()))
             .toArray(ErrorBudgetAllocator[]::new),
         sharing.stream()
-            .anyMatch(planned -> planned.query().threshold().basis() != Threshold.Basis.TOTAL));
+            .anyMatch(planned -> !(planned.query().threshold() instanceof Threshold.ShareOfTotal)));
   }
 
   private static PairSlot pairSlot(

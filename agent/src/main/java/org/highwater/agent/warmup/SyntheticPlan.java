@@ -69,8 +69,9 @@ final class SyntheticPlan {
     } else {
       boolean ofMatched = n % 3 == 1 && !filter.equals(Filter.ALL);
       threshold =
-          new Threshold(
-              ofMatched ? Threshold.Basis.MATCHED : Threshold.Basis.TOTAL, 0.002 * (1 + n % 11));
+          ofMatched
+              ? Threshold.shareOfMatched(0.002 * (1 + n % 11))
+              : Threshold.shareOfTotal(0.002 * (1 + n % 11));
     }
     return new Query("", key, measure, filter, threshold, 0.2, Query.DEFAULT_DELTA);
   }

@@ -29,6 +29,7 @@ import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -501,10 +502,11 @@ public final class AnswerBuilder {
   }
 
   private static @Nullable Long total(Query query, Basis basis, ErrorSummary declared) {
-    return switch (query.threshold().basis()) {
-      case ABSOLUTE -> null;
-      case MATCHED -> declared.mass();
-      case TOTAL -> query.measure().kind() == Measure.Kind.BYTES ? basis.bytes() : basis.packets();
+    return switch (query.threshold()) {
+      case Threshold.Absolute _ -> null;
+      case Threshold.ShareOfMatched _ -> declared.mass();
+      case Threshold.ShareOfTotal _ ->
+          query.measure().kind() == Measure.Kind.BYTES ? basis.bytes() : basis.packets();
     };
   }
 

@@ -57,10 +57,10 @@ final class CountedLosses {
               loss.partlyRead());
     }
     InputLoss inTotal =
-        switch (query.threshold().basis()) {
-          case ABSOLUTE -> InputLoss.NONE;
-          case MATCHED -> matching;
-          case TOTAL -> dropped;
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> InputLoss.NONE;
+          case Threshold.ShareOfMatched _ -> matching;
+          case Threshold.ShareOfTotal _ -> dropped;
         };
     ofKeys = ofKeys.plus(matching);
     ofTotal = ofTotal.plus(inTotal);
@@ -96,7 +96,7 @@ final class CountedLosses {
       return ofInput;
     }
     double share =
-        query.threshold().basis() == Threshold.Basis.MATCHED ? query.threshold().value() : 0;
+        query.threshold() instanceof Threshold.ShareOfMatched ? query.threshold().value() : 0;
     return new LossMargin(
         ofInput.missed() + outdated.missed(key),
         ofInput.misplaced() + outdated.misplaced(key),

@@ -8,6 +8,7 @@ import org.highwater.core.bound.ListingCutoff;
 import org.highwater.core.bound.PairLevels;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Threshold;
 
 /** Says why an answer is degraded: what was exceeded, with the measured figure. */
 public final class DegradedReasons {
@@ -125,7 +126,7 @@ public final class DegradedReasons {
           causes.add("a fast link's traffic fell to under a twentieth of the last epoch's");
       case NONE -> {}
     }
-    if (missing > 0 && planned.query().threshold().isShare()) {
+    if (missing > 0 && planned.query().threshold() instanceof Threshold.Share) {
       causes.add(format("the share's total lacks the missing switches, %d in all", missing));
     }
     return causes.isEmpty()

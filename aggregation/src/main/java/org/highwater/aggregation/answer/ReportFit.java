@@ -98,7 +98,7 @@ public final class ReportFit {
    */
   private boolean spoilsTotal(Contributor from) {
     EpochTrailer seal = from.seal();
-    return query.threshold().basis() == Threshold.Basis.MATCHED
+    return query.threshold() instanceof Threshold.ShareOfMatched
         && query.filter().includesDevice(from.device())
         && seal.packets() > 0
         && !seal.sampling().isSampled()

@@ -37,7 +37,7 @@ final class SampledContributors {
   /** Those that an answer rests on. A share of the total has all of them in its threshold. */
   DeviceSet behind(Query query) {
     BitSet ids = (BitSet) devices.clone();
-    if (query.threshold().basis() != Threshold.Basis.TOTAL) {
+    if (!(query.threshold() instanceof Threshold.ShareOfTotal)) {
       devices.stream().filter(id -> !query.filter().includesDevice(id)).forEach(ids::clear);
     }
     return DeviceSet.copyOf(ids);

@@ -27,6 +27,7 @@ import org.highwater.core.flow.Hashing;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.wire.message.Pane;
 import org.highwater.wire.message.PaneCounts;
 import org.highwater.wire.message.Part;
@@ -55,7 +56,11 @@ public final class Panes {
       return AnswerBuilder.askForKeys(
           wanted, basis, own, _ -> PaneFloor.ofDistinctCount(query) + 1);
     }
-    int epochs = query.threshold().isShare() ? 1 : query.windowEpochs();
+    int epochs =
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> query.windowEpochs();
+          case Threshold.Share _ -> 1;
+        };
     return AnswerBuilder.askForKeys(
         wanted,
         basis,

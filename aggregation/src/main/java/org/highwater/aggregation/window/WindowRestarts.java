@@ -6,6 +6,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.wire.message.Pane;
 import org.highwater.wire.message.PaneTerms;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,12 @@ final class WindowRestarts {
     return PaneTerms.newBuilder()
         .setQueryVersion(planned.queryVersion())
         .setFilterDigest(filterDigest(planned))
-        .setBasis(query.threshold().basis().name())
+        .setBasis(
+            switch (query.threshold()) {
+              case Threshold.Absolute _ -> "ABSOLUTE";
+              case Threshold.ShareOfTotal _ -> "TOTAL";
+              case Threshold.ShareOfMatched _ -> "MATCHED";
+            })
         .setLeastThreshold(query.threshold().value())
         .setEpsilon(query.epsilon())
         .setDelta(query.delta())

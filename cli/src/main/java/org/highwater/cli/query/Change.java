@@ -14,6 +14,7 @@ import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.core.route.RouteAction;
 import org.highwater.core.route.RouteRefusedException;
 import org.highwater.core.time.Epochs;
@@ -142,7 +143,10 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
     // The old rules' alerts are resolved only after the new rules can have raised them. A key may
     // not reach its threshold until the new window is full, and a share awaits every switch once.
     long provedEpoch =
-        raisedEpoch + (wanted.threshold().isShare() ? Epochs.MAX_REVISABLE_EPOCHS + 1 : 0);
+        switch (wanted.threshold()) {
+          case Threshold.Absolute _ -> raisedEpoch;
+          case Threshold.Share _ -> raisedEpoch + Epochs.MAX_REVISABLE_EPOCHS + 1;
+        };
     long epoch = watchedEpoch;
     do {
       awaitEpoch(client, epoch);

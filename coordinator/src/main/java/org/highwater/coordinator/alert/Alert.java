@@ -9,6 +9,7 @@ import java.util.UUID;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
+import org.highwater.core.query.Threshold;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -91,7 +92,10 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
 
   /** An absolute threshold is for the whole window, even while that fills. */
   private String thresholdRate() {
-    return Rates.format(query.threshold().isShare() ? covered() : query, track.getThreshold());
+    return switch (query.threshold()) {
+      case Threshold.Absolute _ -> Rates.format(query, track.getThreshold());
+      case Threshold.Share _ -> rate(track.getThreshold());
+    };
   }
 
   private String rate(double value) {

@@ -18,6 +18,7 @@ import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
@@ -112,7 +113,8 @@ final class AlertTracker {
     suspects = answer.gaps().getOrDefault(answer.epoch(), DeviceSet.EMPTY);
     DeviceSet justGone = query.hasWindow() ? lost.plus(suspects).plus(stillAway) : lost;
     boolean isFilling =
-        answer.coveredEpochs() < query.windowEpochs() && !query.threshold().isShare();
+        answer.coveredEpochs() < query.windowEpochs()
+            && query.threshold() instanceof Threshold.Absolute;
     for (AlertTrack track : List.copyOf(tracks.values())) {
       boolean raisedByLaterEpoch = track.getSinceEpoch() > answer.epoch();
       if (raisedByLaterEpoch || holding.containsKey(Condition.of(track))) {

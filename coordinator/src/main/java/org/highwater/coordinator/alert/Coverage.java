@@ -50,11 +50,11 @@ record Coverage(
 
   /** An edit can change what the total is a total of. */
   boolean sumsSameTrafficAs(Coverage other) {
-    return query.threshold().basis() == other.query.threshold().basis()
+    return query.threshold().isSameKindAs(other.query.threshold())
         && (sumsAllTraffic() || query.filter().equals(other.query.filter()));
   }
 
   boolean sumsAllTraffic() {
-    return query.threshold().basis() == Threshold.Basis.TOTAL;
+    return query.threshold() instanceof Threshold.ShareOfTotal;
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.AnswerState;
@@ -362,7 +363,7 @@ final class RuleOutbox {
                 rule,
                 from.getPosition(),
                 lastEpoch,
-                query.threshold().isShare(),
+                query.threshold() instanceof Threshold.Share,
                 room);
     adoptEarlyAlerts(follower, rule, position + 1);
     resolveOrphans(follower, rule, query, from.getPosition(), position);

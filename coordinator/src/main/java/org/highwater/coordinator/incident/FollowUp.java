@@ -63,7 +63,7 @@ record FollowUp(Breakdown.Kind kind, List<KeyPart> key) {
         key,
         lead.measure().isDistinct() ? Measure.PACKETS : lead.measure(),
         incident.target().narrow(lead.filter()),
-        new Threshold(Threshold.Basis.MATCHED, SHARE),
+        Threshold.shareOfMatched(SHARE),
         EPSILON,
         Query.DEFAULT_DELTA);
   }

@@ -165,7 +165,7 @@ class AlertSimulationTest {
             .reduce(0L, Long::sum);
     Threshold threshold = network.queryAt(epoch).threshold();
     return trafficAt(flood.device(), epoch).getOrDefault(flood.port(), 0L)
-        > threshold.value() * (threshold.isShare() ? total : 1);
+        > threshold.value() * (threshold instanceof Threshold.Share ? total : 1);
   }
 
   private Flood floodOf(Alert alert) {

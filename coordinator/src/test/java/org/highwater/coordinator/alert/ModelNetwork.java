@@ -12,6 +12,7 @@ import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
@@ -171,7 +172,7 @@ final class ModelNetwork {
     }
     gaps.values().removeIf(DeviceSet::isEmpty);
     long total = bytes.values().stream().mapToLong(size -> size).sum();
-    boolean isShare = query.threshold().isShare();
+    boolean isShare = query.threshold() instanceof Threshold.Share;
     double threshold = query.threshold().value() * (isShare ? total : 1);
     return new Answer(
             1,

@@ -16,6 +16,7 @@ import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
@@ -65,7 +66,7 @@ class RevisionFollowerTest {
   }
 
   private RevisionFollower follower(Query query, AlertProgress from) {
-    isShare = query.threshold().isShare();
+    isShare = query.threshold() instanceof Threshold.Share;
     return new RevisionFollower(RULE, query, from, Long.MAX_VALUE, published);
   }
 

@@ -96,18 +96,21 @@ public class ErrorBudgetAllocator {
   public ErrorBudgetAllocator(Query query, Envelope envelope) {
     // Each epoch of a window keeps to its own part of the threshold, and leaves room for a floor.
     threshold =
-        query.threshold().isShare()
-            ? query.threshold()
-            : Threshold.absolute(query.threshold().value() / query.windowEpochs());
+        switch (query.threshold()) {
+          case Threshold.Absolute _ ->
+              Threshold.absolute(query.threshold().value() / query.windowEpochs());
+          case Threshold.Share share -> share;
+        };
     epsilon =
         Math.min(query.epsilon(), SumBound.LOOSEST_EPSILON)
             * envelope.epsilonPart()
             * (query.hasWindow() ? 1 - PaneFloor.SUM_PART : 1);
     this.envelope = envelope;
     double keysAtThreshold =
-        threshold.isShare()
-            ? 1 / threshold.value()
-            : Math.max(1e3, 4 * envelope.total() / threshold.value());
+        switch (threshold) {
+          case Threshold.Absolute _ -> Math.max(1e3, 4 * envelope.total() / threshold.value());
+          case Threshold.Share _ -> 1 / threshold.value();
+        };
     logUnion =
         Math.max(
             SumBound.MIN_LOG_UNION,
@@ -124,20 +127,20 @@ public class ErrorBudgetAllocator {
    * One epoch's threshold, from lower bounds on the network's matching and whole traffic so far.
    */
   public double thresholdAtLeast(double matched, double whole) {
-    return switch (threshold.basis()) {
-      case ABSOLUTE -> threshold.value();
-      case MATCHED -> threshold.value() * matched;
-      case TOTAL -> threshold.value() * whole;
+    return switch (threshold) {
+      case Threshold.Absolute _ -> threshold.value();
+      case Threshold.ShareOfMatched _ -> threshold.value() * matched;
+      case Threshold.ShareOfTotal _ -> threshold.value() * whole;
     };
   }
 
   public boolean isAbsolute() {
-    return !threshold.isShare();
+    return threshold instanceof Threshold.Absolute;
   }
 
   /** Whether {@link #thresholdAtLeast} looks at the matching traffic. */
   public boolean isShareOfMatched() {
-    return threshold.basis() == Threshold.Basis.MATCHED;
+    return threshold instanceof Threshold.ShareOfMatched;
   }
 
   /**
@@ -151,7 +154,7 @@ public class ErrorBudgetAllocator {
   public double errorBudget(
       double ownMatched, double ownWhole, double expectedMatched, int switches) {
     double ownPart = thresholdAtLeast(ownMatched, ownWhole);
-    if (!threshold.isShare()) {
+    if (threshold instanceof Threshold.Absolute) {
       double all = Math.max(Math.max(envelope.total(), expectedMatched), Math.max(ownMatched, 1));
       ownPart *= EVEN_PART / Math.max(1, switches) + (1 - EVEN_PART) * ownMatched / all;
     }

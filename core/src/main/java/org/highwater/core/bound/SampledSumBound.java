@@ -66,8 +66,8 @@ public final class SampledSumBound implements Bound {
     // Delta may be the least double, which no part can be taken of, and nothing divided by.
     double logDelta = Math.log(query.delta());
     double logOdds = Math.log(SampledVolume.EVENTS * (strata + 1) / RANGES_PART) - logDelta;
-    SampledVolume basis = query.threshold().basis() == Threshold.Basis.TOTAL ? whole : matched;
-    boolean share = query.threshold().isShare();
+    SampledVolume basis = query.threshold() instanceof Threshold.ShareOfTotal ? whole : matched;
+    boolean share = query.threshold() instanceof Threshold.Share;
     double value = query.threshold().value();
     double threshold = value * (share ? basis.estimate() : 1);
     range =

@@ -174,7 +174,7 @@ public final class QueryJson {
     if (!node.isBoolean()) {
       throw new InvalidQueryException("early", "must be true or false, not " + Checks.quote(node));
     }
-    if (node.booleanValue() && (measure.isDistinct() || threshold.isShare())) {
+    if (node.booleanValue() && (measure.isDistinct() || threshold instanceof Threshold.Share)) {
       throw new InvalidQueryException(
           "early", "goes only with a sum of bytes or packets that has an absolute threshold");
     }
@@ -306,7 +306,7 @@ public final class QueryJson {
       if (value <= 0) {
         throw new InvalidQueryException("threshold.absolute", "must be positive");
       }
-      return new Threshold(Threshold.Basis.ABSOLUTE, value, column(node.get("by_label"), key));
+      return new Threshold.Absolute(value, column(node.get("by_label"), key));
     }
     if (node.hasNonNull("by_label")) {
       throw new InvalidQueryException("threshold.by_label", "goes only with an absolute threshold");
@@ -317,8 +317,8 @@ public final class QueryJson {
     }
     double share = Checks.fraction(node.get("share"), "threshold.share");
     return switch (Checks.isAbsent(of) ? "total" : of.asText()) {
-      case "total" -> new Threshold(Threshold.Basis.TOTAL, share);
-      case "matched" -> new Threshold(Threshold.Basis.MATCHED, share);
+      case "total" -> Threshold.shareOfTotal(share);
+      case "matched" -> Threshold.shareOfMatched(share);
       default ->
           throw new InvalidQueryException(
               "threshold.of", "must be \"total\" or \"matched\", not " + Checks.quote(of));
@@ -364,13 +364,11 @@ public final class QueryJson {
     }
     ObjectNode threshold = json.putObject("threshold");
     double value = query.threshold().stated();
-    if (query.threshold().isShare()) {
-      threshold.put("share", value);
-      threshold.put("of", query.threshold().basis().name().toLowerCase(Locale.ROOT));
-    } else if (AnswerJson.isWhole(value)) {
-      threshold.put("absolute", (long) value);
-    } else {
-      threshold.put("absolute", value);
+    switch (query.threshold()) {
+      case Threshold.Share share -> threshold.put("share", value).put("of", share.of());
+      case Threshold.Absolute _ when AnswerJson.isWhole(value) ->
+          threshold.put("absolute", (long) value);
+      case Threshold.Absolute _ -> threshold.put("absolute", value);
     }
     if (query.threshold().byLabel() != null) {
       threshold.put("by_label", query.threshold().byLabel().toString());

@@ -2,6 +2,7 @@ package org.highwater.core.plan;
 
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * The traffic up to which a query's accuracy is promised: matching bytes, packets or distinct pairs
@@ -132,6 +133,11 @@ public record Envelope(
     double inWindow = total * query.windowEpochs();
     double packets = inWindow / smallestPacket(query);
     return query.listedOf(
-        Math.min(packets, (query.threshold().isShare() ? 1 : inWindow) / leastListed));
+        Math.min(
+            packets,
+            switch (query.threshold()) {
+              case Threshold.Absolute _ -> inWindow / leastListed;
+              case Threshold.Share _ -> 1 / leastListed;
+            }));
   }
 }

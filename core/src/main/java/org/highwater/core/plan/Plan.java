@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * Everything that switches must measure, for every epoch from {@code validFromEpoch} on.
@@ -162,10 +163,10 @@ public record Plan(
    * key has then. The epoch {@link PlannedQuery#STANDING} stands for the lists' newest versions.
    */
   public Query atLeastThreshold(Query query, long epoch) {
-    ListColumn column = query.threshold().byLabel();
-    if (column == null) {
+    if (!(query.threshold() instanceof Threshold.Absolute absolute) || absolute.byLabel() == null) {
       return query;
     }
+    ListColumn column = absolute.byLabel();
     double least =
         list(column.list(), epoch).map(ListVersion::content).stream()
             .flatMap(list -> list.leastValues(column.column()).stream())
@@ -173,7 +174,7 @@ public record Plan(
             .mapToDouble(value -> value.thresholdOf(query))
             .min()
             .orElse(Double.POSITIVE_INFINITY);
-    return query.withThreshold(query.threshold().loweredTo(least));
+    return query.withThreshold(absolute.loweredTo(least));
   }
 
   /**

@@ -81,7 +81,7 @@ public record Query(
   public boolean asksNoMoreThan(Query other) {
     return canBeEditedTo(other)
         && filter.equals(other.filter)
-        && threshold.basis() == other.threshold.basis()
+        && threshold.isSameKindAs(other.threshold)
         && Objects.equals(threshold.byLabel(), other.threshold.byLabel())
         && (!other.hasLimit() || (hasLimit() && limit <= other.limit))
         && threshold.stated() >= other.threshold.stated()
@@ -100,7 +100,7 @@ public record Query(
   }
 
   public Query withThreshold(double value) {
-    return withThreshold(new Threshold(threshold.basis(), value, threshold.byLabel()));
+    return withThreshold(threshold.withValue(value));
   }
 
   public Query withThreshold(Threshold other) {

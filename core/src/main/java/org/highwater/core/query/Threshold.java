@@ -3,52 +3,107 @@ package org.highwater.core.query;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A value for the query's whole window, or a share of a sum that is known only when the window has
- * closed.
- *
- * <p>With a threshold by label, traffic is counted as finely as the least of the keys' thresholds
- * needs. That follows from a version of a prefix list, so the plan {@linkplain #loweredTo lowers}
- * {@code value} to it for those who count or price the query.
- *
- * @param value what the counting is tuned to, and the threshold of every key unless it is by label
- * @param byLabel for an absolute threshold, the column that gives each key its own
- * @param stated what the query says, which by label is for the keys that have no value there
+ * What a key's value must reach for an answer to list it: a value for the query's whole window, or
+ * a share of a sum that is known only when the window has closed.
  */
-public record Threshold(Basis basis, double value, @Nullable ListColumn byLabel, double stated) {
+public sealed interface Threshold {
   /**
    * An answer's epsilon is a count of up to 2⁶³ over its threshold. Below this, that may not fit a
    * double, and no true bound could be stated.
    */
-  public static final double LEAST = 1e-280;
+  double LEAST = 1e-280;
 
-  /** What {@code value} is relative to. */
-  public enum Basis {
-    ABSOLUTE,
-    /** The contributors' whole traffic. */
-    TOTAL,
-    /** The contributors' traffic that passes the filter. */
-    MATCHED
+  /** The number that the counting is tuned to. It is every key's, unless they go by label. */
+  double value();
+
+  /** The number that the query states. By label, it is for the keys that have no value there. */
+  double stated();
+
+  /** The column of a prefix list that gives each key its own threshold, if there is one. */
+  @Nullable ListColumn byLabel();
+
+  /** Returns a threshold of the same kind that states another number. */
+  Threshold withValue(double other);
+
+  /** Whether both are absolute, or both are shares of the same sum. */
+  default boolean isSameKindAs(Threshold other) {
+    return getClass() == other.getClass();
   }
 
-  /** The same for every key. */
-  public Threshold(Basis basis, double value) {
-    this(basis, value, null);
+  static Threshold absolute(double value) {
+    return new Absolute(value, null);
   }
 
-  public Threshold(Basis basis, double value, @Nullable ListColumn byLabel) {
-    this(basis, value, byLabel, value);
+  static Threshold shareOfTotal(double share) {
+    return new ShareOfTotal(share);
   }
 
-  public static Threshold absolute(double value) {
-    return new Threshold(Basis.ABSOLUTE, value);
+  static Threshold shareOfMatched(double share) {
+    return new ShareOfMatched(share);
   }
 
-  public boolean isShare() {
-    return basis != Basis.ABSOLUTE;
+  /**
+   * A value in the query's measure, for its whole window.
+   *
+   * <p>With a threshold by label, traffic is counted as finely as the least of the keys' thresholds
+   * needs. That follows from a version of a prefix list, so the plan {@linkplain #loweredTo lowers}
+   * {@code value} to it for those who count or price the query.
+   */
+  record Absolute(double value, @Nullable ListColumn byLabel, double stated) implements Threshold {
+    public Absolute(double value, @Nullable ListColumn byLabel) {
+      this(value, byLabel, value);
+    }
+
+    @Override
+    public Threshold withValue(double other) {
+      return new Absolute(other, byLabel);
+    }
+
+    /** Returns this threshold for a column whose least value is {@code least}. */
+    public Absolute loweredTo(double least) {
+      return new Absolute(Math.min(stated, least), byLabel, stated);
+    }
   }
 
-  /** For a column whose least value is this. */
-  public Threshold loweredTo(double least) {
-    return new Threshold(basis, Math.min(stated, least), byLabel, stated);
+  /** A fraction of a sum of traffic, and so the same for every key. */
+  sealed interface Share extends Threshold {
+    /** What the share is of, as a query writes it. */
+    String of();
+
+    @Override
+    default double stated() {
+      return value();
+    }
+
+    @Override
+    default @Nullable ListColumn byLabel() {
+      return null;
+    }
+  }
+
+  /** A share of the contributors' whole traffic. */
+  record ShareOfTotal(double value) implements Share {
+    @Override
+    public String of() {
+      return "total";
+    }
+
+    @Override
+    public Threshold withValue(double other) {
+      return new ShareOfTotal(other);
+    }
+  }
+
+  /** A share of the contributors' traffic that passes the filter. */
+  record ShareOfMatched(double value) implements Share {
+    @Override
+    public String of() {
+      return "matched";
+    }
+
+    @Override
+    public Threshold withValue(double other) {
+      return new ShareOfMatched(other);
+    }
   }
 }

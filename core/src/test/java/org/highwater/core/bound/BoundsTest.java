@@ -63,7 +63,7 @@ class BoundsTest {
       for (double epsilon : new double[] {0.01, 0.1, 0.3, 0.5, 0.95}) {
         for (double delta : new double[] {0.5, 1e-6, 1e-15}) {
           for (double onSlack : new double[] {0, 0.5, 1}) {
-            Threshold threshold = new Threshold(Threshold.Basis.TOTAL, share);
+            Threshold threshold = Threshold.shareOfTotal(share);
             Query query =
                 new Query("", List.of(), Measure.BYTES, Filter.ALL, threshold, epsilon, delta);
             ErrorBudgetAllocator allowance =

@@ -76,8 +76,7 @@ class SampledSumBoundTest {
       SampledVolume whole = new SampledVolume(true, (double) figure.getAsLong(), strata, sampling);
       SampledVolume matched =
           trial % 4 == 0 ? new SampledVolume(true, 0, List.of(), InputSampling.NONE) : whole;
-      Threshold threshold =
-          trial % 2 == 0 ? new Threshold(Threshold.Basis.TOTAL, 0.1) : Threshold.absolute(1e6);
+      Threshold threshold = trial % 2 == 0 ? Threshold.shareOfTotal(0.1) : Threshold.absolute(1e6);
       SampledSumBound bound =
           new SampledSumBound(query(threshold, 0.1, 1e-6), SumNoise.NONE, matched, whole);
       long cutoff = bound.cutoff();
@@ -137,8 +136,7 @@ class SampledSumBoundTest {
               masses[0],
               strata.subList(0, coarsePart > 0 ? 2 : 1),
               new InputSampling(128, largest, jumboBytes, lost * 16L));
-      Threshold asked =
-          share ? new Threshold(Threshold.Basis.TOTAL, 1 / 11.0) : Threshold.absolute(3e7);
+      Threshold asked = share ? Threshold.shareOfTotal(1 / 11.0) : Threshold.absolute(3e7);
       SampledSumBound bound =
           new SampledSumBound(query(asked, 0.3, delta), SumNoise.NONE, volume, volume);
       double threshold = asked.value() * (share ? Arrays.stream(truth).sum() : 1);

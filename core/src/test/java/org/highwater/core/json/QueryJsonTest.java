@@ -43,7 +43,7 @@ class QueryJsonTest {
   void fillsInDefaults() {
     Query query = with("");
     assertThat(query.key()).containsExactly(KeyPart.prefix(Field.DST_IP, 24, 48));
-    assertThat(query.threshold()).isEqualTo(new Threshold(Threshold.Basis.TOTAL, 0.01));
+    assertThat(query.threshold()).isEqualTo(Threshold.shareOfTotal(0.01));
     assertThat(query.delta()).isEqualTo(1e-6);
     assertThat(QueryJson.parse(QueryJson.write(query))).isEqualTo(query);
   }

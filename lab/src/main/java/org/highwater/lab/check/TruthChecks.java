@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
@@ -159,7 +160,7 @@ final class TruthChecks {
       Oracle.Wrong wrong = byClaim.get(claim);
       List<String> faults = wrong == null ? List.of() : wrong.faults();
       long ofTotal = faults.stream().filter(fault -> fault.startsWith("total is")).count();
-      if (claim.query().threshold().isShare()) {
+      if (claim.query().threshold() instanceof Threshold.Share) {
         findings.check(Promise.EXACT_TOTAL, ofTotal == 0, "%s: %s", when, wrong);
       }
       findings.check(Promise.BOUND, faults.size() == ofTotal, "%s: %s", when, wrong);

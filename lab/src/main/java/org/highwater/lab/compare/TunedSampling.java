@@ -76,10 +76,10 @@ final class TunedSampling {
     boolean inBytes = query.measure().equals(Measure.BYTES);
     double threshold =
         query.threshold().value()
-            * switch (query.threshold().basis()) {
-              case ABSOLUTE -> 1;
-              case MATCHED -> total(index);
-              case TOTAL -> total(sums.size() + (inBytes ? 0 : 1));
+            * switch (query.threshold()) {
+              case Threshold.Absolute _ -> 1;
+              case Threshold.ShareOfMatched _ -> total(index);
+              case Threshold.ShareOfTotal _ -> total(sums.size() + (inBytes ? 0 : 1));
             };
     double keys = Math.max(1, total(index) / threshold);
     double epsilon = query.epsilon();

@@ -19,7 +19,7 @@ public record Attack(Query query, List<Object> culprit, List<List<Object>> decoy
               i -> next(EventRecords.EVEN_VICTIM, 2, i));
       case SPREAD_PROPORTIONAL ->
           of(
-              prefixes(form, new Threshold(Threshold.Basis.TOTAL, 0.00025), 0.25),
+              prefixes(form, Threshold.shareOfTotal(0.00025), 0.25),
               i -> next(EventRecords.PROPORTIONAL_VICTIM, 2, i));
       case SPREAD_SCAN ->
           of(Examples.superspreadersFor(workload), i -> next(EventRecords.SCANNER, 3, i));

@@ -8,7 +8,6 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
-import org.highwater.core.query.Threshold.Basis;
 import org.highwater.lab.traffic.AddressPlan;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
@@ -81,7 +80,7 @@ final class Catalogue {
         pick(UNFILTERED_KEYS, n),
         n % 2 == 0 ? Measure.BYTES : Measure.PACKETS,
         Filter.ALL,
-        new Threshold(Basis.TOTAL, rounded(share)),
+        Threshold.shareOfTotal(rounded(share)),
         epsilon(n, tightest, 0.2));
   }
 
@@ -94,7 +93,7 @@ final class Catalogue {
         pick(sent ? SENT_KEYS : RECEIVED_KEYS, n / 2),
         n / 2 % 3 == 2 ? Measure.PACKETS : Measure.BYTES,
         customerFilter(customer, sent),
-        new Threshold(Basis.MATCHED, rounded(spread(n, 0.01, 0.1))),
+        Threshold.shareOfMatched(rounded(spread(n, 0.01, 0.1))),
         epsilon(n, 0.1, 0.3));
   }
 
@@ -109,7 +108,7 @@ final class Catalogue {
     Threshold threshold =
         n % 2 == 0
             ? Threshold.absolute(rounded(Math.max(1, value)))
-            : new Threshold(Basis.TOTAL, rounded(value / expected.sum(Filter.ALL, measure)));
+            : Threshold.shareOfTotal(rounded(value / expected.sum(Filter.ALL, measure)));
     return query("service-" + n, key, measure, filter, threshold, epsilon(n, 0.1, 0.3));
   }
 

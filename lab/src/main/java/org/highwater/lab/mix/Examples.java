@@ -18,7 +18,7 @@ public final class Examples {
           List.of(KeyPart.prefix(Field.DST_IP, 24, 48)),
           Measure.BYTES,
           Filter.ALL,
-          new Threshold(Threshold.Basis.TOTAL, 0.01),
+          Threshold.shareOfTotal(0.01),
           0.1,
           Query.DEFAULT_DELTA);
 

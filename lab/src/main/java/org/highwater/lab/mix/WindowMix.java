@@ -3,6 +3,7 @@ package org.highwater.lab.mix;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.language.QueryText;
 
@@ -35,7 +36,12 @@ public final class WindowMix {
     return query
         .withName(query.name() + "-window")
         .withWindowEpochs(epochs)
-        .withThreshold(query.threshold().value() * (query.threshold().isShare() ? 1 : growth))
+        .withThreshold(
+            query.threshold().value()
+                * switch (query.threshold()) {
+                  case Threshold.Absolute _ -> growth;
+                  case Threshold.Share _ -> 1;
+                })
         .withLimit(n % 3 == 0 ? 20 : Query.NO_LIMIT);
   }
 }

@@ -10,6 +10,7 @@ import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 
 /** What the contract asks of an answer that can be checked without knowing the traffic. */
@@ -54,7 +55,7 @@ public final class AnswerForm {
   }
 
   private void checkThreshold(Query query, Answer answer) {
-    boolean share = query.threshold().isShare();
+    boolean share = query.threshold() instanceof Threshold.Share;
     require(share == (answer.total() != null), "total is for shares, and only for them");
     double due =
         query.threshold().stated() * (share && answer.total() != null ? answer.total() : 1);

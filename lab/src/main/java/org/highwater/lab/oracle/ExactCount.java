@@ -132,8 +132,8 @@ final class ExactCount {
         matched += part[bucket];
       }
     }
-    if (query.threshold().isShare()) {
-      boolean ofMatched = query.threshold().basis() == Threshold.Basis.MATCHED;
+    if (query.threshold() instanceof Threshold.Share) {
+      boolean ofMatched = query.threshold() instanceof Threshold.ShareOfMatched;
       total = ofMatched ? matched : inBytes ? allBytes : allPackets;
       threshold *= total;
       floor = floor();

@@ -31,6 +31,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.oracle.Oracle.Claim;
 import org.highwater.lab.traffic.Profile;
 import org.highwater.lab.traffic.Workload;
@@ -244,7 +245,10 @@ public final class PolicyRun {
         for (PlannedQuery planned : active) {
           if (planned.measurement().id() == slot.id()) {
             double fixed =
-                planned.query().threshold().isShare() ? 0 : planned.query().threshold().value();
+                switch (planned.query().threshold()) {
+                  case Threshold.Absolute _ -> planned.query().threshold().value();
+                  case Threshold.Share _ -> 0;
+                };
             double last = lastThresholds.getOrDefault(planned.number(), fixed);
             slot.allowances()[index++] = new BaselineErrorBudget(policy, planned, last, localPart);
           }

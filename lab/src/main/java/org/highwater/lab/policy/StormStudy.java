@@ -20,6 +20,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.oracle.Demand;
 import org.highwater.lab.traffic.Event;
@@ -237,10 +238,10 @@ public final class StormStudy {
     double whole = stats.stream().mapToDouble(each -> bytes ? each.bytes() : each.packets()).sum();
     double threshold =
         query.threshold().value()
-            * switch (query.threshold().basis()) {
-              case ABSOLUTE -> 1;
-              case MATCHED -> own.mass;
-              case TOTAL -> oneIn * whole;
+            * switch (query.threshold()) {
+              case Threshold.Absolute _ -> 1;
+              case Threshold.ShareOfMatched _ -> own.mass;
+              case Threshold.ShareOfTotal _ -> oneIn * whole;
             };
     SumNoise noise =
         new SumNoise(

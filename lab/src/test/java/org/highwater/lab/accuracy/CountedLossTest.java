@@ -266,13 +266,14 @@ class CountedLossTest {
     }
     NaiveCount truth = new NaiveCount(query, included);
     long total =
-        query.threshold().basis() == Threshold.Basis.TOTAL
+        query.threshold() instanceof Threshold.ShareOfTotal
             ? truth.whole + new NaiveCount(query, others).whole
             : truth.matched;
-    if (query.threshold().isShare() && answer.sampled().isEmpty()) {
+    if (query.threshold() instanceof Threshold.Share && answer.sampled().isEmpty()) {
       assertThat(answer.total()).isEqualTo(total);
     }
-    double threshold = query.threshold().value() * (query.threshold().isShare() ? total : 1);
+    double threshold =
+        query.threshold().value() * (query.threshold() instanceof Threshold.Share ? total : 1);
     boolean ok = answer.status() == Answer.Status.OK;
     assertThat(ok).isEqualTo(answer.epsilon() <= query.epsilon());
 

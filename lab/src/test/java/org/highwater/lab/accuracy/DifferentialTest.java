@@ -55,7 +55,7 @@ class DifferentialTest {
   void aCountThatWouldWrapAroundMakesItsSwitchAbstain() throws UnknownHostException {
     List<Row> sane = List.of(Row.v4(1, 1, 1_000));
     List<Row> absurd = List.of(Row.v4(1, 1, 500), Row.v4(2, 1, Long.MAX_VALUE));
-    Query query = bytes(new Threshold(Threshold.Basis.TOTAL, 0.5), 0.1);
+    Query query = bytes(Threshold.shareOfTotal(0.5), 0.1);
 
     Answer answer = Pipeline.run(List.of(query), List.of(sane, absurd), 1).answers().get(0);
 
@@ -136,10 +136,10 @@ class DifferentialTest {
 
   static void check(Query query, NaiveCount truth, Answer answer) throws UnknownHostException {
     Long total =
-        switch (query.threshold().basis()) {
-          case ABSOLUTE -> null;
-          case TOTAL -> truth.whole;
-          case MATCHED -> truth.matched;
+        switch (query.threshold()) {
+          case Threshold.Absolute _ -> null;
+          case Threshold.ShareOfTotal _ -> truth.whole;
+          case Threshold.ShareOfMatched _ -> truth.matched;
         };
     double threshold = query.threshold().value() * (total == null ? 1 : total);
     boolean ok = answer.status() == Answer.Status.OK;

@@ -153,7 +153,7 @@ class ObservedErrorTest {
     for (int key = 0; key < 20; key++) {
       scene.addBytes(1 + key, key % 2 == 0 ? 2_402 : 1_598, 100);
     }
-    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.05), 0.2, DELTA);
+    Query query = query(Measure.BYTES, Threshold.shareOfTotal(0.05), 0.2, DELTA);
     assertHeldToBound("spread sums", scene, trials(query, scene.shuffled(), TRIALS));
   }
 
@@ -166,7 +166,7 @@ class ObservedErrorTest {
     for (int key = 0; key < 180_000; key++) {
       scene.addBytes(1_000 + key, 1, 100);
     }
-    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.MATCHED, 0.005), 0.2, DELTA);
+    Query query = query(Measure.BYTES, Threshold.shareOfMatched(0.005), 0.2, DELTA);
     assertHeldToBound("crowded sums", scene, trials(query, scene.shuffled(), TRIALS / 10));
   }
 
@@ -179,7 +179,7 @@ class ObservedErrorTest {
     for (int key = 0; key < 360_000; key++) {
       scene.addBytes(1_000 + key, 1, 100);
     }
-    Query query = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.005), 0.2, DELTA);
+    Query query = query(Measure.BYTES, Threshold.shareOfTotal(0.005), 0.2, DELTA);
     List<List<Row>> traffic = scene.shuffled().switches;
     List<Pipeline.Result> results =
         IntStream.range(0, TRIALS / 10)
@@ -321,7 +321,7 @@ class ObservedErrorTest {
     for (int key = 0; key < 700; key++) {
       scene.addDestinations(1 + key, 300 + key);
     }
-    Query modest = query(Measure.BYTES, new Threshold(Threshold.Basis.TOTAL, 0.01), 0.1, 1e-6);
+    Query modest = query(Measure.BYTES, Threshold.shareOfTotal(0.01), 0.1, 1e-6);
     Query greedyPairs = query(DESTINATIONS, Threshold.absolute(900), 0.07, 1e-6);
     Query greedySums =
         new Query(

@@ -113,7 +113,7 @@ class PreAggregationTest {
     List<Query> queries = new ArrayList<>();
     for (Measure measure : List.of(Measure.BYTES, Measure.PACKETS)) {
       for (Field port : List.of(Field.SRC_PORT, Field.DST_PORT)) {
-        Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.3);
+        Threshold share = Threshold.shareOfTotal(0.3);
         queries.add(query(port, measure, Filter.ALL, share, epsilon));
       }
     }

@@ -78,12 +78,13 @@ final class RandomCase {
     List<Long> values = truth.values.values().stream().sorted(Collections.reverseOrder()).toList();
     long key = values.isEmpty() ? 1 : Math.max(1, values.get(skewed(values.size())));
     double value = key * pick(1.0, 1.0, 0.5 + random.nextDouble());
-    Threshold.Basis basis = pick(Threshold.Basis.values());
-    double share = value / (basis == Threshold.Basis.TOTAL ? truth.whole : truth.matched);
+    Threshold kind =
+        pick(Threshold.absolute(1), Threshold.shareOfTotal(1), Threshold.shareOfMatched(1));
+    double share = value / (kind instanceof Threshold.ShareOfTotal ? truth.whole : truth.matched);
     Threshold threshold =
-        shape.measure().isDistinct() || basis == Threshold.Basis.ABSOLUTE || share >= 1
+        shape.measure().isDistinct() || kind instanceof Threshold.Absolute || share >= 1
             ? Threshold.absolute(value)
-            : new Threshold(basis, share);
+            : kind.withValue(share);
     double epsilon = pick(0.001, 0.02, 0.1, 0.25, 0.5, 0.95);
     return new Query(
         "", shape.key(), shape.measure(), shape.filter(), threshold, epsilon, shape.delta());

@@ -9,7 +9,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
-import org.highwater.core.query.Threshold.Basis;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.oracle.Oracle;
 import org.highwater.lab.oracle.Question;
 import org.highwater.lab.oracle.Truth;
@@ -53,7 +53,7 @@ class StandardMixTest {
     Workload workload = Workload.parse("demo,seed=1,load=4,markers");
     List<Question> questions =
         StandardMix.queries(workload, 500).stream()
-            .filter(query -> !query.threshold().isShare())
+            .filter(query -> query.threshold() instanceof Threshold.Absolute)
             .map(Question::of)
             .toList();
     List<Truth> truths = Oracle.of(workload).truths(2, DeviceSet.parse("0-15"), questions);
@@ -75,7 +75,8 @@ class StandardMixTest {
     assertThat(unfiltered.stream().map(Query::key).distinct()).hasSizeGreaterThanOrEqualTo(12);
     assertShares(unfiltered, 0.001, 0.05);
 
-    List<Query> customers = kind(sums, q -> q.threshold().basis() == Basis.MATCHED, 240, 0.1, 0.3);
+    List<Query> customers =
+        kind(sums, q -> q.threshold() instanceof Threshold.ShareOfMatched, 240, 0.1, 0.3);
     assertThat(customers).filteredOn(q -> q.filter().srcIp().isEmpty()).hasSizeBetween(119, 121);
     assertShares(customers, 0.01, 0.1);
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.query.Threshold;
 import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.traffic.Workload;
 import org.junit.jupiter.api.Tag;
@@ -18,7 +19,7 @@ class MissingSwitchesTest {
     PolicyRun run = new PolicyRun(workload, Policy.OURS, 2);
     run.run();
     StandardMix.queries(workload, 100).stream()
-        .filter(query -> query.threshold().isShare())
+        .filter(query -> query.threshold() instanceof Threshold.Share)
         .forEach(run::submit);
     run.run();
 

@@ -171,7 +171,12 @@ public final class PlanCodec {
         .addAllKey(map(query.key(), PlanCodec::encodePart))
         .setMeasure(query.measure().kind().ordinal())
         .addAllItems(map(query.measure().items(), PlanCodec::encodePart))
-        .setBasis(query.threshold().basis().ordinal())
+        .setBasis(
+            switch (query.threshold()) {
+              case Threshold.Absolute _ -> 0;
+              case Threshold.ShareOfTotal _ -> 1;
+              case Threshold.ShareOfMatched _ -> 2;
+            })
         .setThreshold(query.threshold().stated())
         .setEpsilon(query.epsilon())
         .setDelta(query.delta())
@@ -229,10 +234,13 @@ public final class PlanCodec {
             constant(Measure.Kind.values(), entry.getMeasure()),
             map(entry.getItemsList(), PlanCodec::decodePart));
     Threshold threshold =
-        new Threshold(
-            constant(Threshold.Basis.values(), entry.getBasis()),
-            entry.getThreshold(),
-            decodeByLabel(entry));
+        switch (entry.getBasis()) {
+          case 0 -> new Threshold.Absolute(entry.getThreshold(), decodeByLabel(entry));
+          case 1 -> Threshold.shareOfTotal(entry.getThreshold());
+          case 2 -> Threshold.shareOfMatched(entry.getThreshold());
+          default ->
+              throw new BadFrameException("plan entry: unknown constant " + entry.getBasis());
+        };
     Query query =
         new Query(
             "",

@@ -108,7 +108,12 @@ class PlanCodecTest {
             key,
             measure,
             randomFilter(random),
-            new Threshold(oneOf(random, Threshold.Basis.values()), random.nextDouble()),
+            oneOf(
+                    random,
+                    new Threshold[] {
+                      Threshold.absolute(1), Threshold.shareOfTotal(1), Threshold.shareOfMatched(1)
+                    })
+                .withValue(random.nextDouble()),
             random.nextDouble(),
             random.nextDouble());
     return new PlannedQuery(

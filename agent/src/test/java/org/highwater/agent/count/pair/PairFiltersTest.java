@@ -74,7 +74,7 @@ class PairFiltersTest {
   private void plan(Measure measure, Envelope envelope) {
     long number = planned.size() + 1L;
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
-    Threshold threshold = new Threshold(Threshold.Basis.ABSOLUTE, 100_000);
+    Threshold threshold = Threshold.absolute(100_000);
     Query query = new Query("", key, measure, Filter.ALL, threshold, 0.25, 1e-6);
     Measurement measurement = new Measurement(number, Filter.ALL, key, measure, false);
     planned.add(

@@ -43,9 +43,14 @@ class EarlyErrorBudgetTest {
     "TOTAL, 0.005, 0, 0.5"
   })
   @Tag("slow")
-  void lightKeysTakeFewCounters(
-      Threshold.Basis basis, double threshold, int startMs, double heavyPart) {
-    Plan plan = plan(new Threshold(basis, threshold));
+  void lightKeysTakeFewCounters(String basis, double threshold, int startMs, double heavyPart) {
+    Plan plan =
+        plan(
+            switch (basis) {
+              case "TOTAL" -> Threshold.shareOfTotal(threshold);
+              case "MATCHED" -> Threshold.shareOfMatched(threshold);
+              default -> Threshold.absolute(threshold);
+            });
     SplittableRandom random = new SplittableRandom(1);
     Meter meter = new Meter((epoch, frame, isLast) -> {}, random.split(), false);
     meter.open(1, plan, new PlanCompiler().compile(plan, 1));

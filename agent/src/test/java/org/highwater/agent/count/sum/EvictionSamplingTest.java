@@ -78,7 +78,7 @@ class EvictionSamplingTest {
 
   private static Plan plan() {
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
-    Threshold threshold = new Threshold(Threshold.Basis.TOTAL, 0.00002);
+    Threshold threshold = Threshold.shareOfTotal(0.00002);
     Query query = new Query("", key, Measure.BYTES, Filter.ALL, threshold, 0.2, 1e-6);
     Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.BYTES, false);
     Envelope envelope = new Envelope(NETWORK_TIMES, 1);

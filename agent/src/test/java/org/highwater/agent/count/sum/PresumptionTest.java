@@ -105,7 +105,7 @@ class PresumptionTest {
 
   private static CompiledPlan oneShare() {
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
-    Threshold share = new Threshold(Threshold.Basis.TOTAL, 0.01);
+    Threshold share = Threshold.shareOfTotal(0.01);
     Query query = new Query("", key, Measure.PACKETS, Filter.ALL, share, 0.1, 1e-6);
     Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.PACKETS, false);
     PlannedQuery planned =

@@ -42,7 +42,7 @@ class SurgeInsideEnvelopeTest {
 
   private static int degradedInSurge(double envelopePackets) {
     List<KeyPart> key = List.of(KeyPart.whole(Field.SRC_IP));
-    Threshold threshold = new Threshold(Threshold.Basis.ABSOLUTE, 2_000);
+    Threshold threshold = Threshold.absolute(2_000);
     Query query = new Query("", key, Measure.PACKETS, Filter.ALL, threshold, 0.1, 1e-6);
     Measurement measurement = new Measurement(0, Filter.ALL, key, Measure.PACKETS, false);
     Envelope envelope =

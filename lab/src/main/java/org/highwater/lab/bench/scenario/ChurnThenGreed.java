@@ -107,7 +107,7 @@ final class ChurnThenGreed implements Scenario {
         Filter.ALL,
         distinct
             ? Threshold.absolute(2_000 * thresholdFactor)
-            : new Threshold(Threshold.Basis.TOTAL, 0.001 * thresholdFactor),
+            : Threshold.shareOfTotal(0.001 * thresholdFactor),
         distinct ? 0.25 : 0.05,
         Query.DEFAULT_DELTA);
   }

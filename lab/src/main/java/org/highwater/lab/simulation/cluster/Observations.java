@@ -126,7 +126,7 @@ public final class Observations {
             .toList()) {
       Query after = edit.query();
       if (!after.filter().equals(before.filter())
-          || after.threshold().basis() != before.threshold().basis()
+          || !after.threshold().isSameKindAs(before.threshold())
           || after.threshold().value() < before.threshold().value()
           || after.epsilon() < before.epsilon()
           || after.delta() < before.delta()) {

@@ -11,6 +11,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.SavedList;
 import org.highwater.state.model.AdmissionCodec;
@@ -50,7 +51,9 @@ final class PlanChanges {
   private Command.Builder lowerThreshold() {
     Plan plan = cluster.seen.plan();
     List<PlannedQuery> shares =
-        plan.standing().stream().filter(each -> each.query().threshold().isShare()).toList();
+        plan.standing().stream()
+            .filter(each -> each.query().threshold() instanceof Threshold.Share)
+            .toList();
     PlannedQuery base = shares.get(random.nextInt(shares.size()));
     Query lower = base.query().withThreshold(0.99 * base.query().threshold().value());
     return AdmissionCodec.editKeepingReservation(base, lower, plan.version());
