@@ -20,6 +20,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -84,7 +85,7 @@ class CoordinatorTest {
 
     String cluster;
     try (var stopped = new StoppedCoordinator(configs.get(2), Clock.SYSTEM)) {
-      cluster = stopped.restore(snapshot, Secrets.sha256("restorer"));
+      cluster = stopped.restore(snapshot, Optional.empty(), Secrets.sha256("restorer"));
     }
     for (int node = 0; node < 2; node++) {
       try (var stopped = new StoppedCoordinator(configs.get(node), Clock.SYSTEM)) {
@@ -113,13 +114,14 @@ class CoordinatorTest {
       assertThatIOException().isThrownBy(used::resize).withMessageContaining("not sealed");
       assertThatIOException().isThrownBy(() -> used.join("nonsense"));
       assertThatIOException()
-          .isThrownBy(() -> empty.restore(latestSnapshot(), hash))
+          .isThrownBy(() -> empty.restore(latestSnapshot(), Optional.empty(), hash))
           .withMessageContaining("before the cluster was formed");
       assertThatIOException()
-          .isThrownBy(() -> empty.restore(latestSnapshot().resolve("state"), hash))
+          .isThrownBy(
+              () -> empty.restore(latestSnapshot().resolve("state"), Optional.empty(), hash))
           .withMessageContaining("no checksums");
       assertThatIOException()
-          .isThrownBy(() -> empty.restore(damaged, hash))
+          .isThrownBy(() -> empty.restore(damaged, Optional.empty(), hash))
           .withMessageContaining("damaged");
     }
 

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.highwater.cli.cert.AuthorityOption;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Figures;
@@ -21,8 +22,10 @@ import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
 import org.highwater.identity.Authority;
+import org.highwater.identity.RevocationList;
 import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -67,9 +70,16 @@ public final class BackupCommand {
     @Parameters(paramLabel = "FILE", description = "As 'backup save' wrote it.")
     Path file;
 
+    @Mixin AuthorityOption authority;
+
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      JsonNode reply = client.call(Request.post("/v1/restore", read()));
+      JsonNode backup = read();
+      Path certificate = authority.directory().resolve(Authority.CERTIFICATE_FILE);
+      for (String serial : new RevocationList(certificate).serials()) {
+        client.call(Request.put("/v1/revocations/" + serial, null));
+      }
+      JsonNode reply = client.call(Request.post("/v1/restore", backup));
       output.done(
           "Restored %s, answered %s. Its tokens are suspended until 'token enable'.%s"
               .formatted(

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import org.highwater.cli.cert.AuthorityOption;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.coordinator.Coordinator;
@@ -14,6 +15,7 @@ import org.highwater.identity.AdminToken;
 import org.highwater.wire.process.FatalErrors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -148,10 +150,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
         description = "A backup, or a copy of a data directory's log/*/sm/TERM_INDEX.")
     Path source;
 
+    @Mixin AuthorityOption authority;
+
     @Override
     void run(StoppedCoordinator coordinator) throws IOException {
       String token = AdminToken.generate();
-      founded(coordinator.restore(source, AdminToken.sha256(token)), token);
+      founded(coordinator.restore(source, authority.given(), AdminToken.sha256(token)), token);
     }
   }
 

@@ -8,11 +8,13 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.supervisor.Founding;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.time.Clock;
+import org.highwater.identity.Authority;
 import org.highwater.identity.RevocationList;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
@@ -48,9 +50,18 @@ public final class StoppedCoordinator implements AutoCloseable {
     return founding().fromLog(id -> afterLoss(config.dataDir(), form(adminTokenSha256, List.of())));
   }
 
-  /** Founds a cluster from a backup, or from a copy of a snapshot, and returns its id. */
-  public String restore(Path source, String adminTokenSha256) throws IOException {
-    Form form = form(adminTokenSha256, new RevocationList(config.tls().authority()).serials());
+  /**
+   * Founds a cluster from a backup, or from a copy of a snapshot, and returns its id.
+   *
+   * @param authority the authority's directory, or empty for that of this coordinator's ca.pem
+   */
+  public String restore(Path source, Optional<Path> authority, String adminTokenSha256)
+      throws IOException {
+    Path directory = authority.orElse(config.tls().authority().toAbsolutePath().resolveSibling(""));
+    Form form =
+        form(
+            adminTokenSha256,
+            new RevocationList(directory.resolve(Authority.CERTIFICATE_FILE)).serials());
     if (!Files.isDirectory(source)) {
       Backup backup = BackupFile.restorable(source);
       return founding()

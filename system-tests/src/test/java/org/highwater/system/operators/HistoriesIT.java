@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
@@ -245,7 +246,7 @@ class HistoriesIT {
     operator.unlist(C, A, B);
     String id;
     try (StoppedCoordinator founder = withClockAhead(DAY_MS)) {
-      id = founder.restore(backup, AdminToken.sha256(cluster.token()));
+      id = founder.restore(backup, Optional.empty(), AdminToken.sha256(cluster.token()));
     }
     String switches = cluster.switchProcesses().get(0).name();
     cluster.kill(switches);
