@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.highwater.aggregation.answer.KeyListing.Finding;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.Rank;
 import org.highwater.core.bound.Bound;
 import org.highwater.core.bound.DistinctBound;
 import org.highwater.core.bound.ListingCutoff;
@@ -363,7 +364,7 @@ public final class AnswerBuilder {
         query.threshold().stated() * (total == null ? 1 : total),
         finding.epsilon(),
         query.delta(),
-        finding.keys(),
+        query.hasLimit() ? Rank.addedTo(finding.keys(), finding.unlistedUpper()) : finding.keys(),
         base == null ? traffic : AnswerExtension.trafficOfBoth(base, traffic),
         lists.numbers(),
         inexact,

@@ -50,7 +50,9 @@ public final class AnswerPrinter {
               "upper",
               "window_start_epoch",
               "partly_counted",
-              "unlisted_upper")
+              "unlisted_upper",
+              "best_rank",
+              "worst_rank")
           .map(field -> Column.text(field, field))
           .toList();
 
@@ -89,7 +91,8 @@ public final class AnswerPrinter {
     if (keys > 0) {
       List<ObjectNode> rows = rows(json).subList(0, Math.min(top, keys));
       for (int i = 0; i < rows.size(); i++) {
-        rows.get(i).put("key", keyText(query, answer.keys().get(i)));
+        Answer.ListedKey listed = answer.keys().get(i);
+        rows.get(i).put("key", keyText(query, listed)).put("rank", String.valueOf(listed.rank()));
       }
       List<Column> columns =
           new ArrayList<>(
@@ -100,6 +103,9 @@ public final class AnswerPrinter {
                   Column.rate("UPPER", "upper", covered)));
       if (json.path("keys").path(0).has("threshold")) {
         columns.add(Column.rate("THRESHOLD", "threshold", query));
+      }
+      if (answer.keys().getFirst().rank() != null) {
+        columns.add(Column.number("RANK", "rank"));
       }
       output.aligned(rows, columns, "  ");
     }
@@ -171,6 +177,8 @@ public final class AnswerPrinter {
     List<ObjectNode> rows = new ArrayList<>();
     for (JsonNode listed : answer.path("keys")) {
       ObjectNode row = head.deepCopy().setAll((ObjectNode) listed);
+      row.set("best_rank", listed.path("rank").get(0));
+      row.set("worst_rank", listed.path("rank").get(1));
       rows.add(
           row.put(
               "key",

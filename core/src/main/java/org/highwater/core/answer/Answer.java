@@ -306,11 +306,26 @@ public record Answer(
    * @param key a {@code String} for each address, prefix or label, and an {@code Integer} for other
    *     fields; but a {@code Long} for an interface index from 2³¹ on
    * @param threshold the key's own; null unless the query's threshold is by label
+   * @param rank null unless the query has a limit
    */
   public record ListedKey(
-      List<Object> key, double estimate, double lower, double upper, @Nullable Double threshold) {
+      List<Object> key,
+      double estimate,
+      double lower,
+      double upper,
+      @Nullable Double threshold,
+      @Nullable Rank rank) {
+    public ListedKey(
+        List<Object> key, double estimate, double lower, double upper, @Nullable Double threshold) {
+      this(key, estimate, lower, upper, threshold, null);
+    }
+
     public ListedKey(List<Object> key, double estimate, double lower, double upper) {
       this(key, estimate, lower, upper, null);
+    }
+
+    ListedKey withRank(Rank other) {
+      return new ListedKey(key, estimate, lower, upper, threshold, other);
     }
   }
 }

@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.Rank;
 import org.highwater.core.query.QueryIds;
 import org.jspecify.annotations.Nullable;
 
@@ -219,6 +220,16 @@ public final class AnswerJson {
     if (key.threshold() != null) {
       writeNumber(json, "threshold", key.threshold());
     }
+    if (key.rank() != null) {
+      json.writeArrayFieldStart("rank");
+      json.writeNumber(key.rank().best());
+      if (key.rank().worst() == null) {
+        json.writeNull();
+      } else {
+        json.writeNumber(key.rank().worst());
+      }
+      json.writeEndArray();
+    }
     json.writeEndObject();
   }
 
@@ -285,7 +296,8 @@ public final class AnswerJson {
               listed.required("estimate").doubleValue(),
               listed.required("lower").doubleValue(),
               listed.required("upper").doubleValue(),
-              optionalNumber(listed, "threshold")));
+              optionalNumber(listed, "threshold"),
+              listed.has("rank") ? rank(listed.get("rank")) : null));
     }
     Map<String, Integer> lists = new TreeMap<>();
     json.path("lists")
@@ -321,6 +333,11 @@ public final class AnswerJson {
         optionalNumber(json, "unlisted_upper"),
         DeviceSet.parse(json.path("left_out").asText()),
         null);
+  }
+
+  private static Rank rank(JsonNode ends) {
+    return new Rank(
+        ends.required(0).intValue(), ends.hasNonNull(1) ? ends.get(1).intValue() : null);
   }
 
   private static Answer.Traffic traffic(JsonNode json) {

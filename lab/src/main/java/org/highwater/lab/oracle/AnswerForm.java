@@ -9,6 +9,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.Rank;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
@@ -108,10 +109,18 @@ public final class AnswerForm {
   private void checkLimit(Query query, Answer answer) {
     Double upper = answer.unlistedUpper();
     require(query.hasLimit() == (upper != null), "unlisted_upper is for limits, and only for them");
+    answer
+        .keys()
+        .forEach(
+            key ->
+                require(
+                    query.hasLimit() == (key.rank() != null),
+                    "a rank is for limits, and only for them"));
     if (upper == null || !query.hasLimit()) {
       return;
     }
     require(answer.keys().size() <= query.limit(), "more keys are listed than the limit");
+    answer.keys().forEach(key -> checkRank(key, answer.keys(), upper));
     if (answer.keys().size() < query.limit()) {
       require(
           upper <= (1 + answer.epsilon()) * answer.threshold(),
@@ -122,6 +131,23 @@ public final class AnswerForm {
           upper <= (1 + 3 * query.epsilon()) * Math.max(answer.threshold(), leastLower),
           "unlisted_upper is too high for an ok answer");
     }
+  }
+
+  private void checkRank(ListedKey key, List<ListedKey> all, double unlistedUpper) {
+    Rank rank = key.rank();
+    if (rank == null) {
+      return;
+    }
+    int best = 1;
+    int worst = 1;
+    for (ListedKey other : all) {
+      best += other.lower() > key.upper() ? 1 : 0;
+      worst += other.upper() > key.lower() && !other.equals(key) ? 1 : 0;
+    }
+    require(
+        rank.best() >= best
+            && (rank.worst() == null ? unlistedUpper >= key.lower() : rank.worst() <= worst),
+        "a rank is wider than the bounds show");
   }
 
   private void checkTime(Answer answer) {

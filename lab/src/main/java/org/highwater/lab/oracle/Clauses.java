@@ -1,17 +1,20 @@
 package org.highwater.lab.oracle;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.answer.Rank;
 
 /**
- * The contract's three clauses on accuracy, and the exactness of {@code total} unless it rests on
- * samples.
+ * The contract's three clauses on accuracy, the ranks, and the exactness of {@code total} unless it
+ * rests on samples.
  */
 public final class Clauses {
   private Clauses() {}
@@ -22,7 +25,29 @@ public final class Clauses {
     if (answer.sampled().isEmpty() && !Objects.equals(answer.total(), truth.total())) {
       faults.add(0, "total is " + answer.total() + " but should be " + truth.total());
     }
+    for (ListedKey listed : answer.keys()) {
+      Long value = truth.values().get(listed.key());
+      if (value != null) {
+        rankFault(listed, value, truth.values().values()).ifPresent(faults::add);
+      }
+    }
     return faults;
+  }
+
+  /**
+   * Says how a key's stated rank misses its true one, if it does.
+   *
+   * @param values of at least the listed keys and those above {@code unlisted_upper}
+   */
+  public static Optional<String> rankFault(ListedKey listed, long value, Collection<Long> values) {
+    Rank stated = listed.rank();
+    if (stated == null) {
+      return Optional.empty();
+    }
+    long rank = 1 + values.stream().filter(other -> other > value).count();
+    return rank < stated.best() || (stated.worst() != null && rank > stated.worst())
+        ? Optional.of("%s has rank %d, outside %s".formatted(listed.key(), rank, stated))
+        : Optional.empty();
   }
 
   /** For a truth that is known only for some keys. */

@@ -7,9 +7,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.answer.Rank;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.json.QueryJson;
@@ -74,7 +76,7 @@ class WindowsOracleTest {
   @Test
   void noUnlistedKeyMayPassTheStatedUpperEndEvenBelowTheThreshold() {
     String top = "bytes > 150 WITHIN 10% LIMIT 1";
-    List<Answer.ListedKey> keys = List.of(key(1, 200, null));
+    List<Answer.ListedKey> keys = List.of(ranked(key(1, 200, null), 1, 1));
     assertThat(faults(top, answer(10, 150).withKeys(keys, 120.0))).isEmpty();
     assertThat(faults(top, answer(10, 150).withKeys(keys, 119.0)))
         .singleElement()
@@ -84,6 +86,29 @@ class WindowsOracleTest {
         .singleElement()
         .asString()
         .contains("too high");
+  }
+
+  @Test
+  void aRankMustHoldTheTrueOneAndBeAsNarrowAsTheBoundsShow() {
+    String top = "bytes > 100 WITHIN 10% LIMIT 2";
+    Function<Answer.ListedKey, List<String>> besideFirst =
+        second ->
+            faults(
+                top,
+                answer(10, 100).withKeys(List.of(ranked(key(1, 200, null), 1, 1), second), 100.0));
+    Answer.ListedKey second = key(2, 120, null);
+    assertThat(besideFirst.apply(ranked(second, 2, 2))).isEmpty();
+    assertThat(besideFirst.apply(ranked(second, 3, 3)))
+        .anyMatch(fault -> fault.contains("has rank 2, outside 3"));
+    assertThat(besideFirst.apply(ranked(second, 1, 2)))
+        .containsExactly("a rank is wider than the bounds show");
+    assertThat(besideFirst.apply(second))
+        .containsExactly("a rank is for limits, and only for them");
+  }
+
+  private static Answer.ListedKey ranked(Answer.ListedKey key, int best, int worst) {
+    return new Answer.ListedKey(
+        key.key(), key.estimate(), key.lower(), key.upper(), null, new Rank(best, worst));
   }
 
   @Test

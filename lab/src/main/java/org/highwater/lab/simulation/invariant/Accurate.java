@@ -5,8 +5,10 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.highwater.core.answer.Answer;
 import org.highwater.lab.oracle.AnswerForm;
+import org.highwater.lab.oracle.Clauses;
 import org.highwater.lab.simulation.cluster.Question;
 
 /** Every revision is true to its stated bound, over exactly its contributors. */
@@ -31,6 +33,8 @@ final class Accurate implements Invariant {
                     && value >= (1 - answer.epsilon()) * threshold
                     && (listed.threshold() == null || listed.threshold() == threshold),
                 () -> expected + " lists " + listed + ", which is truly " + value);
+            Optional<String> ofRank = Clauses.rankFault(listed, value, values.values());
+            findings.require(ofRank.isEmpty(), () -> expected + ": " + ofRank.orElseThrow());
           }
           List<Long> leftOut =
               values
