@@ -13,6 +13,7 @@ import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.agent.config.SwitchConfig;
 import org.highwater.identity.Authority;
@@ -68,7 +69,7 @@ class SourceCheckTest {
   }
 
   @Test
-  void aSwitchAcceptsWhatItPrintsAndNoFactIsGuessed() throws Exception {
+  void whatItPrintsLoadsOnlyOnceEachFactIsFilledIn() throws Exception {
     SocketAddress listener;
     try (DatagramSocket router = new DatagramSocket(0, InetAddress.getByName("127.0.0.1"))) {
       int port;
@@ -86,7 +87,13 @@ class SourceCheckTest {
     }
     assertThat(out.toString())
         .contains("entered by [7]", "families: [ipv4]", "sampling_rate", "active_timeout_ms");
-    SourceOptions.Exports exports = load(out.toString()).options().exports();
+    String yaml = out.toString();
+    for (String fact : List.of("streams: 1", "edge_interfaces: all", "active_timeout_ms: 9000")) {
+      String unfilled = yaml;
+      assertThatThrownBy(() -> load(unfilled)).isInstanceOf(ConfigException.class);
+      yaml = yaml.replace(fact.split(" ", -1)[0] + " FILL_IN", fact);
+    }
+    SourceOptions.Exports exports = load(yaml).options().exports();
     assertThat(exports.streams()).isEqualTo(1);
     assertThat(exports.exporters()).containsExactly("127.0.0.1");
     assertThat(exports.ipv4Only()).isFalse();

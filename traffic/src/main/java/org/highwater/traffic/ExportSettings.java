@@ -97,7 +97,6 @@ public final class ExportSettings {
             ? THIS_HOST
             : exports.exporters().stream().map(ExportSettings::prefix).toList(),
         options.edges(),
-        exports.stampByArrival() || !flows,
         options.exportDelayMsOr(flows ? flowDelayMs : 0),
         options.exportDelayMsOr(flows ? CollectorSettings.MAX_DELAY_MS : 0),
         exports.activeTimeoutMs() > 0 || options.exportDelayMs() != null,

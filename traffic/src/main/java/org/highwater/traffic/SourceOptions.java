@@ -44,12 +44,11 @@ public record SourceOptions(
    *
    * @param exporters the addresses or prefixes that it accepts datagrams from; none means this host
    *     alone
-   * @param stampByArrival takes a flow to have ended when its export arrives
    * @param trustSilence waits as long as a revision can for a silent exporter to show that it was
    *     idle
    * @param samplingRate n, for flows sampled 1 in n whose exporter does not say so; 1 promises that
    *     none is sampled; 0 if it is not known
-   * @param activeTimeoutMs the exporters' active timeout; 0 if they must state or show it
+   * @param activeTimeoutMs the exporters' active timeout; 0 if they must state it
    * @param repeatsFlowStart every record of a flow has its first start time, so none is taken to
    *     span more than the active timeout
    * @param maxPacketBytes the longest IP packet that the link carries; 0 if it is not known
@@ -59,7 +58,6 @@ public record SourceOptions(
    */
   public record Exports(
       List<String> exporters,
-      boolean stampByArrival,
       boolean trustSilence,
       int samplingRate,
       int activeTimeoutMs,
@@ -70,7 +68,7 @@ public record SourceOptions(
       boolean ipv4Only,
       Set<StatedFact> facts) {
     public static final Exports DEFAULTS =
-        new Exports(List.of(), false, false, 0, 0, false, 0, 512, 0, false);
+        new Exports(List.of(), false, 0, 0, false, 0, 512, 0, false);
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -93,7 +91,6 @@ public record SourceOptions(
     /** With no {@link StatedFact}. */
     public Exports(
         List<String> exporters,
-        boolean stampByArrival,
         boolean trustSilence,
         int samplingRate,
         int activeTimeoutMs,
@@ -104,7 +101,6 @@ public record SourceOptions(
         boolean ipv4Only) {
       this(
           exporters,
-          stampByArrival,
           trustSilence,
           samplingRate,
           activeTimeoutMs,

@@ -237,17 +237,6 @@ class CollectorTest extends DrivenCollector {
   }
 
   @Test
-  void stampsOldFlowsByArrivalIfAsked() {
-    byArrival = true;
-    delayMs = 0;
-    startWithExporter();
-    flow(5_000, 1, 0);
-    flow(10_000, 2, 0);
-    assertThat(given).containsExactly(plainRow(5_000), plainRow(10_000));
-    assertThat(collector.isComplete(1)).isTrue();
-  }
-
-  @Test
   void readsSampledPacketsAndBoundsThoseLost() {
     samplingRate = 100;
     start();

@@ -126,7 +126,6 @@ class CookedFramesTest extends DrivenCollector {
     byte[] frame = join(parts);
     byte[] header = Sflow.tagged(1, big().ints(4, 1, 64, 4, frame.length).add(frame));
     protocol = Protocol.SFLOW;
-    byArrival = true;
     delayMs = 0;
     start();
     for (int i = 1; i <= 300; i++) {

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.function.LongFunction;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.collector.KnownStreams;
-import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,12 +86,10 @@ class DeclaredLossesTest extends ScriptedRouter {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 10, 60, 600})
-  void anOldLossCostsNothingHoweverSeldomItIsStated(int seconds) {
+  @ValueSource(ints = {1, 10, 60})
+  void anOldLossCostsNothing(int seconds) {
     bufferBytes = 8 << 20;
-    if (seconds > 85) {
-      facts.add(StatedFact.LOSES_NOTHING);
-    }
+
     stateEvery(seconds, ms -> total(164, 1_000));
     for (int epoch = 1; epoch < 35; epoch++) {
       assertThat(counted(epoch, VICTIM)).isEqualTo(500);
@@ -108,27 +105,12 @@ class DeclaredLossesTest extends ScriptedRouter {
   }
 
   @Test
-  void totalsThatComeTooSeldomNeedTheLineThatIsPrinted() {
+  void totalsThatComeTooSeldomKeepTheSwitchMissing() {
     bufferBytes = 8 << 20;
     stateEvery(600, ms -> total(164, 0));
 
     assertMissing(4, "exporter_losses_unconfirmed");
-    assertThat(collector.problem(4)).contains("add 'loses_nothing: true'");
-  }
-
-  @Test
-  void aLossVoidsThatLine() {
-    facts.add(StatedFact.LOSES_NOTHING);
-    run(
-        400,
-        ms -> {
-          if (ms % 150_000 == 50) {
-            export(1, OPTIONS, total(164, ms < 22_000 ? 0 : 7));
-          }
-          export(1, FLOWS, flow(VICTIM, 10));
-        });
-
-    assertMissing(65, "exporter_losses_unconfirmed");
+    assertThat(collector.problem(4)).contains("repeat its statistics");
   }
 
   @Test
@@ -163,22 +145,13 @@ class DeclaredLossesTest extends ScriptedRouter {
   }
 
   /** The totals are stated at 0, 80 and 160 s, and not at all after the restart. */
-  @ParameterizedTest
-  @CsvSource({"false, 0, 0, false", "true, 0, 0, true", "true, 7, 9, false", "true, 7, 0, true"})
-  void aRestartForgetsNeitherTheTotalsNorALossThatTheyStillShow(
-      boolean hasLine, int second, int third, boolean contributes) {
-    if (hasLine) {
-      facts.add(StatedFact.LOSES_NOTHING);
-    }
-    stateEvery(80, ms -> total(164, ms < 80_000 ? 0 : ms < 160_000 ? second : third));
+  @Test
+  void aRestartDoesNotForgetThatTheRouterHasTotals() {
+    stateEvery(80, ms -> total(164, 0));
 
     for (int restarts = 0; restarts < 2; restarts++) {
       run(120, ms -> export(1, FLOWS, flow(VICTIM, 10)));
-      if (contributes) {
-        assertThat(counted(4, VICTIM)).isEqualTo(500);
-      } else {
-        assertMissing(4, "exporter_losses_unconfirmed");
-      }
+      assertMissing(4, "exporter_losses_unconfirmed");
     }
   }
 
@@ -206,16 +179,6 @@ class DeclaredLossesTest extends ScriptedRouter {
           export(1, FLOWS, flow(VICTIM, 10));
         });
     assertThat(counted(4, VICTIM)).isEqualTo(500);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 7, false", "7, 9, false", "7, 7, true"})
-  void aTotalThatRisesOverARestartVoidsTheLine(int before, int after, boolean contributes) {
-    facts.add(StatedFact.LOSES_NOTHING);
-    stateEvery(600, ms -> total(164, before));
-    stateEvery(600, ms -> total(164, after));
-
-    assertThat(collector.isComplete(4)).isEqualTo(contributes);
   }
 
   @ParameterizedTest
@@ -295,79 +258,18 @@ class DeclaredLossesTest extends ScriptedRouter {
     }
   }
 
-  private void stateTwoCardsOnce(int first, int second) {
-    run(
-        120,
-        ms -> {
-          if (ms == 50) {
-            export(1, OPTIONS, about(141, 1).with(164, first), about(141, 2).with(164, second));
-          }
-          export(1, FLOWS, flow(VICTIM, 10));
-        });
-  }
-
   @ParameterizedTest
-  @CsvSource({"100, 9, false", "0, 9, false", "2, 5, false", "100, 5, true", "0, 5, true"})
-  void eachCardsTotalIsComparedOverARestart(int first, int second, boolean contributes) {
-    facts.add(StatedFact.LOSES_NOTHING);
-    stateTwoCardsOnce(100, 5);
-    stateTwoCardsOnce(first, second);
-
-    assertThat(collector.isComplete(4)).isEqualTo(contributes);
-  }
-
-  @Test
-  void aNewProcessThatHasLostSinceTheLastRunVoidsTheLine() {
-    facts.add(StatedFact.LOSES_NOTHING);
-    stateEvery(600, ms -> about(143, 1).with(164, 0));
-    run(20, ms -> export(1, FLOWS, flow(VICTIM, 10)));
-    stateEvery(600, ms -> about(143, 2).with(164, 7));
-
-    assertMissing(4, "exporter_losses_unconfirmed");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"2, false", "0, true"})
-  void soDoesATotalThatWasClearedAndHasRisenAgain(int after, boolean contributes) {
-    facts.add(StatedFact.LOSES_NOTHING);
-    run(
-        500,
-        ms -> {
-          if (ms % 150_000 == 50) {
-            export(1, OPTIONS, total(164, ms < 22_000 ? 9 : after));
-          }
-          export(1, FLOWS, flow(VICTIM, 10));
-        });
-
-    assertThat(collector.isComplete(65)).isEqualTo(contributes);
-  }
-
-  @Test
-  void anOldLossDoesNotVoidALineThatWasAddedBeforeItsFirstStatement() {
-    run(
-        20,
-        ms -> {
-          send(ms, Ipfix.message(2, 0, Ipfix.optionsTemplate(OPTIONS, 149, 4, 164, 4)));
-          export(1, FLOWS, flow(VICTIM, 10));
-        });
-    facts.add(StatedFact.LOSES_NOTHING);
-    statisticsDomain = 2;
-    stateEvery(600, ms -> total(164, 1_000));
-
-    assertThat(counted(4, VICTIM)).isEqualTo(500);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"01000100000000000003e8, true", "0200010000000000000000, false"})
-  void aMemoWithOneSumIsStillRead(String memo, boolean contributes, @TempDir Path folder)
-      throws IOException {
+  @ValueSource(strings = {"01000100000000000003e8", "020001", "0300011234567812345678"})
+  void theMemoOfAnEarlierReleaseIsStillRead(String memo, @TempDir Path folder) throws IOException {
     Path file = Files.writeString(folder.resolve("streams"), "here\n192.0.2.1 999 10 1 " + memo);
     saved = new KnownStreams(file, "here");
     streams = 1;
-    facts.add(StatedFact.LOSES_NOTHING);
-    stateEvery(600, ms -> total(164, 1_000));
-    saved.flush();
 
-    assertThat(collector.isComplete(4)).isEqualTo(contributes);
+    run(120, ms -> export(1, FLOWS, flow(VICTIM, 10)));
+    assertMissing(4, "exporter_losses_unconfirmed");
+
+    stateEvery(10, ms -> total(164, 1_000));
+    saved.flush();
+    assertThat(counted(4, VICTIM)).isEqualTo(500);
   }
 }

@@ -29,7 +29,6 @@ abstract class DrivenCollector {
   InetSocketAddress router = ROUTER;
   Protocol protocol = Protocol.FLOWS;
   EdgeInterfaces edges = EdgeInterfaces.ALL;
-  boolean byArrival;
   boolean trustSilence;
   int samplingRate = 1;
   int maxSamplingRate = Integer.MAX_VALUE;
@@ -56,7 +55,6 @@ abstract class DrivenCollector {
 
   void expectSflow() {
     protocol = Protocol.SFLOW;
-    byArrival = true;
     delayMs = 0;
     longestDelayMs = 0;
     samplingRate = 0;
@@ -75,7 +73,6 @@ abstract class DrivenCollector {
                 protocol,
                 allowed,
                 edges,
-                byArrival,
                 delayMs,
                 Math.max(delayMs, longestDelayMs),
                 timeoutStated,

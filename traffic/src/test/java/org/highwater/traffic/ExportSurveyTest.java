@@ -52,10 +52,11 @@ class ExportSurveyTest extends ScriptedRouter {
     assertThat(advice().yaml())
         .contains(
             "exporters: [\"192.0.2.1\"]",
-            "streams: 2",
+            "Write 2, or more",
             "[501, 502]",
             "--max-sampling-rate 1000",
-            "active_timeout_ms: 10000");
+            "up to 10000 ms",
+            "active_timeout_ms: FILL_IN");
     assertThat(advice().needsChanges()).as(advice().yaml()).isFalse();
   }
 
@@ -71,7 +72,7 @@ class ExportSurveyTest extends ScriptedRouter {
   void aTimeoutOfAMinuteNeedsNoChange() {
     exportLongFlows(60_000, false);
     assertThat(advice().yaml())
-        .contains("active_timeout_ms: 60000")
+        .contains("up to 60000 ms")
         .doesNotContain("TO FIX", "sampling_rate:");
   }
 
@@ -85,7 +86,9 @@ class ExportSurveyTest extends ScriptedRouter {
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
-    assertThat(advice().yaml()).contains("\n  sampling_rate: 1000").doesNotContain("TO FIX");
+    assertThat(advice().yaml())
+        .contains("Write 1000", "\n  sampling_rate: FILL_IN")
+        .doesNotContain("TO FIX");
   }
 
   @Test
@@ -98,19 +101,24 @@ class ExportSurveyTest extends ScriptedRouter {
           }
           export(1, FLOWS, flow(VICTIM, 1));
         });
-    assertThat(advice().yaml()).contains("\n  sampling_rate: 1000").doesNotContain("TO FIX");
+    assertThat(advice().yaml())
+        .contains("Write 1000", "\n  sampling_rate: FILL_IN")
+        .doesNotContain("TO FIX");
   }
 
   @Test
   void aRepeatedStartIsNotTakenForALongTimeout() {
     exportLongFlows(10_000, true);
-    assertThat(advice().yaml()).contains("repeats_flow_start: true").doesNotContain("holds flows");
+    assertThat(advice().yaml())
+        .contains("repeats_flow_start: FILL_IN")
+        .doesNotContain("holds flows");
   }
 
   @Test
-  void uptimesWithoutABootAreStampedByArrival() {
+  void uptimesWithoutABootNeedNetflow() {
     run(10, ms -> export(1, FLOWS, packets(VICTIM, 1).with(22, ms).with(21, ms)));
-    assertThat(advice().yaml()).contains("\n  stamp_by_arrival: true");
+
+    assertThat(advice().yaml()).contains("TO FIX: frames_without_time", "NetFlow v9");
   }
 
   @Test
@@ -124,7 +132,8 @@ class ExportSurveyTest extends ScriptedRouter {
         .hasSize(2)
         .allSatisfy(
             each ->
-                assertThat(each.yaml()).contains("streams: 1", "[7]", "--max-sampling-rate 4096"));
+                assertThat(each.yaml())
+                    .contains("Write 1, or more", "[7]", "--max-sampling-rate 4096"));
   }
 
   @Test
@@ -137,7 +146,9 @@ class ExportSurveyTest extends ScriptedRouter {
 
     agent.sample(2, 1_000, 2_000, 1);
     send(1_100, agent.flush(1_100).getFirst());
-    assertThat(advice().yaml()).contains("\n  samples_packets_once: true").doesNotContain("TO FIX");
+    assertThat(advice().yaml())
+        .contains("\n  samples_packets_once: FILL_IN")
+        .doesNotContain("TO FIX");
   }
 
   @Test
@@ -148,7 +159,9 @@ class ExportSurveyTest extends ScriptedRouter {
           export(1, OPTIONS, about(149, 1).with(34, 1_000).with(35, 1).with(36, 60));
           export(1, FLOWS, flow(VICTIM, 1));
         });
-    assertThat(advice().yaml()).contains("\n  traffic_is_aperiodic: true").doesNotContain("TO FIX");
+    assertThat(advice().yaml())
+        .contains("\n  traffic_is_aperiodic: FILL_IN")
+        .doesNotContain("TO FIX");
   }
 
   @Test
@@ -161,7 +174,7 @@ class ExportSurveyTest extends ScriptedRouter {
   void aProbesLongPacketsAreNamed() {
     run(10, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 1_500)));
     assertThat(advice().yaml())
-        .contains("\n  frames_are_plain: true")
+        .contains("\n  frames_are_plain: FILL_IN")
         .doesNotContain("max_packet_bytes");
 
     export(1, SOFTFLOWDS, asSoftflowd(0, 2_948));
@@ -189,24 +202,21 @@ class ExportSurveyTest extends ScriptedRouter {
   @Test
   void twoLongTimeoutsGetTheirLine() {
     assertThat(adviceFor(10, ms -> unsampled(60, 60), () -> flow(VICTIM, 1)))
-        .contains("\n  cuts_idle_flows: true")
+        .contains("\n  cuts_idle_flows: FILL_IN")
         .doesNotContain("TO FIX");
     assertThat(adviceFor(10, ms -> unsampled(60, 15), () -> flow(VICTIM, 1)))
-        .doesNotContain(": true");
+        .doesNotContain("cuts_idle_flows");
   }
 
   @Test
-  void soDoLossesThatAreSeldomStatedUnlessTheyRise() {
+  void lossesThatAreStatedTooSeldomNeedAChange() {
+    String change = "TO FIX: exporter_losses_unconfirmed";
     assertThat(adviceFor(600, ms -> unsampled(10, 10).with(164, 5), () -> flow(VICTIM, 1)))
-        .contains("\n  loses_nothing: true")
-        .doesNotContain("TO FIX");
+        .contains(change);
     assertThat(adviceFor(30, ms -> unsampled(60, 10).with(167, 5), () -> flow(VICTIM, 1)))
-        .contains("\n  loses_nothing: true");
+        .contains(change);
     assertThat(adviceFor(60, ms -> unsampled(10, 10).with(164, 5), () -> flow(VICTIM, 1)))
-        .doesNotContain("loses_nothing");
-    assertThat(adviceFor(120, ms -> unsampled(10, 10).with(164, ms), () -> flow(VICTIM, 1)))
-        .contains("TO FIX: exporter_declared_losses")
-        .doesNotContain("loses_nothing");
+        .doesNotContain("TO FIX");
   }
 
   @Test
@@ -214,15 +224,15 @@ class ExportSurveyTest extends ScriptedRouter {
     assertThat(
             adviceFor(
                 10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 1_400)))
-        .doesNotContain(": true");
+        .doesNotContain("out_counts_are_forwarded");
     assertThat(
             adviceFor(10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 1).with(23, 104)))
-        .contains("\n  out_counts_are_forwarded: true")
+        .contains("\n  out_counts_are_forwarded: FILL_IN")
         .doesNotContain("TO FIX");
     assertThat(
             adviceFor(10, ms -> unsampled(10, 10), () -> flow(VICTIM, 1).with(24, 2).with(23, 104)))
         .contains("TO FIX: elements 23 and 24")
-        .doesNotContain(": true");
+        .doesNotContain("out_counts_are_forwarded");
   }
 
   @Test
@@ -232,7 +242,7 @@ class ExportSurveyTest extends ScriptedRouter {
                 10,
                 ms -> about(48, 1).with(50, 100).with(36, 10),
                 () -> flow(VICTIM, 1).with(10, nowMs < 100_000 ? 1 : 2)))
-        .contains("\n  all_monitors_sample: true")
+        .contains("\n  all_monitors_sample: FILL_IN")
         .doesNotContain("TO FIX");
   }
 }

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Flow records whose counts or times do not mean quite what they seem to. */
 class ExportedCountsTest extends DrivenCollector {
@@ -154,44 +153,6 @@ class ExportedCountsTest extends DrivenCollector {
     facts.add(StatedFact.ALL_MONITORS_SAMPLE);
     exportEverySecond(2, ms -> join(rate(scope, of, 100), packet(256, ms, 100, element, value)));
     assertCounted(500);
-  }
-
-  private void assertTheOnlyRateAppliesWithoutALine(int scope, int of, int element, int value) {
-    samplingRate = 0;
-    exportEverySecond(2, ms -> join(rate(scope, of, 100), packet(256, ms, 100, element, value)));
-    assertCounted(500);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
-      withExceptions = AssertionError.class)
-  void theOnlyRateAppliesIfNothingSpeaksAgainstIt() {
-    assertTheOnlyRateAppliesWithoutALine(SAMPLER, 1, INTERFACE, 2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
-      withExceptions = AssertionError.class)
-  void soDoesThatOfInterfaceZero() {
-    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 0, INTERFACE, 2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
-      withExceptions = AssertionError.class)
-  void soDoesAnInterfacesToRecordsOfInterfaceZero() {
-    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 1, INTERFACE, 0);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-975: a sampler that no record names needs a line, unless it is the device's",
-      withExceptions = AssertionError.class)
-  void soDoesAnInterfacesToRecordsThatNameNone() {
-    assertTheOnlyRateAppliesWithoutALine(INTERFACE, 1, PADDING, 0);
   }
 
   /** Exports 1,400 packets at 16 s, with their times in these elements, beside one a second. */

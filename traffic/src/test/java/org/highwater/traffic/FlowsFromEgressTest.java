@@ -33,7 +33,6 @@ class FlowsFromEgressTest extends DrivenCollector {
 
   private void everySecond(int seconds, IntConsumer exports) {
     edges = new EdgeInterfaces(List.of("" + OTHER_EDGE, "" + EDGE), List.of((long) CORE));
-    byArrival = true;
     start();
     for (int second = 1; second <= seconds; second++) {
       runUntil(second * 1_000L + 500);
@@ -43,9 +42,18 @@ class FlowsFromEgressTest extends DrivenCollector {
 
   /** Exports so many flows of one packet. */
   private void export(int direction, int input, int flows) {
+    export(direction, input, flows, nowMs);
+  }
+
+  private void export(int direction, int input, int flows, long timeMs) {
     Octets records = big();
     for (int i = 0; i < flows; i++) {
-      records.ints(8, nowMs).ints(4, 1, 2).ints(1, 17).ints(4, 1, 100, input, 9).ints(1, direction);
+      records
+          .ints(8, timeMs)
+          .ints(4, 1, 2)
+          .ints(1, 17)
+          .ints(4, 1, 100, input, 9)
+          .ints(1, direction);
     }
     long sequence = sequences.merge(router + " " + domain, (long) flows, Long::sum) - flows;
     send(nowMs, message(domain, sequence, TEMPLATE, set(256, records.bytes())));
@@ -112,8 +120,11 @@ class FlowsFromEgressTest extends DrivenCollector {
           export(INGRESS, OTHER_EDGE, 1);
           if (second == 100 || second == 101) {
             export(EGRESS, EDGE, 1_000);
-          } else if (second == 1 || second == 102) {
+          } else if (second == 1) {
             export(INGRESS, EDGE, 1);
+          } else if (second == 102) {
+            export(INGRESS, EDGE, 1, nowMs - 2_000);
+            export(INGRESS, EDGE, 1, nowMs - 1_000);
           }
         });
     assertThat(IntStream.rangeClosed(2, 23)).allMatch(collector::isComplete);

@@ -3,14 +3,12 @@ package org.highwater.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.InetSocketAddress;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -138,12 +136,12 @@ class HeldFlowsTest extends ScriptedRouter {
 
   /** Flows of 1 s wait out an idle timeout that nothing states. Those of 25 s may be cut sooner. */
   @ParameterizedTest
-  @CsvSource({"45000, false, false", "59000, true, true", "15000, false, true"})
+  @CsvSource({"45000, false, false", "59000, true, false", "15000, false, true"})
   void anIdleTimeoutThatOnlyTheRecordsShowIsAddedToo(int idleMs, boolean cuts, boolean complete) {
     waitAsNeeded(60_000);
     run(200, ms -> export(1, FLOWS, heldFlow(ms, idleMs, cuts).with(7, ms / 100)));
 
-    assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete && !cuts);
+    assertThat(collector.isComplete(14)).as(collector.problem(14)).isEqualTo(complete);
     assertThat(collector.isComplete(20)).as(collector.problem(20)).isEqualTo(complete);
   }
 
@@ -237,17 +235,13 @@ class HeldFlowsTest extends ScriptedRouter {
     assertThat(counted(13, VICTIM)).isBetween(5_000L, 5_100L);
   }
 
+  /** A flow that fell idle at 7 s is exported at the active timeout. */
   @ParameterizedTest
-  @CsvSource({"1, false", "5, false", "2, true"})
-  void onlyTheActiveTimeoutsOwnRecordShowsThatItCutsIdleFlows(int endReason, boolean complete) {
-    exportAnIdleFlowAtTheActiveTimeout(endReason, ms -> {});
-
-    assertThat(collector.isComplete(14)).isFalse();
-    assertThat(collector.isComplete(20)).isEqualTo(complete);
-  }
-
-  /** At 62 s, so that the packet which may have ended it has been exported by 184 s. */
-  private void exportAnIdleFlowAtTheActiveTimeout(int endReason, LongConsumer more) {
+  @ValueSource(booleans = {false, true})
+  void onlyTheOperatorCanEstablishThatTheActiveTimeoutCutsIdleFlows(boolean stated) {
+    if (stated) {
+      facts.add(StatedFact.CUTS_IDLE_FLOWS);
+    }
     waitAsNeeded(0);
     run(
         300,
@@ -256,106 +250,10 @@ class HeldFlowsTest extends ScriptedRouter {
             export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
           }
           Fields record = ms == 62_050 ? packets(VICTIM, 9).from(2_000, 7_007) : flow(OTHER, 1);
-          export(1, FLOWS, record.with(136, endReason));
-          more.accept(ms);
-        });
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
-      withExceptions = AssertionError.class)
-  void aRouterThatCutsIdleFlowsCountsFromItsFirstEpoch() {
-    exportAnIdleFlowAtTheActiveTimeout(2, ms -> {});
-
-    assertThat(counted(14, OTHER)).isEqualTo(50);
-  }
-
-  /** The idle flow has the key of those before and after it. */
-  private boolean countsAfterOneFlowsIdleRecord(int endReason) {
-    waitAsNeeded(0);
-    run(
-        170,
-        ms -> {
-          if (ms % 10_000 == 50) {
-            export(1, OPTIONS, about(149, 1).with(36, 60).with(37, 60));
-          }
-          Fields record = ms == 62_050 ? packets(OTHER, 9).from(2_000, 7_007) : flow(OTHER, 1);
-          export(1, FLOWS, record.with(136, endReason));
-        });
-    return collector.isComplete(14);
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void aRecurringFlowThatEndedForAnotherReasonShowsNothing(int endReason) {
-    assertThat(countsAfterOneFlowsIdleRecord(endReason)).isFalse();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
-      withExceptions = AssertionError.class)
-  void oneThatTheActiveTimeoutEndedShowsThatItCutsIdleFlows() {
-    assertThat(countsAfterOneFlowsIdleRecord(2)).isTrue();
-  }
-
-  private boolean countsWithOneKeyAndAnUnstatedIdleTimeout(int idleMs, boolean cuts) {
-    waitAsNeeded(60_000);
-    run(170, ms -> export(1, FLOWS, heldFlow(ms, idleMs, cuts)));
-    return collector.isComplete(14);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"45000, false", "15000, true"})
-  void flowsOfOneKeyShowTheIdleTimeoutToo(int idleMs, boolean complete) {
-    assertThat(countsWithOneKeyAndAnUnstatedIdleTimeout(idleMs, false)).isEqualTo(complete);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-683: with two long timeouts and no line, a router misses its first epochs",
-      withExceptions = AssertionError.class)
-  void theyAlsoShowThatIdleFlowsAreCut() {
-    assertThat(countsWithOneKeyAndAnUnstatedIdleTimeout(59_000, true)).isTrue();
-  }
-
-  private enum Successor {
-    NONE,
-    EXPORTED,
-    LOST
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void itShowsNothingIfAPacketMayHaveEndedIt(Successor successor) {
-    exportAnIdleFlowAtTheActiveTimeout(
-        2,
-        ms -> {
-          if (ms == 127_050 && successor != Successor.NONE) {
-            byte[] datagram =
-                datagram(1, FLOWS, packets(VICTIM, 9).from(62_040, 67_000).with(136, 1));
-            if (successor == Successor.EXPORTED) {
-              send(ms, datagram);
-            }
-          }
+          export(1, FLOWS, record.with(136, 2));
         });
 
-    assertThat(collector.isComplete(35)).isEqualTo(successor == Successor.NONE);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"55500, false", "60000, true"})
-  void withoutAReasonAnotherFlowMustHaveIdledForLonger(int idleMs, boolean complete) {
-    exportAnIdleFlowAtTheActiveTimeout(
-        0,
-        ms -> {
-          if (ms == 90_050) {
-            export(1, FLOWS, packets(OTHER, 1).from(ms - idleMs, ms - idleMs));
-          }
-        });
-
-    assertThat(collector.isComplete(20)).isEqualTo(complete);
+    assertThat(LongStream.range(1, 40)).allMatch(epoch -> collector.isComplete(epoch) == stated);
   }
 
   /** It is silent from 20 to 30 s. Its meter begins at 36 s, and holds each flow for 30 s. */

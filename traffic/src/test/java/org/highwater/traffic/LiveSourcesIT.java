@@ -266,7 +266,6 @@ class LiveSourcesIT {
             512,
             new Exports(
                 List.of(),
-                false,
                 true,
                 1,
                 0,
@@ -369,7 +368,7 @@ class LiveSourcesIT {
   }
 
   private static ExportSource listenTo(Sources sources, String exporter) throws Exception {
-    Exports exports = new Exports(List.of(exporter), false, false, 0, 0, false, 1_500, 1, 1, false);
+    Exports exports = new Exports(List.of(exporter), false, 0, 0, false, 1_500, 1, 1, false);
     return (ExportSource)
         sources.open("sflow://127.0.0.1:0", new SourceOptions(0, List.of(), null, 512, exports));
   }

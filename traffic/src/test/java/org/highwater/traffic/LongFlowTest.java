@@ -237,12 +237,4 @@ class LongFlowTest extends DrivenCollector {
     export(10_000, 80_000);
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
   }
-
-  @Test
-  void stampingByArrivalKeepsTheDuration() {
-    byArrival = true;
-    clockAheadMs = 3_600_000;
-    export(10_000, 80_000);
-    assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
-  }
 }

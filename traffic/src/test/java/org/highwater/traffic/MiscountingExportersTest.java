@@ -6,7 +6,6 @@ import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
-import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -134,29 +133,15 @@ class MiscountingExportersTest extends ScriptedRouter {
         });
   }
 
-  @Test
-  void norIsItWhileTheSampledPortIsIdle() {
-    describeASamplerOfTheWholeDevice(2);
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aSamplerOfTheWholeDeviceScalesRecordsThatNameNoneOnlyIfThatIsStated(int input) {
+    describeASamplerOfTheWholeDevice(input);
     assertMissing(EPOCH, "records_without_sampler");
 
     facts.add(StatedFact.ALL_MONITORS_SAMPLE);
-    describeASamplerOfTheWholeDevice(2);
+    describeASamplerOfTheWholeDevice(input);
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(5_005_000);
-  }
-
-  @Test
-  void aMeterWithoutPortsMayStateOneSamplerForTheWholeDevice() {
-    describeASamplerOfTheWholeDevice(0);
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(5_005_000);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-32: a sampler that is stated for a whole device without ports is believed",
-      withExceptions = AssertionError.class)
-  void itsFlowsAreNotScaledIfItDoesNotUseThatSampler() {
-    describeASamplerOfTheWholeDevice(0);
-    assertPackets(50_050);
   }
 
   /** The options are in the flows' domain, or in one of their own. */
@@ -240,25 +225,6 @@ class MiscountingExportersTest extends ScriptedRouter {
     assertPackets(100);
   }
 
-  @Test
-  void idleFlowsThatAreStampedByArrivalAreNotCountedLate() {
-    byArrival = true;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          long endMs = ms - 15_000;
-          long uptimeMs = UPTIME_AT_START_MS + endMs;
-          export(
-              1,
-              FLOWS,
-              packets(VICTIM, Epochs.at(endMs) == EPOCH ? 9 : 1)
-                  .with(22, uptimeMs)
-                  .with(21, uptimeMs));
-        });
-    assertPackets(450);
-  }
-
   /** Packets of 1,500 bytes, whose count wraps to 68 bytes each. */
   @Test
   void aCountOfBytesThatMayHaveWrappedIsInTheBound() {
@@ -300,90 +266,6 @@ class MiscountingExportersTest extends ScriptedRouter {
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50 * packets);
     assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
-  }
-
-  /** The first flows are 6 s old. Then one is cut by the active timeout, and so comes at once. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void uptimesAreBelievedOnceAFlowHasLastedForTheActiveTimeout(boolean hasLongFlow) {
-    byArrival = true;
-    activeTimeoutMs = 15_000;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          boolean cut = hasLongFlow && ms == 3_050;
-          long endMs = ms - (cut ? 0 : ms < 3_000 ? 6_000 : 15_000);
-          long uptimeMs = UPTIME_AT_START_MS + endMs;
-          Fields flow = packets(VICTIM, Epochs.at(endMs) == EPOCH ? 9 : 1);
-          export(1, FLOWS, flow.with(22, uptimeMs - (cut ? 14_990 : 0)).with(21, uptimeMs));
-        });
-
-    if (hasLongFlow) {
-      assertThat(counted(EPOCH, VICTIM)).isEqualTo(450);
-    } else {
-      assertMissing(EPOCH, "exporter_uptime_unplaced");
-    }
-  }
-
-  /** Even the flows that the active timeout cuts come 900 ms late, and nothing shows it. */
-  @Test
-  @ExpectedToFail(
-      value = "I-109: by arrival, flows that are all delayed alike are placed that much late",
-      withExceptions = AssertionError.class)
-  void soAreFlowsThatAreAllDelayedAlike() {
-    byArrival = true;
-    activeTimeoutMs = 15_000;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          long uptimeMs = UPTIME_AT_START_MS + ms - 900;
-          Fields flow = packets(VICTIM, Epochs.at(ms - 900) == EPOCH ? 9 : 1);
-          export(1, FLOWS, flow.with(22, uptimeMs - (ms == 3_050 ? 15_000 : 0)).with(21, uptimeMs));
-        });
-
-    assertPackets(450);
-  }
-
-  /**
-   * The cache is scanned every second. Each scan cuts a flow that has waited 900 ms for it, until
-   * at 40 s one may come that has not. The times are uptimes, or on a clock that is 1 h ahead.
-   */
-  @ParameterizedTest
-  @CsvSource({"22, 21, false", "22, 21, true", "152, 153, false", "152, 153, true"})
-  void flowsThatWaitForScansAreHeldUntilAPromptOnePlacesThem(
-      int start, int end, boolean hasPromptFlow) {
-    byArrival = true;
-    activeTimeoutMs = 15_000;
-    delayMs = 17_000;
-    longestDelayMs = CollectorSettings.MAX_DELAY_MS;
-    bufferBytes = 8 << 20;
-    run(
-        120,
-        ms -> {
-          if (ms % 1_000 == 50) {
-            long stampMs = 3_600_900 + ms - 900;
-            long cutMs = stampMs + (hasPromptFlow && ms == 40_050 ? 880 : 0);
-            byte[] datagram =
-                datagram(
-                    1,
-                    FLOWS,
-                    packets(OTHER, 2).with(start, cutMs - 14_990).with(end, cutMs),
-                    packets(VICTIM, Epochs.at(ms - 900) == EPOCH ? 9 : 1)
-                        .with(start, stampMs - 7)
-                        .with(end, stampMs));
-            send(ms, ByteBuffer.wrap(datagram).putInt(4, (int) ((3_600_900 + ms) / 1_000)).array());
-          }
-        });
-
-    if (hasPromptFlow) {
-      assertThat(counted(EPOCH, VICTIM)).isEqualTo(45);
-    } else {
-      // The scans place the clock within about a second.
-      assertThat(counted(EPOCH, VICTIM)).isGreaterThan(30);
-      assertPackets(45 + counted(EPOCH, OTHER));
-    }
   }
 
   @Test
@@ -444,146 +326,9 @@ class MiscountingExportersTest extends ScriptedRouter {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "I-609: with only uptimes, a router is missing until it has a long flow",
-      withExceptions = AssertionError.class)
-  void uptimesOfFlowsThatAllEndIdleArePlacedToo() {
-    byArrival = true;
-    delayMs = 32_000;
-    run(
-        70,
-        ms -> {
-          long uptimeMs = UPTIME_AT_START_MS + ms - 15_000;
-          export(1, OPTIONS, about(149, 1).with(36, 30).with(37, 15));
-          export(1, FLOWS, packets(VICTIM, 1).with(22, uptimeMs).with(21, uptimeMs));
-        });
-
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "K-27: with loses_nothing, a first loss is in no bound until it is stated",
-      withExceptions = AssertionError.class)
-  void aLossThatTheOperatorDidNotForeseeIsNotTakenForNone() {
-    facts.add(StatedFact.LOSES_NOTHING);
-    lossesThatAreStatedEveryTenMinutesAreNotTakenForNone();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {-7_400, 0, 1_500, 7_400, 40_000})
-  void byArrivalNetflowIsPlacedWhateverItsClockSays(int aheadMs) {
-    netflow = true;
-    byArrival = true;
-    activeTimeoutMs = 10_000;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          long uptimeMs = UPTIME_AT_START_MS + ms - 2_000;
-          Fields flow = packets(VICTIM, Epochs.at(ms - 2_000) == EPOCH ? 9 : 1);
-          byte[] datagram = datagram(1, FLOWS, flow.with(22, uptimeMs - 7).with(21, uptimeMs));
-          int seconds = (int) ((100_000 + ms + aheadMs) / 1_000 - 100);
-          send(ms, ByteBuffer.wrap(datagram).putInt(8, Math.max(0, seconds)).array());
-        });
-
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(450);
-  }
-
-  @Test
   void manyOutBytesWithoutPacketsHaveNotWrapped() {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(23, 60_000_001)));
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
-  }
-
-  @Test
-  void byArrivalNetflowWhoseRecordsHaveNoUptimesEndsOnArrival() {
-    netflow = true;
-    byArrival = true;
-    run(30, ms -> export(1, FLOWS, packets(VICTIM, 1).with(22, 0).with(21, 0)));
-
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
-  }
-
-  private void exportAtUptime(long uptimeMs, long stamp) {
-    byte[] datagram = datagram(1, FLOWS, packets(VICTIM, 1).with(22, stamp).with(21, stamp));
-    send(nowMs, ByteBuffer.wrap(datagram).putInt(4, (int) uptimeMs).array());
-  }
-
-  /** For 85 s, a flow from the moment of the boot may really come. */
-  @ParameterizedTest
-  @CsvSource({"337, 18", "120337, 1", "1700337, 1"})
-  void soItDoesSoonAfterItsRoutersBoot(int uptimeMs, int firstEpoch) {
-    netflow = true;
-    byArrival = true;
-    run(110, ms -> exportAtUptime(uptimeMs + ms, 0));
-
-    assertThat(counted(firstEpoch, VICTIM)).isEqualTo(50);
-    assertThat(LongStream.range(1, firstEpoch - 1L)).noneMatch(collector::isComplete);
-  }
-
-  @Test
-  void anUptimeThatWrapsToZeroIsStillBelieved() {
-    netflow = true;
-    byArrival = true;
-    run(30, ms -> exportAtUptime(ms - 14_550, ms - 15_550));
-
-    assertThat(counted(2, VICTIM)).isEqualTo(50);
-    assertThat(counted(3, VICTIM)).isEqualTo(50);
-  }
-
-  /** A burst at 212 s is exported 10 s later, among prompt flows and ones that the timeout cuts. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, -7_200_000, 120_000, 5_000})
-  void byArrivalALineCardsOwnUptimesKeepTheirDistances(int offsetMs) {
-    netflow = true;
-    byArrival = true;
-    activeTimeoutMs = 10_000;
-    delayMs = 17_000;
-    run(
-        260,
-        ms -> {
-          long stamp = UPTIME_AT_START_MS + ms + offsetMs;
-          long lengthMs = ms % 10_000 == 1_050 && ms > 10_000 ? 10_000 : 7;
-          export(1, FLOWS, packets(OTHER, 2).with(22, stamp - lengthMs).with(21, stamp));
-          if (ms == 222_050) {
-            export(
-                1, FLOWS, packets(VICTIM, 1_000).with(22, stamp - 10_007).with(21, stamp - 10_000));
-          }
-        });
-
-    assertThat(counted(42, VICTIM)).isEqualTo(1_000);
-    assertThat(counted(44, VICTIM)).isZero();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-979: a card whose uptime is a little behind its header's passes for a late one",
-      withExceptions = AssertionError.class)
-  void soDoThoseOfACardThatBootedTwoMinutesLater() {
-    byArrivalALineCardsOwnUptimesKeepTheirDistances(-120_000);
-  }
-
-  /** Each header's uptime is cut by 950 ms. A burst ends 600 ms before the close. */
-  @Test
-  void byArrivalAHeaderInWholeSecondsIsNotTakenForExact() {
-    netflow = true;
-    byArrival = true;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          if (ms % 1_000 == 950) {
-            long stamp = UPTIME_AT_START_MS + ms - 2_550;
-            Fields flow =
-                packets(VICTIM, ms == 26_950 ? 1_000 : 1).with(22, stamp - 7).with(21, stamp);
-            ByteBuffer datagram = ByteBuffer.wrap(datagram(1, FLOWS, flow));
-            send(ms, datagram.putInt(4, (int) (UPTIME_AT_START_MS + ms - 950)).array());
-          }
-        });
-
-    assertBoundHolds(4, 1_004);
-    assertBoundHolds(5, 5);
   }
 }

@@ -27,7 +27,7 @@ class PipedExportsTest extends DrivenPipe {
             List.of(),
             delayMs,
             8_192,
-            new Exports(List.of(), false, false, 1, 0, false, 9_216, 1, 0, false)));
+            new Exports(List.of(), false, 1, 0, false, 9_216, 1, 0, false)));
     plainAt(1, 1_000);
   }
 

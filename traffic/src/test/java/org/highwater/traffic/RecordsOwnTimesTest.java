@@ -8,7 +8,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever a record shows of its time decides its epoch. */
 class RecordsOwnTimesTest extends ScriptedRouter {
@@ -39,60 +38,6 @@ class RecordsOwnTimesTest extends ScriptedRouter {
     assertThat(counted(4, SAMPLED)).isEqualTo(50);
     assertThat(counted(5, SAMPLED)).isEqualTo(100);
     assertThat(counted(6, SAMPLED)).isEqualTo(50);
-  }
-
-  /** Uptimes without a boot time, of which the second wrap, and a clock that is an hour ahead. */
-  @ParameterizedTest
-  @CsvSource({"22, 21, 86400000", "22, 21, 4294940000", "152, 153, 3600000"})
-  void anIdleFlowKeepsItsEpochThoughItIsStampedByArrival(int start, int end, long aheadMs) {
-    activeTimeoutMs = start == 22 ? 11_000 : 0;
-    assertAnIdleFlowKeepsItsEpoch(start, end, aheadMs);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "I-609: with only uptimes and no stated timeout, a router is missing",
-      withExceptions = AssertionError.class)
-  void soDoesOneWithUptimesAndNoStatedTimeout() {
-    assertAnIdleFlowKeepsItsEpoch(22, 21, 86_400_000);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {86_400_000, 4_294_940_000L})
-  void withoutAStatedTimeoutItIsMissingOrRight(long aheadMs) {
-    exportAnIdleFlow(22, 21, aheadMs);
-
-    for (int epoch = 2; epoch <= 6; epoch++) {
-      if (collector.isComplete(epoch)) {
-        assertBoundHolds(epoch, epoch == 4 ? 750 : 50);
-      } else {
-        assertMissing(epoch, "exporter_uptime_unplaced");
-      }
-    }
-  }
-
-  private void exportAnIdleFlow(int start, int end, long aheadMs) {
-    byArrival = true;
-    delayMs = 17_000;
-    run(
-        60,
-        ms -> {
-          exportByClock(
-              aheadMs, packets(OTHER, 1).with(start, ms + aheadMs).with(end, ms + aheadMs));
-          if (ms == 32_050) {
-            exportByClock(
-                aheadMs,
-                packets(VICTIM, 700).with(start, 21_000 + aheadMs).with(end, 22_000 + aheadMs));
-          }
-        });
-  }
-
-  private void assertAnIdleFlowKeepsItsEpoch(int start, int end, long aheadMs) {
-    exportAnIdleFlow(start, end, aheadMs);
-
-    assertThat(counted(4, VICTIM)).isEqualTo(700);
-    assertThat(counted(6, VICTIM)).isZero();
-    assertThat(counted(6, OTHER)).isEqualTo(50);
   }
 
   @Test

@@ -22,7 +22,6 @@ class SflowWithoutInputsTest extends DrivenCollector {
 
   SflowWithoutInputsTest() {
     protocol = Protocol.SFLOW;
-    byArrival = true;
     delayMs = 0;
     edges = new EdgeInterfaces(List.of("" + EDGE), List.of((long) CORE));
   }

@@ -69,7 +69,6 @@ public final class TrafficFuzzer {
                 protocol,
                 List.of(new Prefix(false, 0, 0, 0)),
                 (settings & 1) == 0 ? EdgeInterfaces.ALL : new EdgeInterfaces(List.of("7")),
-                (settings & 2) != 0,
                 1_000,
                 5_000,
                 (settings & 32) == 0,

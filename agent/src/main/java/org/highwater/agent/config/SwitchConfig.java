@@ -170,7 +170,7 @@ public record SwitchConfig(
         source.apply("queue_records").integer(SourceOptions.DEFAULT_QUEUE_RECORDS, 0),
         new SourceOptions.Exports(
             texts(source.apply("exporters")),
-            /* stampByArrival= */ false,
+
             // On, an epoch waits until 29 s after its close for a silent exporter, and not just 3 s
             // beyond a fixed delay, so an idle one reaches a revision. The gain was not measured.
             // It is off because a dead exporter is then given up that much later. Turn it on for

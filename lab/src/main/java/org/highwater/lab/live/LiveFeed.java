@@ -112,7 +112,6 @@ public final class LiveFeed {
         new Exports(
             List.of(),
             false,
-            false,
             1,
             0,
             false,

@@ -121,7 +121,6 @@ public final class LabSwitch {
         new SourceOptions.Exports(
             List.of(SflowFleet.addressOf(id)),
             false,
-            false,
             0,
             0,
             false,

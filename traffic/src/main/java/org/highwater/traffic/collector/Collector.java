@@ -22,6 +22,7 @@ import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 import org.jspecify.annotations.Nullable;
@@ -256,7 +257,7 @@ public final class Collector {
 
   /** softflowd is handed its frames in whole blocks, which take minutes to fill on a quiet link. */
   private boolean isOverdueAtWatchedProbes(long epoch) {
-    return !settings.stampByArrival()
+    return settings.protocol() == Protocol.FLOWS
         && !sampling(epoch).isSampled()
         && epochs.losses().isOnlyOverdue(epoch)
         && (known.areKept() || settings.streams() > 0)
@@ -314,8 +315,7 @@ public final class Collector {
   }
 
   private boolean expectsMore() {
-    return router.declaredLosses.expectsStatement(drainedMs)
-        || exporters.awaited().anyMatch(each -> each.intake.expectsMore(drainedMs));
+    return exporters.awaited().anyMatch(each -> each.intake.expectsMore(drainedMs));
   }
 
   private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {

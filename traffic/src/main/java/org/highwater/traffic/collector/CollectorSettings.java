@@ -29,7 +29,6 @@ public record CollectorSettings(
     Protocol protocol,
     List<Prefix> exporters,
     EdgeInterfaces edges,
-    boolean stampByArrival,
     int delayMs,
     int longestDelayMs,
     boolean timeoutStated,

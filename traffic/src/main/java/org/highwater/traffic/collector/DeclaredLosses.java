@@ -4,14 +4,12 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.stream.Collectors;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.Counter;
-import org.highwater.traffic.decode.StatedFact;
-import org.highwater.traffic.export.LossMemo;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.ipfix.LossTotals;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +19,8 @@ import org.jspecify.annotations.Nullable;
  * goes into the bound of every open epoch that it may belong to. A gain that counts no packets or
  * bytes, and a total whose start was not seen, spoil those epochs instead.
  *
- * <p>An epoch needs a statement that covers it. Where that cannot come in time, the operator may
- * state {@link StatedFact#LOSES_NOTHING}, which holds until a total rises. A restart of the switch
- * forgets neither that the router has totals, nor that they have risen.
+ * <p>An epoch needs a statement that covers it. A restart of the switch does not forget that the
+ * router has totals.
  *
  * <p>Each stream states its own, since meters on one host may differ only in their source port.
  */
@@ -41,6 +38,9 @@ final class DeclaredLosses {
 
   /** Chosen, not measured: a process that has missed so many statements has ended. */
   private static final int MISSED_STATEMENTS = 10;
+
+  /** A memo begins with 01 and the number of templates. Earlier releases wrote 02, 03 and more. */
+  private static final Pattern MEMO = Pattern.compile("0[123](\\p{XDigit}{4})\\p{XDigit}*");
 
   private static final long STATED = Long.MIN_VALUE;
 
@@ -61,13 +61,12 @@ final class DeclaredLosses {
 
   private final Router router;
   private final Map<Scope, Statement> byScope = new HashMap<>();
-  private boolean hasLost;
 
   /** By template, until when its first record is awaited; {@link #STATED} once that has come. */
   private final Map<Scope, Long> awaitedUntilMs = new HashMap<>();
 
-  // What an earlier run knew. Its templates' records are awaited until this time.
-  private LossMemo recalled = LossMemo.NONE;
+  // How many templates an earlier run knew of, and until when their records are awaited.
+  private int recalledTemplates;
   private long recalledUntilMs = Long.MIN_VALUE;
 
   private BiPredicate<StreamId, StreamId> hasMovedTo = (from, to) -> false;
@@ -121,48 +120,28 @@ final class DeclaredLosses {
     List<Long> deadlines = unmoved(awaitedUntilMs).map(Map.Entry::getValue).toList();
     long announced = deadlines.stream().filter(untilMs -> nowMs < untilMs).count();
     long stated = deadlines.stream().filter(untilMs -> untilMs == STATED).count();
-    return Math.max(announced, nowMs < recalledUntilMs ? recalled.templates() - stated : 0);
+    return Math.max(announced, nowMs < recalledUntilMs ? recalledTemplates - stated : 0);
   }
 
-  /** A {@link LossMemo} in hex; empty if the router has no totals. */
+  /** What the switch's next run must know, in hex; empty if the router has no totals. */
   String memo(long nowMs) {
-    List<Map.Entry<Scope, Statement>> present =
-        unmoved(byScope).filter(each -> nowMs < endedByMs(each.getValue())).toList();
-    long unstated = unstated(nowMs);
     long stated =
-        present.stream()
+        unmoved(byScope)
+            .filter(each -> nowMs < endedByMs(each.getValue()))
             .map(each -> new Scope(each.getKey().stream(), each.getValue().totals().template()))
             .distinct()
             .count();
-    int templates = (int) (unstated + stated);
-    if (templates == 0) {
-      return "";
-    }
-    boolean cleared =
-        unstated == 0 && present.stream().allMatch(each -> each.getValue().totals().areZero());
-    if (hasLost && !cleared) {
-      return new LossMemo(LossMemo.State.HAS_LOST, templates, Set.of()).toHex();
-    }
-    Set<Long> digests =
-        present.stream()
-            .map(each -> LossMemo.digest(each.getKey().stream(), each.getValue().totals()))
-            .collect(Collectors.toSet());
-    LossMemo earlier = nowMs < recalledUntilMs ? recalled : LossMemo.NONE;
-    LossMemo.State state =
-        unstated == 0 || earlier.state() == LossMemo.State.ALL_STATED
-            ? LossMemo.State.ALL_STATED
-            : LossMemo.State.PARTLY_STATED;
-    return new LossMemo(state, templates, earlier.updatedBy(digests)).toHex();
+    long templates = unstated(nowMs) + stated;
+    return templates == 0 ? "" : "01%04x".formatted(templates);
   }
 
   /** Takes an earlier run's {@link #memo}. False if the text is none. */
   boolean recall(String saved, long nowMs) {
-    LossMemo memo = LossMemo.parse(saved);
-    if (memo == null) {
+    Matcher memo = MEMO.matcher(saved);
+    if (!memo.matches()) {
       return false;
     }
-    recalled = memo;
-    hasLost |= memo.state() == LossMemo.State.HAS_LOST;
+    recalledTemplates = Integer.parseInt(memo.group(1), 16);
     recalledUntilMs = nowMs + FORGOTTEN_AFTER_MS;
     return true;
   }
@@ -178,7 +157,6 @@ final class DeclaredLosses {
       account(id, last, totals, arrivedMs);
     } else if (last == null && !totals.areZero()) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, arrivedMs);
-      hasLost |= arrivedMs < recalledUntilMs && recalled.contradicts(LossMemo.digest(id, totals));
     }
     if (last != null && arrivedMs - last.arrivedMs() >= JITTER_MS) {
       forgetEndedProcesses(scope, last);
@@ -218,8 +196,6 @@ final class DeclaredLosses {
   private void account(StreamId id, Statement last, LossTotals totals, long nowMs) {
     long packets = totals.packets() - last.totals().packets();
     long bytes = totals.bytes() - last.totals().bytes();
-    // One that has fallen was cleared, and has risen since unless it is 0.
-    hasLost |= !totals.areZero();
     if (packets < 0 || bytes < 0 || (packets | bytes) == 0 || packets > Integer.MAX_VALUE) {
       router.lose(Counter.EXPORTER_DECLARED_LOSSES, id, nowMs);
       return;
@@ -249,8 +225,7 @@ final class DeclaredLosses {
           "the router",
           Math.max(USUAL_INTERVAL_MS, router.delay.idlePatienceMs()));
     }
-    boolean losesNothing = router.settings.states(StatedFact.LOSES_NOTHING) && !hasLost;
-    if (losesNothing || (awaited.isEmpty() && unstated(drainedMs) == 0)) {
+    if (awaited.isEmpty() && unstated(drainedMs) == 0) {
       return null;
     }
     long latestMs = Epochs.closeMs(router.epochs.first()) + ExportDelay.LONGEST_WAIT_MS;
@@ -267,19 +242,6 @@ final class DeclaredLosses {
             ? FORGOTTEN_AFTER_MS
             : MISSED_STATEMENTS * Math.max(last.intervalMs(), USUAL_INTERVAL_MS);
     return last.arrivedMs() + silenceMs;
-  }
-
-  /** Whether a statement is still to come in time for the first open epoch. */
-  boolean expectsStatement(long drainedMs) {
-    long latestMs = Epochs.closeMs(router.epochs.first()) + router.delay.idlePatienceMs();
-    long unknownMs = router.delay.isFixed() ? USUAL_INTERVAL_MS : CollectorSettings.MAX_DELAY_MS;
-    return uncovering()
-        .mapToLong(
-            each ->
-                each.arrivedMs()
-                    + (each.intervalMs() == 0 ? unknownMs : each.intervalMs())
-                    + JITTER_MS)
-        .anyMatch(nextMs -> drainedMs < nextMs && nextMs <= latestMs);
   }
 
   private Stream<Statement> uncovering() {

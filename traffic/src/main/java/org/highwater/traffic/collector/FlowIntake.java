@@ -25,7 +25,6 @@ import org.highwater.traffic.live.CoarseSpread;
 import org.highwater.traffic.live.FlowBytes;
 import org.highwater.traffic.live.FlowSpread;
 import org.highwater.traffic.live.UnknownFieldTracker;
-import org.highwater.traffic.live.WaitingRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +37,7 @@ import org.jspecify.annotations.Nullable;
  *   <li><b>Nothing was lost,</b> which only that datagram's sequence number shows. What the
  *       exporter declares as lost is in the bound ({@link DeclaredLosses}).
  *   <li><b>The stream holds nothing back.</b> A flow that it still holds leaves no trace, so its
- *       active timeout must be known: from the operator, its options records, or the {@link
- *       ActiveTimeoutDetector}.
+ *       active timeout must be known: from the operator or its options records.
  *   <li><b>Its sampling rate is known:</b> promised, in each record, or stated again after the last
  *       flow that reaches into the epoch.
  *   <li><b>Its clock and ours are sound,</b> as each header shows.
@@ -58,9 +56,6 @@ final class FlowIntake extends StreamIntake {
   /** How much longer one line card may hold a packet sample than another. */
   private static final int SAMPLE_HOLD_MS = 1_000;
 
-  /** Flows can wait so long for their clock to be placed exactly, and still get into a revision. */
-  private static final int PLACING_MS = 75_000;
-
   private static final int SHORTEST_PACKET_BYTES = 20;
 
   private final ExportStream stream;
@@ -70,21 +65,8 @@ final class FlowIntake extends StreamIntake {
   private final ScaledCountDetector scaledCounts = new ScaledCountDetector();
   private final RepeatedStartDetector starts = new RepeatedStartDetector();
 
-  // These place the flows of a stream that is stamped by arrival.
-  private final RecordAges byTime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
-  private final RecordAges byUptime = new RecordAges(() -> mistimed(Counter.EXPORTER_STALLS));
-
-  private record Unplaced(
-      ExportedFlow flow, Place place, Arrival arrival, RecordAges clock, long endStamp) {}
-
-  /** Flows wait here until the clock that stamped them is set against this host's. */
-  private final WaitingRecords<Unplaced> unplaced = new WaitingRecords<>();
-
   /** The templates that have had flows from the edge. */
   private final BitSet edgeTemplates = new BitSet();
-
-  /** The templates whose flows have had an uptime other than 0. */
-  private final BitSet stampedTemplates = new BitSet();
 
   /** All that the stream had sent by this time has been read or is known to be lost. */
   private long passedMs = Long.MIN_VALUE;
@@ -99,10 +81,6 @@ final class FlowIntake extends StreamIntake {
   private long oldestStartMs;
 
   private boolean stampedAhead;
-  private boolean outOfSequence;
-
-  /** How much later than it is placed by arrival the flow being taken may have been. */
-  private long placingErrorMs;
 
   private long parts;
 
@@ -121,45 +99,22 @@ final class FlowIntake extends StreamIntake {
     stalls.heard(next.earliestMs(), next.latestMs());
     oldestStartMs = next.latestMs();
     stampedAhead = false;
-    outOfSequence = false;
   }
 
   @Override
   void end() {
     if (hasOnlySamples()) {
       samples.end();
-    } else if (settings.stampByArrival()) {
-      if (headerLagChanged()) {
-        byTime.forget();
-        byUptime.forget();
-        mistimed(Counter.EXPORTER_STALLS);
-      } else if (stalls.endsInterruption()) {
-        spoil(Counter.EXPORTER_STALLS);
-      }
-      if (outOfSequence || arrival.latestMs() < stalls.settledMs()) {
-        byTime.distrustBurst();
-        byUptime.distrustBurst();
-      }
-      passedMs = arrival.earliestMs();
-    } else {
-      if (!clockIsSound()) {
-        mistimed(Counter.EXPORTER_CLOCK_WRONG);
-      }
-      long sentMs =
-          Math.min(
-              arrival.earliestMs(), exportMs == 0 ? Long.MAX_VALUE : exportMs + HEADER_ERROR_MS);
-      // An overdue record may be one of many, so its epoch waits for a datagram without one.
-      passedMs = Math.min(sentMs, oldestStartMs + router.delay.ms());
+      return;
     }
-    if (unplaced.isEmpty()) {
-      timeouts.passed(passedMs);
+    if (!clockIsSound()) {
+      spoil(Counter.EXPORTER_CLOCK_WRONG);
+      stalls.mistimed(arrival.latestMs());
     }
-  }
-
-  private void mistimed(Counter why) {
-    spoil(why);
-    unplaced.clear();
-    stalls.mistimed(arrival.latestMs());
+    long sentMs =
+        Math.min(arrival.earliestMs(), exportMs == 0 ? Long.MAX_VALUE : exportMs + HEADER_ERROR_MS);
+    // An overdue record may be one of many, so its epoch waits for a datagram without one.
+    passedMs = Math.min(sentMs, oldestStartMs + router.delay.ms());
   }
 
   private boolean hasOnlySamples() {
@@ -197,9 +152,6 @@ final class FlowIntake extends StreamIntake {
     }
     if (stream.cannotShowIpv6() && !settings.ipv4Only()) {
       return new Doubt(Counter.EXPORTER_WITHOUT_IPV6, id, 0);
-    }
-    if (!unplaced.isEmpty() || clockIsUnplaced()) {
-      return new Doubt(Counter.EXPORTER_UPTIME_UNPLACED, id, router.delay.idlePatienceMs());
     }
     Doubt held = timeouts.holdsTooLong(drainedMs);
     if (held != null) {
@@ -262,56 +214,19 @@ final class FlowIntake extends StreamIntake {
       // A firewall exports both directions of a connection that nobody answered.
       return;
     }
-    if (!settings.stampByArrival()) {
-      flow(one, flow, place, 0);
-    } else if (flow.uptimes() != null
-        && flow.uptimes().endMs() == 0
-        && !stampedTemplates.get(flow.template())) {
-      if (flow.uptimes().headerMs() > 0
-          && flow.uptimes().headerMs() <= CollectorSettings.MAX_DELAY_MS) {
-        // It may have no time, or be from the moment of the boot.
-        spoil(Counter.EXPORTER_UPTIME_UNPLACED);
-      }
-      flow(one, flow, place, 0);
-    } else if (flow.uptimes() != null && RecordAges.fits(0, flow.uptimes().ageMs())) {
-      stampedTemplates.set(flow.template());
-      long headerMs = flow.uptimes().headerMs();
-      takeUptime(headerMs);
-      boolean mayBeCut = headerMs % 1_000 == 0 || flow.laterMs() > CoarseSpread.CUT_MS;
-      byUptime.limitAge(headerMs, arrival.latestMs(), mayBeCut ? CoarseSpread.CUT_MS : 0);
-      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
-    } else if (flow.uptimes() != null && flow.uptimes().endMs() != 0) {
-      // It is a line card's own uptime, which the header cannot place.
-      takeUptime(flow.uptimes().endMs());
-      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.uptimes().endMs()));
-    } else if (one.timeMs[0] > 0 && RecordAges.fits(one.timeMs[0], exportMs)) {
-      byTime.takeTime(one.timeMs[0], exportMs, arrival.latestMs());
-      placeOrHold(one, new Unplaced(flow, place, arrival, byTime, one.timeMs[0]));
-    } else if (one.timeMs[0] == NO_TIME && flow.endStamp() > 0) {
-      takeUptime(flow.endStamp());
-      placeOrHold(one, new Unplaced(flow, place, arrival, byUptime, flow.endStamp()));
-    } else {
-      flow(one, flow, place, 0);
-    }
-  }
-
-  /**
-   * @param idleMs how long before its arrival it ended, if flows are stamped by arrival
-   */
-  private void flow(RecordBatch one, ExportedFlow flow, Place place, long idleMs) {
     if (place == Place.TRANSIT || place == Place.LEAVING) {
-      leaveOut(one, flow, place, idleMs);
+      leaveOut(one, flow, place);
       return;
     }
     if (flow.durationMs() == NO_TIME && isAggregate(one, flow)) {
       spoil(Counter.RECORDS_WITHOUT_START);
       return;
     }
-    if (!settings.stampByArrival() && !clockIsSound()) {
+    if (!clockIsSound()) {
       // Its times show nothing, and the header spoils every epoch that it could belong to.
       return;
     }
-    long endMs = settings.stampByArrival() ? stampMs() - idleMs : one.timeMs[0];
+    long endMs = one.timeMs[0];
     long spanMs = endMs < 0 ? 0 : spanMs(one, flow, endMs);
     if (spanMs == RepeatedStarts.UNKNOWN) {
       spoil(Counter.RECORDS_WITHOUT_START);
@@ -327,63 +242,15 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
-  private void takeUptime(long uptimeMs) {
-    if (byUptime.takeUptime(uptimeMs, arrival.latestMs()) && !unplaced.isEmpty()) {
-      mistimed(Counter.EXPORTER_UPTIME_UNPLACED);
-    }
-  }
-
-  private boolean clockIsUnplaced() {
-    long awaitedMs = router.delay.isFixed() ? 0 : PLACING_MS;
-    return (byTime.mayBeTooLow() && !byTime.isRoughlyPlaced(arrival.latestMs(), awaitedMs))
-        || (byUptime.mayBeTooLow() && !byUptime.isRoughlyPlaced(arrival.latestMs(), awaitedMs));
-  }
-
-  private void placeOrHold(RecordBatch one, Unplaced latest) {
-    timeouts.limit(latest.clock(), latest.endStamp(), latest.flow(), arrival.latestMs());
-    if (router.delay.isFixed()) {
-      latest.clock().limitAge(latest.endStamp(), arrival.latestMs(), settings.delayMs());
-    }
-    if (!clockIsUnplaced()) {
-      unplaced.drain(this::place);
-      place(one, latest);
-      return;
-    }
-    Unplaced displaced = unplaced.add(one, latest);
-    if (displaced != null) {
-      router.lose(Counter.EXPORTER_UPTIME_UNPLACED, id, displaced.arrival().latestMs());
-    }
-  }
-
-  /** Takes a flow as of its own arrival, so the present datagram's must come last. */
-  private void place(RecordBatch one, Unplaced held) {
-    arrival = held.arrival();
-    RecordAges clock = held.clock();
-    if (held.flow().inWholeSeconds() || clock.mayBeTooLow()) {
-      long leastMs = Math.max(0, clock.leastAgeMs(held.endStamp(), arrival.latestMs()));
-      placingErrorMs = clock.errorMs() + Math.min(held.flow().laterMs(), CoarseSpread.CUT_MS);
-      flow(one, held.flow(), held.place(), leastMs + clock.errorMs());
-      placingErrorMs = 0;
-    } else {
-      long idleMs = clock.ageMs(held.endStamp(), arrival.latestMs());
-      flow(one, held.flow(), held.place(), withinOpenEpochs(idleMs));
-    }
-  }
-
-  /** How much later than they are given its start and end may have been. */
-  private long laterMs(ExportedFlow flow) {
-    return settings.stampByArrival() ? placingErrorMs : flow.laterMs();
-  }
-
   /**
    * A flow that is not counted can still show the stream's timeout, or a port without a monitor.
    */
-  private void leaveOut(RecordBatch one, ExportedFlow flow, Place place, long idleMs) {
+  private void leaveOut(RecordBatch one, ExportedFlow flow, Place place) {
     router.counters.add(Counter.RECORDS_NOT_EDGE);
     super.skipped(flow.samplingRate());
-    boolean timed = !settings.stampByArrival() && one.timeMs[0] >= 0;
+    boolean timed = one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
-    endMs -= idleMs;
+
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
     sawPorts(one, place, startMs, endMs);
     if (edgeTemplates.get(flow.template())
@@ -391,9 +258,7 @@ final class FlowIntake extends StreamIntake {
         && clockIsSound()
         && router.repeatedStarts == null) {
       // The same monitor holds the edge's flows for as long.
-      timeouts.checkAge(one, startMs, endMs, flow, arrival);
-    } else {
-      timeouts.lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+      timeouts.checkAge(startMs, endMs, arrival);
     }
     if (place == Place.LEAVING) {
       sawLeaving(one, router.repeatedStarts == null ? startMs : endMs, endMs, flow.samplingRate());
@@ -415,7 +280,7 @@ final class FlowIntake extends StreamIntake {
   /** The time that a record's counts cover, or {@link RepeatedStarts#UNKNOWN}. */
   private long spanMs(RecordBatch one, ExportedFlow flow, long endMs) {
     long durationMs = Math.max(0, flow.durationMs());
-    long key = Hashing.chain(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+    long key = Hashing.chain(ExportedFlow.keyHash(one), flow.startStamp());
     long nowMs = arrival.earliestMs();
     if (router.repeatedStarts != null) {
       return router.repeatedStarts.spanMs(key, endMs, durationMs, nowMs);
@@ -447,7 +312,7 @@ final class FlowIntake extends StreamIntake {
       refuse(fault, rate);
       return;
     }
-    if (scaledCounts.observe(one.packets[0], rate, () -> ActiveTimeoutDetector.fingerprint(one))) {
+    if (scaledCounts.observe(one.packets[0], rate, () -> ExportedFlow.keyHash(one))) {
       spoil(Counter.RECORDS_SCALED_ALREADY);
     }
     if (one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]
@@ -457,11 +322,11 @@ final class FlowIntake extends StreamIntake {
     if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
-    timeouts.checkAge(one, startMs, endMs, flow, arrival);
+    timeouts.checkAge(startMs, endMs, arrival);
     sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
-    long lateMs = Math.max(placingErrorMs, flow.laterMs());
+    long lateMs = flow.laterMs();
     if (place == Place.UNKNOWN_INTERFACE) {
       boundUnknownInterface(one, startMs, endMs + lateMs, rate);
       return;
@@ -472,12 +337,8 @@ final class FlowIntake extends StreamIntake {
       return;
     }
     // The same packets may have other times in a record from egress.
-    long errorMs =
-        TimeBudget.CLOCK_ERROR_MS + (settings.stampByArrival() ? router.delay.ms() : lateMs);
+    long errorMs = TimeBudget.CLOCK_ERROR_MS + lateMs;
     router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
-    if (flow.inWholeSeconds() && laterMs(flow) == 0) {
-      checkCoarseTimes(startMs, endMs);
-    }
     spread(one, flow, startMs, endMs);
   }
 
@@ -490,16 +351,6 @@ final class FlowIntake extends StreamIntake {
   private void boundWhole(RecordBatch one, long startMs, long endMs, int rate, Counter why) {
     losses.sampler(epochs.first(), rate);
     router.bound(Epochs.at(startMs), Epochs.at(endMs), one.packets[0], one.bytes[0], why);
-  }
-
-  /** A flow that no clock places ends at its arrival, and whole seconds leave its start unknown. */
-  private void checkCoarseTimes(long startMs, long endMs) {
-    long last = Epochs.at(endMs);
-    if (Epochs.at(startMs) != last) {
-      note(Counter.RECORDS_COARSE_TIME);
-      losses.markIncomplete(
-          Math.max(epochs.first(), Epochs.at(startMs)), last, Counter.RECORDS_COARSE_TIME);
-    }
   }
 
   /** Gives each open epoch its part. */
@@ -520,7 +371,7 @@ final class FlowIntake extends StreamIntake {
             router.watchedProbes.extraBytes(startMs));
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
-    if (laterMs(flow) > 0 && Epochs.at(startMs) != Epochs.at(endMs + laterMs(flow))) {
+    if (flow.laterMs() > 0 && Epochs.at(startMs) != Epochs.at(endMs + flow.laterMs())) {
       spreadCoarsely(one, flow, startMs, endMs, bytes, doubtfulBytes);
       return;
     }
@@ -558,12 +409,12 @@ final class FlowIntake extends StreamIntake {
       long bytes,
       long doubtfulBytes) {
     int rate = rateOf(flow.samplingRate());
-    long last = Epochs.at(endMs + laterMs(flow));
+    long last = Epochs.at(endMs + flow.laterMs());
     CoarseSpread spread =
         new CoarseSpread(
             startMs,
             endMs,
-            laterMs(flow),
+            flow.laterMs(),
             one.packets[0],
             rate > 1,
             endMs - startMs == flow.durationMs(),
@@ -573,7 +424,7 @@ final class FlowIntake extends StreamIntake {
       // A flow that need not have had a packet here is no item of a distinct count.
       long leastBytes = packets.getMin() == 0 ? 0 : spread.parts(bytes, epoch).getMin();
       long mostBytes = spread.parts(bytes + doubtfulBytes, epoch).getMax();
-      losses.flowEnds(epoch, endMs + laterMs(flow));
+      losses.flowEnds(epoch, endMs + flow.laterMs());
       losses.sampler(epoch, rate);
       losses.unplacedPart(epoch, packets.getMax() - packets.getMin(), mostBytes - leastBytes);
       countPart(
@@ -649,8 +500,8 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void declared(LossTotals totals) {
-    boolean timed = !settings.stampByArrival() && exportMs != 0;
-    long sentMs = timed ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();
+
+    long sentMs = exportMs != 0 ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();
     router.declaredLosses.take(id, totals, sentMs, arrival.latestMs());
   }
 
@@ -696,7 +547,7 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void lose(Counter why) {
-    outOfSequence |= why == Counter.SEQUENCE_GAPS;
+
     spoil(why);
   }
 

@@ -48,19 +48,12 @@ final class FlowStallDetector {
   private long firstRecordByMs = Long.MIN_VALUE;
 
   // Of the last unusual silence.
-  private long silentFromMs = Long.MIN_VALUE;
   private long resumedMs = Long.MIN_VALUE;
   private long silenceMs;
   private long settledMs = Long.MIN_VALUE;
   private long usualGapMs;
-  private double usualPerMs;
-  private boolean beyondChance;
   private boolean scanWasLate;
   private boolean isHabit;
-  private long datagramsSince;
-
-  /** Whether the last datagram is the first to show that the stream has its old pace again. */
-  private boolean backAtPace;
 
   /** Takes a datagram that arrived between these times. */
   void heard(long afterMs, long nowMs) {
@@ -83,8 +76,6 @@ final class FlowStallDetector {
     boolean unusual =
         gapsMs.count() >= FEWEST_GAPS
             && (lateBatch || lateScan || gapMs > Math.max(SHORTEST_SILENCE_MS, 2 * gapsMs.get()));
-    long burstUntilMs = resumedMs + SHORTEST_SILENCE_MS;
-    backAtPace = lastMs <= burstUntilMs && nowMs > burstUntilMs && gapMs <= longestUsualGapMs();
     if (unusual || gapMs > LONG_SILENCE_MS) {
       isHabit =
           gapMs > LONG_SILENCE_MS
@@ -92,18 +83,12 @@ final class FlowStallDetector {
               && lastMs < settledMs + SCAN_MS + LONG_SILENCE_MS;
       // A backlog may itself come in fits and starts.
       silenceMs = gapMs + (lastMs < settledMs + BACKLOG_MS ? silenceMs : 0);
-      silentFromMs = lastMs;
       resumedMs = nowMs;
       usualGapMs = gapsMs.get();
-      usualPerMs = gapsMs.valuesPerMs();
       long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
       settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
-      beyondChance = isBeyondChance(gapMs);
       scanWasLate = lateScan;
-      backAtPace = false;
-      datagramsSince = 0;
     }
-    datagramsSince++;
     gapsMs.add(gapMs, nowMs);
     lastMs = nowMs;
   }
@@ -167,20 +152,6 @@ final class FlowStallDetector {
     }
     agesMs.add(ageMs, lastMs);
     return false;
-  }
-
-  /**
-   * Whether the last datagram shows that a steady stream was interrupted, and that more than the
-   * allowed error is lost or has arrived in a later epoch.
-   */
-  boolean endsInterruption() {
-    if (!backAtPace || silentFromMs == Long.MIN_VALUE || !beyondChance) {
-      return false;
-    }
-    double lostMs = lastMs - silentFromMs - datagramsSince / usualPerMs;
-    long movedMs = Epochs.startMs(Epochs.at(resumedMs)) - silentFromMs;
-    // Even a harmless stall is no habit.
-    return stalled() && Math.max(lostMs, movedMs) > SHORTEST_SILENCE_MS;
   }
 
   private long longestUsualGapMs() {

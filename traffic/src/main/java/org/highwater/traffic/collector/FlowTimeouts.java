@@ -1,15 +1,11 @@
 package org.highwater.traffic.collector;
 
 import java.util.Locale;
-import org.highwater.core.flow.Header;
-import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
-import org.highwater.traffic.export.ExportedFlow;
 import org.highwater.traffic.export.StreamId;
-import org.highwater.traffic.live.IdleCuts;
 import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.traffic.live.RecentMaximum;
 import org.jspecify.annotations.Nullable;
@@ -29,16 +25,11 @@ final class FlowTimeouts {
 
   private static final int USUAL_SCAN_MS = 1_000;
 
-  // Values of flowEndReason. An idle flow may have been held beyond the active timeout.
-  private static final int IDLE_TIMEOUT = 1;
-  private static final int ACTIVE_TIMEOUT = 2;
-
   private final Router router;
   private final CollectorSettings settings;
   private final OpenEpochs epochs;
   private final StreamId id;
   private final FlowStallDetector stalls;
-  private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
 
   /** The longest that it has been seen to hold traffic when nothing was wrong. */
   private long shownHoldMs;
@@ -55,8 +46,6 @@ final class FlowTimeouts {
 
   /** How long its recent records had been idle when they came. */
   private final RecentMaximum idledMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
-
-  private final IdleCuts cuts = new IdleCuts();
 
   FlowTimeouts(Router router, StreamId id, FlowStallDetector stalls) {
     this.router = router;
@@ -78,7 +67,7 @@ final class FlowTimeouts {
   }
 
   /** As the operator or the options state it, or 0. */
-  long activeMs() {
+  private long activeMs() {
     return Math.max(statedActiveMs, settings.activeTimeoutMs());
   }
 
@@ -107,67 +96,14 @@ final class FlowTimeouts {
     }
   }
 
-  /**
-   * @param ageMs 0 if a hold-up may explain it
-   */
-  private void lookForCut(RecordBatch one, ExportedFlow flow, long ageMs, long idleMs, long nowMs) {
-    int reason = flow.endReason();
-    boolean seemsCut =
-        timeoutsAddUp()
-            && reason != IDLE_TIMEOUT
-            && !ActiveTimeoutDetector.mayHaveEnded(one.header[0], reason)
-            && wasCutWhileIdle(ageMs, idleMs);
-    if (!seemsCut && cuts.isEmpty()) {
-      return;
-    }
-    long key = ActiveTimeoutDetector.fingerprint(one);
-    int kind = flow.template() << Byte.SIZE | Header.proto(one.header[0]);
-    cuts.saw(key, kind, idleMs);
-    if (seemsCut) {
-      long neededMs = reason == ACTIVE_TIMEOUT ? 0 : idleMs + CollectorSettings.EXPIRY_SCAN_MS;
-      cuts.suspect(key, new IdleCuts.Cut(kind, nowMs, neededMs), idleMs);
-    }
-  }
-
-  /** Says that {@link #checkAge} has had every flow that the stream had sent by this time. */
-  void passed(long passedMs) {
-    long idleMs = Math.max(statedIdleMs, idledMs.get());
-    cuts.passed(passedMs, router.lostMs, activeMs() + idleMs + CollectorSettings.EXPIRY_SCAN_MS);
-  }
-
-  /** The idle timeout as the options state it, or else the least that its records show. */
-  private long knownIdleMs() {
-    return statedIdleMs > 0 ? statedIdleMs : idledMs.get();
-  }
-
-  /**
-   * A late packet can end a record at the active timeout too. But packets at even intervals cannot,
-   * after a pause of over half the flow's age.
-   */
-  private boolean wasCutWhileIdle(long ageMs, long idleMs) {
-    return ageMs >= activeMs() - TimeBudget.CLOCK_ERROR_MS
-        && ageMs <= CollectorSettings.holdMs(activeMs())
-        && idleMs > Math.min(ageMs / 2, knownIdleMs() * 2 / 3) + TimeBudget.CLOCK_ERROR_MS
-        && idleMs
-            < (statedIdleMs > 0 ? statedIdleMs - Collector.MAX_SKEW_MS : idledMs.get() * 4 / 5);
-  }
-
-  private boolean timeoutsAddUp() {
-    return activeMs() + knownIdleMs() > CollectorSettings.MAX_DELAY_MS;
-  }
-
   /** Null unless it may hold a flow for both timeouts in turn, and so outlast the longest wait. */
   @Nullable Doubt holdsTooLong(long nowMs) {
-    if (heldForBothMs > nowMs - ExportDelay.RAISED_MS) {
-      return new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0);
-    }
-    boolean cutsIdleFlows =
-        cuts.provenMs() > nowMs - ExportDelay.RAISED_MS
-            || settings.states(StatedFact.CUTS_IDLE_FLOWS)
-            || router.delay.isFixed();
-    return cutsIdleFlows || !timeoutsAddUp()
-        ? null
-        : new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, ExportDelay.LONGEST_WAIT_MS);
+    long knownIdleMs = statedIdleMs > 0 ? statedIdleMs : idledMs.get();
+    boolean addUp = activeMs() + knownIdleMs > CollectorSettings.MAX_DELAY_MS;
+    return (addUp && !settings.states(StatedFact.CUTS_IDLE_FLOWS))
+            || heldForBothMs > nowMs - ExportDelay.RAISED_MS
+        ? new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0)
+        : null;
   }
 
   /**
@@ -186,38 +122,12 @@ final class FlowTimeouts {
     return queuedMs.get() == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs.get();
   }
 
-  /** Tells what the timeouts show of the clock that stamped a flow which has just arrived. */
-  void limit(RecordAges ages, long endStamp, ExportedFlow flow, long arrivalMs) {
-    long leftMs = statedIdleMs > 0 ? statedIdleMs : Long.MAX_VALUE;
-    if (activeMs() > 0 && flow.endReason() != IDLE_TIMEOUT) {
-      leftMs = Math.min(leftMs, activeMs() - Math.clamp(flow.durationMs(), 0, activeMs()));
-    }
-    if (leftMs != Long.MAX_VALUE) {
-      ages.expired(endStamp + leftMs, flow.laterMs(), arrivalMs);
-    }
-  }
-
   void forgetShownHold() {
     shownHoldMs = 0;
   }
 
   boolean areKnown() {
     return statedActiveMs > 0 || settings.timeoutStated();
-  }
-
-  /** Takes any flow, and says whether it shows a longer active timeout that can be waited for. */
-  boolean lookForTimeout(
-      RecordBatch one, long startMs, long endMs, int endReason, Arrival arrival) {
-    long ageMs = arrival.earliestMs() - startMs;
-    boolean shows =
-        ageMs + Collector.MAX_SKEW_MS > settings.delayMs()
-            && ageMs
-                <= Math.max(router.delay.ms(), settings.longestDelayMs() - Collector.MAX_SKEW_MS)
-            && detector.observe(one, startMs, endMs, endReason);
-    if (shows) {
-      alwaysWaitFor(ageMs);
-    }
-    return shows;
   }
 
   /** Nothing but its timeouts can explain this age, so the wait stays with the stream. */
@@ -235,21 +145,20 @@ final class FlowTimeouts {
   }
 
   /** Takes what the record shows of how long its exporter holds traffic. */
-  void checkAge(RecordBatch one, long startMs, long endMs, ExportedFlow flow, Arrival arrival) {
+  void checkAge(long startMs, long endMs, Arrival arrival) {
     ExportDelay delay = router.delay;
     long ageMs = arrival.earliestMs() - startMs;
     boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
     boolean heldUp =
         stalls.heldUp(
             startMs, ageMs, delay.ms(), cameAtItsTimeout(ageMs, arrival.earliestMs() - endMs));
-    boolean showsTimeout = lookForTimeout(one, startMs, endMs, flow.endReason(), arrival);
+
     if (!heldUp && stalls.wasAudibleSince(startMs)) {
       alwaysWaitFor(ageMs);
-    } else if (heldUp ? stalls.isHabit() : !showsTimeout) {
+    } else if (!heldUp || stalls.isHabit()) {
       delay.extendForAWhile(ageMs, arrival.latestMs());
     }
     checkIdleTime(startMs, endMs, arrival.earliestMs(), heldUp);
-    lookForCut(one, flow, heldUp ? 0 : ageMs, arrival.earliestMs() - endMs, arrival.latestMs());
     boolean finalized = Epochs.at(startMs) < epochs.first();
     if (heldUp) {
       router.lose(Counter.EXPORTER_STALLS, id, arrival.latestMs());

@@ -38,9 +38,6 @@ final class Router {
   /** A late record has shown that flows of any epoch up to this time may come too late. */
   long holdsTooLongUntilMs = Long.MIN_VALUE;
 
-  /** When a record may last have been lost. */
-  long lostMs = Long.MIN_VALUE;
-
   /** Whether any record from an edge interface has been counted. */
   boolean countedAny;
 
@@ -94,12 +91,12 @@ final class Router {
   /** The same, of traffic up to an earlier time. */
   void loseUntil(long untilMs, Counter why, Object about, long nowMs) {
     note(why, about, nowMs);
-    lostMs = Math.max(lostMs, untilMs);
+
     if (repeatedStarts != null && why != Counter.RECORDS_WITHOUT_START) {
       repeatedStarts.missed(nowMs);
     }
     epochs.markIncompleteUntil(
-        untilMs + (settings.stampByArrival() ? 0 : Collector.MAX_SKEW_MS), why);
+        untilMs + (settings.protocol() == Protocol.FLOWS ? Collector.MAX_SKEW_MS : 0), why);
   }
 
   /** Those of the device at this address, by which its ports are numbered. */

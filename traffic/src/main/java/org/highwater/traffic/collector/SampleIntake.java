@@ -129,8 +129,7 @@ final class SampleIntake extends StreamIntake implements SampleBatches.Sink {
     if (one.timeMs[0] <= 0) {
       return silences.holdsStampedDatagrams() ? arrival.latestMs() - stream.stampedMs() : 0;
     }
-    return !settings.stampByArrival()
-            && exportMs <= arrival.latestMs() + TimeBudget.CLOCK_ERROR_MS
+    return exportMs <= arrival.latestMs() + TimeBudget.CLOCK_ERROR_MS
             && headerAgrees(0, TimeBudget.CLOCK_ERROR_MS)
         ? arrival.latestMs() - one.timeMs[0]
         : ages.ofTime(one.timeMs[0], exportMs, arrival.latestMs());

@@ -144,8 +144,6 @@ public enum Counter {
   EXPORTER_TIMEOUTS_ADD_UP,
   /** An epoch in which more streams carried traffic than the setting streams says. */
   EXPORTER_STREAMS_EXCEEDED,
-  /** Stamping by arrival, an epoch before any flow had set the exporter's clock against ours. */
-  EXPORTER_UPTIME_UNPLACED,
   /** Traffic entered by an unlisted interface, which may be a listed one by another number. */
   EDGE_INTERFACES_UNMATCHED,
   /** An IPFIX or NetFlow exporter's totals of ignored or unsent traffic have risen. */
@@ -153,7 +151,7 @@ public enum Counter {
   /** An epoch after which an exporter that states its losses did not do so in time. */
   EXPORTER_LOSSES_UNCONFIRMED,
   EXPORTER_WITHOUT_IPV6,
-  /** Stamping by arrival, the listener stood still for 250 ms over an epoch's close. */
+  /** A listener for samples stood still for 250 ms over an epoch's close. */
   LISTENER_STALLS;
 
   public String label() {

@@ -25,9 +25,6 @@ public enum StatedFact {
   /** The active timeout exports a flow that has fallen idle too. */
   CUTS_IDLE_FLOWS,
 
-  /** The meter has room for all traffic, so its totals of losses will not rise. */
-  LOSES_NOTHING,
-
   /** Elements 23 and 24 count what the router forwarded of a flow, and not its replies. */
   OUT_COUNTS_ARE_FORWARDED;
 

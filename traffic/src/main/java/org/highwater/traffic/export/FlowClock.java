@@ -4,7 +4,6 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works out when a flow ended, and how long it lasted, from whichever of the many time elements its
@@ -138,15 +137,6 @@ final class FlowClock {
       return 2 * cutMs;
     }
     return cutMs;
-  }
-
-  /** Null unless this is NetFlow, and the record's end is an uptime. */
-  ExportedFlow.@Nullable Uptimes uptimes(Template template, byte[] bytes, int at) {
-    return headerUptimeMs >= 0
-            && template.has(Element.END_UPTIME)
-            && absoluteEndMs(template, bytes, at) == ExportSink.NO_TIME
-        ? new ExportedFlow.Uptimes(template.value(Element.END_UPTIME, bytes, at), headerUptimeMs)
-        : null;
   }
 
   /** The exporter has restarted, so its uptimes mean nothing until it states its boot again. */

@@ -465,13 +465,11 @@ final class FlowStream implements ExportStream {
         durationMs,
         rate,
         start,
-        (int) template.value(Element.END_REASON, bytes, at),
         template.absentFields(reverse),
         // pmacct gives later fragments the first one's ports.
         !template.isPmaccts(),
         laterMs,
-        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES),
-        clock.uptimes(template, bytes, at));
+        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
   }
 
   /**

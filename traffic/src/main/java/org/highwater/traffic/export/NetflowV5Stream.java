@@ -155,12 +155,10 @@ final class NetflowV5Stream implements ExportStream {
               FlowClock.plausible(last - first),
               rate,
               first,
-              /* endReason= */ 0,
               UnknownFields.NONE,
               /* mayBeFragment= */ true,
               laterMs,
-              /* hasShortByteCount= */ true,
-              new ExportedFlow.Uptimes(Integer.toUnsignedLong(last), u32(datagram, 4))),
+              /* hasShortByteCount= */ true),
           place);
     }
     return count > 0;

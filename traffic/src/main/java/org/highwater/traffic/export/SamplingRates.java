@@ -94,9 +94,6 @@ final class SamplingRates {
   /** Those that records have taken for want of one of their own scope, other domains' too. */
   private final Set<Statement> fallbacks = new HashSet<>();
 
-  /** Of the records that take the unanimous rate. Of several monitors, only one may sample. */
-  private final MonitorDetector monitors = new MonitorDetector();
-
   private boolean assumedAllMonitorsSample;
   private RouterFacts router = new RouterFacts();
   private long domain;
@@ -249,31 +246,18 @@ final class SamplingRates {
     }
     found = general(template, bytes, at);
     if (found == null) {
-      return ofRouter(templateId, template, bytes, at, nowMs, promisedRate);
+      return ofRouter(template, bytes, at, nowMs, promisedRate);
     }
     assumedAllMonitorsSample =
-        unanimous.equals(found)
-            && needsPromise(this, templateId, template, bytes, at, promisedRate);
+        unanimous.equals(found) && needsPromise(found, template, promisedRate);
     return fallBackOn(found, nowMs);
   }
 
   /**
-   * Whether a record that names no sampler may be of a monitor that lacks the rate of the owner's
-   * samplers. Only options about the whole device deny that, and records can refute them.
+   * A record that names no sampler may be of a monitor that has none. softflowd has one monitor.
    */
-  private boolean needsPromise(
-      SamplingRates owner,
-      int templateId,
-      Template template,
-      byte[] bytes,
-      int at,
-      int promisedRate) {
-    int rate = owner.unanimous.rate;
-    boolean statedForAll = owner.describesDevice || template.isPmaccts();
-    return rate > 1
-        && rate != promisedRate
-        && !template.isSoftflowds()
-        && (!statedForAll || monitors.observe(templateId, template, bytes, at));
+  private static boolean needsPromise(Statement ofSamplers, Template template, int promisedRate) {
+    return ofSamplers.rate > 1 && ofSamplers.rate != promisedRate && !template.isSoftflowds();
   }
 
   /** Whether the last record's rate holds only if no monitor is unsampled. */
@@ -306,8 +290,7 @@ final class SamplingRates {
   }
 
   /** The rate of a record that its own domain says nothing about. */
-  private int ofRouter(
-      int templateId, Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+  private int ofRouter(Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
     int rate = UNSTATED_RATE;
     boolean contradicted = contradicts(promisedRate);
     for (SamplingRates other : router.rates()) {
@@ -320,8 +303,7 @@ final class SamplingRates {
       found = found == null ? other.general(template, bytes, at) : found;
       if (found != null && mayTake(found, other)) {
         assumedAllMonitorsSample |=
-            other.unanimous.equals(found)
-                && needsPromise(other, templateId, template, bytes, at, promisedRate);
+            other.unanimous.equals(found) && needsPromise(found, template, promisedRate);
         int offered = fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }

@@ -96,8 +96,9 @@ public final class LossLog {
       case RECORDS_WITHOUT_SAMPLER ->
           "records name no sampler, so their monitor may be unsampled. Export the sampler's id, or if every monitor has one, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);
-      case RECORDS_EARLY -> "the exporter's clock is ahead; set it, or set stamp_by_arrival";
-      case FRAMES_WITHOUT_TIME -> "records have no end time; export one, or set stamp_by_arrival";
+      case RECORDS_EARLY -> "the exporter's clock is ahead; set it by NTP";
+      case FRAMES_WITHOUT_TIME ->
+          "records have no usable end time; export one, or use NetFlow v9 if its IPFIX has only uptimes";
       case RECORDS_WITHOUT_START ->
           "a flow's rate is unknown without a start before its end; export that. If its records"
               + " repeat its first start, add 'repeats_flow_start: true' and active_timeout_ms";
@@ -126,7 +127,7 @@ public final class LossLog {
       case EXPORTER_STALLS -> "the exporter was held up, so it may have lost or delayed traffic";
       case EXPORTER_CLOCK_WRONG ->
           "its datagrams' times are too far from their arrival; set its clock and this"
-              + " host's, or set stamp_by_arrival";
+              + " host's by NTP";
       case EXPORTER_RATE_CHANGES -> "the sampling rate changed, at a moment that is not known";
       case EXPORTER_RATE_UNCONFIRMED ->
           "the sampling rate was not stated again after an epoch's end; have the exporter repeat"
@@ -141,9 +142,7 @@ public final class LossLog {
               + " it counts them in time. Enlarge its cache, raise its export limit or sample fewer packets,"
               + " and have it repeat its statistics every 10 s";
       case EXPORTER_LOSSES_UNCONFIRMED ->
-          "it states its losses too seldom to wait for. Have it repeat its statistics every 10 s, or if it has room for any flood, "
-              + add(StatedFact.LOSES_NOTHING)
-              + ". A loss voids that line until its totals are cleared and the switch restarts";
+          "it states its totals of losses too seldom to wait for. Have it repeat its statistics every 10 s";
       case EXPORTER_WITHOUT_IPV6 ->
           "NetFlow v5 cannot carry IPv6. Export v9 or IPFIX, or if no IPv6 enters at this router,"
               + " add 'families: [ipv4]' to its source";
@@ -153,8 +152,6 @@ public final class LossLog {
       case EXPORTER_TIMEOUTS_ADD_UP ->
           "the exporter may hold a flow for both timeouts in turn, which is too long to wait. Set its inactive timeout to 15 s, or if its active one exports idle flows too, "
               + add(StatedFact.CUTS_IDLE_FLOWS);
-      case EXPORTER_UPTIME_UNPLACED ->
-          "no flow has yet come promptly at a stated timeout, which would set its times against this host's clock. Give its exact active timeout as active_timeout_ms, or export true times and remove stamp_by_arrival";
       case EXPORTER_STREAMS_EXCEEDED ->
           "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
       case EDGE_INTERFACES_UNMATCHED ->

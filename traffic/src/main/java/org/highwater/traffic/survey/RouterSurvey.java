@@ -12,7 +12,6 @@ import java.util.TreeSet;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.collector.ActiveTimeoutDetector;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.decode.Counter;
@@ -58,7 +57,13 @@ final class RouterSurvey {
   boolean hasOutCounts;
   boolean countsReplies;
 
-  final LossSurvey losses = new LossSurvey();
+  /** The longest that it has gone without stating the totals of losses that it has announced. */
+  long longestUnstatedLossesMs;
+
+  /** Whether some total is of flows that it metered, and so covers only older traffic. */
+  boolean statesUnsentFlows;
+
+  private long lossesStatedMs = Long.MAX_VALUE;
 
   boolean isProbe;
 
@@ -82,14 +87,14 @@ final class RouterSurvey {
 
   void accept(InetSocketAddress sender, byte[] datagram, int length, long arrivalMs) {
     nowMs = arrivalMs;
-    losses.heard(nowMs);
+    longestUnstatedLossesMs = Math.max(longestUnstatedLossesMs, nowMs - lossesStatedMs);
     try {
       StreamSurvey stream = streamOf(protocol.identify(sender, datagram, length), datagram);
       if (stream == null) {
         note(Counter.DATAGRAMS_TOO_MANY_EXPORTERS);
       } else {
         // The rate must be stated again after the end of the last flow that reaches into an epoch.
-        long waitedMs = nowMs - Math.max(0, CollectorSettings.MAX_DELAY_MS - stream.timeoutMs());
+        long waitedMs = nowMs - Math.max(0, CollectorSettings.MAX_DELAY_MS - holdMs());
         statesRatesSeldom |= stream.decoder.hasUnconfirmedRate(waitedMs, waitedMs, 0);
         stream.carriesTraffic |= stream.decoder.read(datagram, length, stream);
       }
@@ -127,6 +132,13 @@ final class RouterSurvey {
         .toList();
   }
 
+  /** The longest that it holds traffic, as its options state or its flows have shown. */
+  long holdMs() {
+    return streams.values().stream()
+        .mapToLong(each -> each.statedTimeoutMs)
+        .reduce(repeatsFlowStart ? 0 : longestHoldMs, Math::max);
+  }
+
   /** Whether a rate in use has ever gone unconfirmed for longer than an epoch can wait. */
   boolean statesRatesSeldom() {
     return statesRatesSeldom;
@@ -142,22 +154,13 @@ final class RouterSurvey {
     boolean carriesFlows;
 
     /** The longest timeout in its options, if they state an active one; otherwise 0. */
-    private long statedTimeoutMs;
+    long statedTimeoutMs;
 
-    /** The active timeout that successive records of one flow have proven, or 0. */
-    private long shownTimeoutMs;
-
-    private final ActiveTimeoutDetector detector = new ActiveTimeoutDetector();
     private boolean carriesTraffic;
 
     private StreamSurvey(StreamId id, ExportStream decoder) {
       this.id = id;
       this.decoder = decoder;
-    }
-
-    /** As it was stated or shown, or 0. */
-    long timeoutMs() {
-      return Math.max(statedTimeoutMs, shownTimeoutMs);
     }
 
     @Override
@@ -175,15 +178,12 @@ final class RouterSurvey {
       if (flow.durationMs() == NO_TIME && one.packets[0] > 1) {
         note(Counter.RECORDS_WITHOUT_START);
       }
-      if (flow.inWholeSeconds()) {
+      if (flow.laterMs() > 0) {
         note(Counter.RECORDS_COARSE_TIME);
       }
       longestHoldMs = Math.max(longestHoldMs, nowMs - endMs + durationMs);
       longestIdleMs = Math.max(longestIdleMs, nowMs - endMs);
-      if (detector.observe(one, endMs - durationMs, endMs, flow.endReason())) {
-        shownTimeoutMs = Math.max(shownTimeoutMs, durationMs);
-      }
-      long key = Hashing.chain(ActiveTimeoutDetector.fingerprint(one), flow.startStamp());
+      long key = Hashing.chain(ExportedFlow.keyHash(one), flow.startStamp());
       repeatsFlowStart |= starts.observe(key, durationMs, endMs, nowMs);
     }
 
@@ -251,12 +251,13 @@ final class RouterSurvey {
 
     @Override
     public void announcedLossTotals(List<Integer> templates) {
-      templates.forEach(each -> losses.announce(id, each));
+      lossesStatedMs = Math.min(lossesStatedMs, nowMs);
     }
 
     @Override
     public void declared(LossTotals totals) {
-      losses.take(id, totals, nowMs);
+      lossesStatedMs = nowMs;
+      statesUnsentFlows |= totals.ofCachedFlows();
     }
 
     @Override

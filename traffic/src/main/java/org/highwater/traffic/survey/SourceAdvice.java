@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.highwater.traffic.collector.Collector;
@@ -16,9 +15,9 @@ import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.survey.RouterSurvey.StreamSurvey;
 
 /**
- * The {@code source} section of a switch's configuration for one surveyed router, in YAML, with
- * comments on what to confirm and what to change. A fact that the exports did not show is left for
- * the operator to fill in, and is never guessed.
+ * The {@code source} section of a switch's configuration for one surveyed router, in YAML. Exports
+ * cannot establish a fact about the router's configuration, so each has the value {@code FILL_IN},
+ * with which no switch starts, beneath a comment on what was seen.
  */
 public final class SourceAdvice {
   private final List<String> lines = new ArrayList<>();
@@ -37,8 +36,8 @@ public final class SourceAdvice {
     List<StreamSurvey> ofFlows = streams.stream().filter(each -> each.carriesFlows).toList();
     if (!ofFlows.isEmpty()) {
       describeTimeouts(ofFlows, router);
-    } else if (!streams.isEmpty()) {
-      lines.add("  export_delay_ms: 0");
+    } else if (!streams.isEmpty() && !from.startsWith("sflow")) {
+      ask("export_delay_ms", "It sent only packet samples. Write 0 if it has no flow cache too.");
     }
     List<Counter> problems = new ArrayList<>(router.problems());
     if (router.isProbe || ofFlows.stream().anyMatch(each -> each.decoder.comesFromProbe())) {
@@ -50,18 +49,11 @@ public final class SourceAdvice {
     } else if (router.hasOutCounts) {
       describeAssumption(StatedFact.OUT_COUNTS_ARE_FORWARDED);
     }
-    long timeoutMs =
-        ofFlows.stream()
-            .mapToLong(StreamSurvey::timeoutMs)
-            .reduce(CollectorSettings.USUAL_TIMEOUT_MS, Math::max);
-    if (router.losses.rose()) {
-      problems.add(Counter.EXPORTER_DECLARED_LOSSES);
-    } else if (router.losses.areStatedSeldom(CollectorSettings.holdMs(timeoutMs))) {
-      describeAssumption(StatedFact.LOSES_NOTHING);
-    }
-    if (problems.remove(Counter.FRAMES_WITHOUT_TIME)) {
-      lines.add("  # Its flows have no usable end time, so they are placed by the promptest one.");
-      lines.add("  stamp_by_arrival: true");
+    long coveredAfterMs =
+        router.longestUnstatedLossesMs
+            + (router.statesUnsentFlows ? CollectorSettings.holdMs(router.holdMs()) : 0);
+    if (coveredAfterMs > CollectorSettings.MAX_DELAY_MS) {
+      problems.add(Counter.EXPORTER_LOSSES_UNCONFIRMED);
     }
     if (streams.stream().anyMatch(each -> each.decoder.cannotShowIpv6())) {
       problems.add(Counter.EXPORTER_WITHOUT_IPV6);
@@ -88,41 +80,48 @@ public final class SourceAdvice {
       return;
     }
     List<Long> domains = streams.stream().map(each -> each.id.domain()).sorted().toList();
-    lines.add("  # CONFIRM: traffic came from the domains or sub-agents " + domains + ".");
-    lines.add("  # A dead line card cannot be heard, so add any that is not among them.");
-    lines.add("  streams: " + streams.size());
+    ask(
+        "streams",
+        "Traffic came from the domains or sub-agents "
+            + domains
+            + ". Write "
+            + streams.size()
+            + ", or more if a line card was idle or dead.");
   }
 
   private void describeInterfaces(SortedSet<Long> interfaces) {
-    lines.add(
+    ask(
+        "edge_interfaces",
         interfaces.isEmpty()
-            ? "  # CONFIRM: its records name no interface, so it must monitor only the network's edge."
-            : "  # CONFIRM: traffic entered by "
+            ? "Its records name no interface. Write all if it monitors only the network's edge."
+            : "Traffic entered by "
                 + interfaces
-                + ". If any is a core link, list the edge's here, and the rest as core_interfaces.");
-    lines.add("  edge_interfaces: all");
+                + ". Write all if none is a core link. Otherwise list the edge's here, and the rest as core_interfaces.");
+  }
+
+  private void ask(String key, String hint) {
+    lines.add("  # " + hint);
+    lines.add("  " + key + ": FILL_IN");
   }
 
   private void describeAssumption(StatedFact fact) {
-    lines.add(
-        "  # CONFIRM: "
+    ask(
+        fact.key(),
+        "Write true if "
             + switch (fact) {
               case SAMPLES_PACKETS_ONCE ->
-                  "its samples show no direction, so it must sample only ingress, or forward nothing.";
+                  "it meters only ingress, or forwards nothing. Its exports show no direction.";
               case TRAFFIC_IS_APERIODIC ->
-                  "it samples every nth packet, so no traffic may keep step with that. Prefer a random sampler.";
+                  "you accept that traffic in step with its sampler, which takes every nth packet, is miscounted. A random sampler has no such risk.";
               case OUT_COUNTS_ARE_FORWARDED ->
                   "elements 23 and 24 count what it forwarded, and not replies.";
-              case LOSES_NOTHING ->
-                  "it has room for any flood. If not, have it state its losses every 10 s.";
               case FRAMES_ARE_PLAIN ->
                   "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments or long IPv6 headers. A switch on its host needs no such line.";
               case ALL_MONITORS_SAMPLE ->
-                  "its records name no sampler, so no port or family may be monitored without one.";
+                  "no port or family is monitored without a sampler. Its records name none.";
               case CUTS_IDLE_FLOWS ->
-                  "that timeout exports idle flows too. If not, set the inactive one to 15 s.";
+                  "its active timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });
-    lines.add("  " + fact.line());
   }
 
   private void describeRates(SortedSet<Integer> rates) {
@@ -139,36 +138,37 @@ public final class SourceAdvice {
       return;
     }
     if (router.rates.size() == 1) {
-      lines.add(
-          "  # It states its rate too seldom to wait for. Change this line along with its sampler.");
-      lines.add("  sampling_rate: " + router.rates.first());
+      ask(
+          "sampling_rate",
+          "It states its rate too seldom to wait for. Write "
+              + router.rates.first()
+              + ", and change that along with its sampler. Or have it send options every 10 s, and delete this line.");
     } else {
       changes.add(new LossLog().line(Counter.EXPORTER_RATE_UNCONFIRMED));
     }
   }
 
   private void describeTimeouts(List<StreamSurvey> streams, RouterSurvey router) {
-    LongSummaryStatistics timeoutsMs =
-        streams.stream().mapToLong(StreamSurvey::timeoutMs).summaryStatistics();
-    long holdMs = Math.max(timeoutsMs.getMax(), router.repeatsFlowStart ? 0 : router.longestHoldMs);
+    long holdMs = router.holdMs();
     if (holdMs + Collector.MAX_SKEW_MS > CollectorSettings.MAX_DELAY_MS) {
       changes.add(
           "it holds flows for up to "
               + holdMs / 1_000
               + " s; set its active and inactive timeouts to 60 s or less");
-    } else if (timeoutsMs.getMin() == 0) {
-      changes.add(
-          "it has neither stated nor shown its active timeout; give that as active_timeout_ms");
-    } else {
-      lines.add(
-          "  # CONFIRM: each monitor has its own timeouts, and none may be longer than this.");
-      lines.add("  active_timeout_ms: " + timeoutsMs.getMax());
-      if (timeoutsMs.getMax() + router.longestIdleMs > CollectorSettings.MAX_DELAY_MS) {
-        describeAssumption(StatedFact.CUTS_IDLE_FLOWS);
-      }
+      return;
+    }
+    if (router.repeatsFlowStart || streams.stream().anyMatch(each -> each.statedTimeoutMs == 0)) {
+      ask(
+          "active_timeout_ms",
+          "Write the longest active timeout of its monitors. Flows were held for up to "
+              + holdMs
+              + " ms.");
+    }
+    if (holdMs + router.longestIdleMs > CollectorSettings.MAX_DELAY_MS) {
+      describeAssumption(StatedFact.CUTS_IDLE_FLOWS);
     }
     if (router.repeatsFlowStart) {
-      lines.add("  repeats_flow_start: true");
+      ask("repeats_flow_start", "Write true if its records keep a flow's first start, as seen.");
     }
   }
 }
