@@ -2,6 +2,7 @@ package org.highwater.admission;
 
 import java.util.List;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Placement;
 import org.highwater.core.time.TimeBudget;
@@ -14,7 +15,6 @@ import org.highwater.core.time.TimeBudget;
  * @param mergeReportsPerSecond what one coordinator can receive, replicate and merge
  * @param trustedSwitches are believed even if they claim far more traffic than any other
  * @param mergeThreads how many each coordinator merges on
- * @param keysOnDisk how many listed keys an epoch the disk can keep for as long as is promised
  */
 public record AdmissionSettings(
     double headroom,
@@ -23,7 +23,7 @@ public record AdmissionSettings(
     DeviceSet trustedSwitches,
     TimeBudget timeBudget,
     int mergeThreads,
-    long keysOnDisk) {
+    DiskBudget disk) {
   /**
    * Half of eight cores, at the 100 ns that a report costs a coordinator in all
    * (journal/sharded-merge.md).
@@ -50,10 +50,10 @@ public record AdmissionSettings(
         trustedSwitches,
         timeBudget,
         mergeThreads,
-        Long.MAX_VALUE);
+        DiskBudget.UNLIMITED);
   }
 
-  public AdmissionSettings withKeysOnDisk(long keys) {
+  public AdmissionSettings withDisk(DiskBudget room) {
     return new AdmissionSettings(
         headroom,
         expectedLoad,
@@ -61,7 +61,7 @@ public record AdmissionSettings(
         trustedSwitches,
         timeBudget,
         mergeThreads,
-        keys);
+        room);
   }
 
   /** For coordinators of eight cores, on the default network. */

@@ -2,6 +2,7 @@ package org.highwater.admission;
 
 import org.highwater.core.answer.KeyAllowance;
 import org.highwater.core.budget.Budget;
+import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.budget.WindowMemory;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
@@ -13,7 +14,7 @@ public record BudgetLimits(
     long reportsWithinDeadline,
     int coordinators,
     int switches,
-    long keysOnDisk,
+    DiskBudget disk,
     boolean keepsRoomForFollowUps) {
 
   /**
@@ -72,10 +73,10 @@ public record BudgetLimits(
       case UPLINK -> Budgets.REPORT_BYTES_PER_EPOCH;
       case CLOSING_BURST -> Budgets.CLOSING_BYTES;
       case MERGE -> mergeReports();
-      case ANSWER_KEYS -> Math.max(1, Math.min(ANSWER_KEYS, keysOnDisk));
+      case ANSWER_KEYS -> Math.max(1, Math.min(ANSWER_KEYS, disk.keysPerEpoch()));
       case PLAN_ENTRIES -> PLAN_ENTRIES;
       case PROCESSOR -> PROCESSOR_MICROS;
-      case WINDOW_MEMORY -> WindowMemory.limitBytes(keysOnDisk);
+      case WINDOW_MEMORY -> WindowMemory.limitBytes(disk);
       case ACCURACY -> 0;
     };
   }

@@ -160,7 +160,7 @@ public final class Coordinator implements AutoCloseable {
             ? new Retention(
                 retentionMs, (long) config.retentionMegabytes() << 20, store::sizeOnDisk)
             : Retention.onDisk(retentionMs, disk.getTotalSpace(), store::sizeOnDisk);
-    AdmissionSettings settings = config.admission().withKeysOnDisk(retention.keysPerEpoch());
+    AdmissionSettings settings = config.admission().withDisk(retention.room());
     Admission admission =
         owned(
             Admission.start(

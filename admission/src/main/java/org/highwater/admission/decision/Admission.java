@@ -184,9 +184,9 @@ public final class Admission implements AutoCloseable {
     return policy.offers(proposal, catalog);
   }
 
-  /** The largest part of any budget that this cost takes. */
-  public double shareOf(Cost cost, Catalog catalog) {
-    return policy.shareOf(cost, catalog);
+  /** What an assessed query counts against its owner's quota. */
+  public double quotaShare(Query query, Verdict verdict, Catalog catalog) {
+    return policy.quotaShare(query, verdict, catalog);
   }
 
   /** Whether the standing queries would fit if a prefix list had these entries. */

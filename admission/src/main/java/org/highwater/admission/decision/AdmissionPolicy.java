@@ -54,6 +54,10 @@ public final class AdmissionPolicy {
   private Reservations reservations;
   private volatile @Nullable Doubt doubt;
   private volatile boolean keepsRoomForFollowUps;
+
+  /** The statistics of whole epochs, while there are forecasts beside them. Otherwise null. */
+  private volatile @Nullable List<TrafficStats> sealedIfForecast;
+
   private volatile SampledInputs newestInputs = SampledInputs.of(List.of());
 
   public AdmissionPolicy(AdmissionSettings settings) {
@@ -71,6 +75,7 @@ public final class AdmissionPolicy {
     AdmissionPolicy copy = new AdmissionPolicy(settings);
     copy.reservations = standing(catalog).with(catalog.plan());
     copy.newestInputs = newestInputs;
+    copy.sealedIfForecast = sealedIfForecast;
     Doubt present = doubt;
     copy.doubt =
         present == null ? null : new Doubt(present.switches(), present.ifTrue().fork(catalog));
@@ -84,6 +89,12 @@ public final class AdmissionPolicy {
    */
   public void refresh(List<TrafficStats> recent, Catalog catalog) {
     Reservations before = standing(catalog);
+    List<TrafficStats> sealed = recent.stream().filter(stats -> !stats.forecast()).toList();
+    boolean hasForecasts = sealed.size() < recent.size();
+    // It is set before the forecasts are used, and cleared after they are gone.
+    if (hasForecasts) {
+      sealedIfForecast = sealed;
+    }
     TrafficSnapshot snapshot =
         new TrafficSnapshot(
             lag.upToDate(recent),
@@ -100,6 +111,9 @@ public final class AdmissionPolicy {
     refreshed = refreshed.with(latest);
     synchronized (this) {
       reservations = refreshed;
+    }
+    if (!hasForecasts) {
+      sealedIfForecast = null;
     }
     growth.retain(latest);
   }
@@ -214,6 +228,24 @@ public final class AdmissionPolicy {
                         + present.switches()
                         + ", which claims far more traffic than any other."))
         .orElse(offers);
+  }
+
+  /**
+   * What an assessed query counts against its owner's quota. That is saved for good, so it goes by
+   * whole epochs: a forecast from an epoch's first moments can be many times too high.
+   */
+  public double quotaShare(Query query, Verdict verdict, Catalog catalog) {
+    double assessed = shareOf(verdict.quotaCost(), catalog);
+    List<TrafficStats> sealed = sealedIfForecast;
+    if (sealed == null) {
+      return assessed;
+    }
+    TrafficSnapshot whole =
+        new TrafficSnapshot(sealed, List.of(), catalog.enrolled(), settings, null);
+    Reservations none = Reservations.of(model, whole, catalog.plan().withQueries(List.of()));
+    return Math.min(
+        assessed,
+        new AdmissionCheck(query, none, whole.sampledInputs, model, limits(catalog), null).share());
   }
 
   /** The largest part of any budget that this cost takes. */
@@ -338,7 +370,7 @@ public final class AdmissionPolicy {
         settings.reportsWithinDeadline(catalog.members()),
         catalog.aggregators().size(),
         catalog.enrolled().size(),
-        settings.keysOnDisk(),
+        settings.disk(),
         keepsRoomForFollowUps);
   }
 

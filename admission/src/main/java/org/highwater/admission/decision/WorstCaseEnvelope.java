@@ -58,7 +58,7 @@ final class WorstCaseEnvelope {
   static Envelope ofPart(
       double part, Query query, CostModel model, BudgetLimits limits, Reservations standing) {
     Envelope counted = countable(query, model, limits, standing, part);
-    long keysOfEnvelopes = Math.min(KeyAllowance.KEYS_OF_ENVELOPES, limits.keysOnDisk());
+    long keysOfEnvelopes = Math.min(KeyAllowance.KEYS_OF_ENVELOPES, limits.disk().keysPerEpoch());
     double keys = Math.min(ListingCutoff.MAX_KEYS, part * keysOfEnvelopes);
     double listed = Math.floor(listable(query, keys) / query.windowEpochs());
 

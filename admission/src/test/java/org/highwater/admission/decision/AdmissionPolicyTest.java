@@ -16,6 +16,7 @@ import org.highwater.admission.AdmissionSettings.ExpectedLoad;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.TrafficStats;
@@ -301,12 +302,19 @@ class AdmissionPolicyTest {
     AdmissionSettings settings = AdmissionSettings.withHeadroom(2);
     long keys = new TestNetwork(settings).carry(20_000).assess(query).cost().answerKeys();
 
-    assertThat(new TestNetwork(settings.withKeysOnDisk(2 * keys)).carry(20_000).submit(query))
+    assertThat(
+            new TestNetwork(settings.withDisk(new DiskBudget(2 * keys, Long.MAX_VALUE)))
+                .carry(20_000)
+                .submit(query))
         .isTrue();
-    TestNetwork small = new TestNetwork(settings.withKeysOnDisk(keys / 2)).carry(20_000);
+    TestNetwork small =
+        new TestNetwork(settings.withDisk(new DiskBudget(keys / 2, Long.MAX_VALUE))).carry(20_000);
     assertThat(((Verdict.Refused) small.assess(query)).budget()).isEqualTo(Budget.ANSWER_KEYS);
     assertThat(
-            new TestNetwork(settings.withKeysOnDisk(900)).assess(query).envelope().mostKeys(query))
+            new TestNetwork(settings.withDisk(new DiskBudget(900, Long.MAX_VALUE)))
+                .assess(query)
+                .envelope()
+                .mostKeys(query))
         .as("on an idle network")
         .isBetween(1.0, 100.0);
   }

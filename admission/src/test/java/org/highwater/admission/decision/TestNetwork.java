@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.highwater.admission.AdmissionSettings;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.budget.Budget;
@@ -87,6 +88,39 @@ final class TestNetwork {
     }
     policy.refresh(all, catalog());
     return this;
+  }
+
+  /** Every switch has sealed an epoch of so many records, and forecasts the next. */
+  void forecast(long sealedRecords, long records) {
+    List<TrafficStats> all = new ArrayList<>();
+    IntStream.range(0, switches).forEach(device -> all.add(stats(device, sealedRecords, 0, 1)));
+    epoch++;
+    IntStream.range(0, switches).forEach(device -> all.add(forecastOf(device, records)));
+    policy.refresh(all, catalog());
+  }
+
+  private TrafficStats forecastOf(int device, long records) {
+    TrafficStats whole = stats(device, records, 0, 1);
+    return new TrafficStats(
+        device,
+        epoch,
+        version,
+        records,
+        records,
+        whole.bytes(),
+        whole.sample(),
+        whole.sample(),
+        List.of(),
+        records,
+        records,
+        0,
+        0,
+        0,
+        0,
+        0,
+        whole.input(),
+        0,
+        true);
   }
 
   TrafficStats stats(int device, long records, int reportBytes, int samplingRate) {

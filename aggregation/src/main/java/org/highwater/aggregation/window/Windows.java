@@ -153,7 +153,8 @@ public final class Windows {
         IntStream.range(0, kept.length)
             .mapToDouble(i -> (double) kept[i] * WindowMemory.panes(all.get(i).query()))
             .sum();
-    long limit = WindowMemory.limitBytes(log.keysOnDisk());
+    // A disk that is filling up has nothing to spare.
+    long limit = log.keysOnDisk() == Long.MAX_VALUE ? WindowMemory.LIMIT_BYTES : 0;
     double spare = Math.max(0, limit - used) / WindowMemory.FEWEST_PANES;
     double fitting = Math.min(1, limit / Math.max(1, used));
     int weights = all.stream().mapToInt(Windows::weight).sum();

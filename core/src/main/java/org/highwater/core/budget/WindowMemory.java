@@ -31,21 +31,14 @@ public final class WindowMemory {
    */
   private static final int COUPON_BYTES = 10;
 
-  /**
-   * A disk that retains a key an epoch for an hour can give panes half as much: 360 × 100 bytes.
-   */
-  private static final long BYTES_A_KEY_ON_DISK = 36_000;
-
   private WindowMemory() {}
 
   /**
    * The limit, or less on a small disk. The panes in the store take at most about as much as they
    * are charged in memory.
-   *
-   * @param keysOnDisk how many listed keys an epoch the disk has room for
    */
-  public static long limitBytes(long keysOnDisk) {
-    return (long) Math.clamp((double) BYTES_A_KEY_ON_DISK * keysOnDisk, 1, (double) LIMIT_BYTES);
+  public static long limitBytes(DiskBudget disk) {
+    return Math.clamp(disk.paneBytes(), 1, LIMIT_BYTES);
   }
 
   /**

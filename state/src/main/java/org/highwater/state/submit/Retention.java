@@ -1,6 +1,7 @@
 package org.highwater.state.submit;
 
 import java.util.function.DoubleSupplier;
+import org.highwater.core.budget.DiskBudget;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.message.Tick;
@@ -61,6 +62,11 @@ public final class Retention {
   public long keysPerEpoch() {
     long epochs = configuredMs / Epochs.LENGTH_MS;
     return isChosen ? Long.MAX_VALUE : maxBytes / epochs / BYTES_A_KEY;
+  }
+
+  /** The panes of windows may take half as much as the answers. */
+  public DiskBudget room() {
+    return isChosen ? DiskBudget.UNLIMITED : new DiskBudget(keysPerEpoch(), maxBytes / 2);
   }
 
   /**

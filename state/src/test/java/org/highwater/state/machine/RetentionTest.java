@@ -89,6 +89,14 @@ class RetentionTest {
   }
 
   @Test
+  void windowsGetAQuarterOfTheDiskWhateverTheRetention() {
+    for (long hours : new long[] {1, 168}) {
+      assertThat(Retention.onDisk(hours * HOUR_MS, 4_000_000_000L, () -> 0).room().paneBytes())
+          .isEqualTo(1_000_000_000);
+    }
+  }
+
+  @Test
   void spareKeysAreLimitedOnceTheStoreTakesAQuarterOfTheDisk() {
     assertThat(keysWhileFilling(300)).isZero();
     assertThat(keysWhileFilling(400)).isEqualTo(10_000);

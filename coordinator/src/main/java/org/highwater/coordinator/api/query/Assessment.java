@@ -34,6 +34,7 @@ final class Assessment {
   private final Allowance allowance;
   private final Catalog catalog;
   private final Verdict verdict;
+  private final double share;
 
   /**
    * @param admission is asked only for a query that is well formed, and may block
@@ -53,6 +54,11 @@ final class Assessment {
     proposal = new Proposal(query, replaces, allowance.maxShare());
     this.admission = admission.get();
     verdict = this.admission.assess(proposal, catalog);
+    // An edit by an unlimited token does not take a query out of its owner's quota.
+    share =
+        allowance.token().getUnlimited() && allowance.replacedShare() == 0
+            ? 0
+            : this.admission.quotaShare(query, verdict, catalog);
   }
 
   /** The budget that is short; empty if the query fits them all. */
@@ -63,7 +69,7 @@ final class Assessment {
   }
 
   boolean fitsBudgetsAndQuota() {
-    return shortBudget().isEmpty() && allowance.violation(share()).isEmpty();
+    return shortBudget().isEmpty() && allowance.violation(share).isEmpty();
   }
 
   /**
@@ -85,7 +91,7 @@ final class Assessment {
             ? new Verdict.Admitted(
                 admitted.envelope(), admitted.claim().despiteCancels(), admitted.ownMeasurement())
             : admitted;
-    return AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share());
+    return AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share);
   }
 
   /** As {@link Problem#unlessDone}, with the offers in a refusal. */
@@ -126,13 +132,13 @@ final class Assessment {
   }
 
   private ObjectNode priced() {
-    return QueryViews.verdict(proposal.query(), verdict).put("quota_share", share());
+    return QueryViews.verdict(proposal.query(), verdict).put("quota_share", share);
   }
 
   /** The reason and the offers; empty if the query is within the quota. */
   private Optional<ObjectNode> overQuota() {
     return allowance
-        .violation(share())
+        .violation(share)
         .map(
             reason -> {
               Offers offers = admission.offers(proposal, catalog);
@@ -142,13 +148,6 @@ final class Assessment {
                       allowance.hasTooManyQueries() ? reason : reason + ". " + offers.sentence())
                   .set("offer", QueryViews.offers(proposal.query(), offers));
             });
-  }
-
-  /** An edit by an unlimited token does not take a query out of its owner's quota. */
-  private double share() {
-    return allowance.token().getUnlimited() && allowance.replacedShare() == 0
-        ? 0
-        : admission.shareOf(verdict.quotaCost(), catalog);
   }
 
   static void requireDiskRoom(Backend backend) {
