@@ -77,6 +77,7 @@ final class PrefixListCache {
         .map(transfer -> transfer.version)
         .filter(held -> held.name().equals(list.name()) && held.id() <= list.id())
         .reduce((_, newer) -> newer)
+        .filter(held -> held.id() != list.id())
         .map(held -> held.startingWith(list.firstEpoch()).endingWith(list.lastEpoch()))
         .orElse(list);
   }

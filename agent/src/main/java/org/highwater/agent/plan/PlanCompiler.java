@@ -16,6 +16,7 @@ import org.highwater.core.plan.Envelope;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.Threshold;
 import org.highwater.wire.codec.PlanCodec;
 import org.highwater.wire.codec.PlanCompression;
 import org.highwater.wire.message.PlanUpdate;
@@ -31,12 +32,13 @@ public final class PlanCompiler {
   private record Step(long baseVersion, long version) {}
 
   /**
-   * What a compiled plan follows from: the queries of its epoch with their envelopes, those of them
-   * that it runs, and their lists.
+   * What a compiled plan follows from: the queries of its epoch with their envelopes and least
+   * thresholds, those of them that it runs, and their lists.
    */
   private record Contents(
       List<Long> active,
       List<Envelope> envelopes,
+      List<Threshold> thresholds,
       List<Long> own,
       List<Long> lists,
       int switches) {}
@@ -164,6 +166,7 @@ public final class PlanCompiler {
         new Contents(
             entryIdsOf(active),
             active.stream().map(PlannedQuery::envelope).toList(),
+            active.stream().map(each -> each.query().threshold()).toList(),
             entryIdsOf(own),
             Stream.concat(lists.stream(), pending.stream()).map(ListVersion::id).toList(),
             plan.switches());

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.highwater.core.json.Prefixes;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.ColumnValues;
@@ -16,8 +17,12 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.jspecify.annotations.Nullable;
 
-/** Each key's own threshold in one epoch, for a query whose threshold is absolute. */
+/**
+ * Each key's own threshold in one epoch, for a query whose threshold is absolute. A label that has
+ * left the list keeps its last limit for as long as the query's window holds its traffic.
+ */
 public final class KeyThresholds {
   private final Query query;
   private final Function<List<?>, Optional<ColumnValue>> values;
@@ -39,18 +44,73 @@ public final class KeyThresholds {
     if (named == null || list == null || !list.columnNames().contains(named.column())) {
       return new KeyThresholds(query, key -> Optional.empty());
     }
-    ColumnValues column = list.column(named.column()).orElseThrow();
     int position = named.positionIn(query.key());
-    ToIntFunction<String> numbers =
-        query.key().get(position).isLabel()
-            ? numbersOfLabels(list.labels())
-            : numbersOfAddresses(list.table());
+    if (query.key().get(position).isLabel()) {
+      List<LabelLimits> newestFirst =
+          versionsInWindow(plan, epoch, named, query)
+              .map(version -> new LabelLimits(requireNonNull(version.content()), named.column()))
+              .toList();
+      return new KeyThresholds(query, key -> lastLimit((String) key.get(position), newestFirst));
+    }
+    ColumnValues column = list.column(named.column()).orElseThrow();
+    ToIntFunction<String> numbers = numbersOfAddresses(list.table());
     return new KeyThresholds(
         query, key -> column.of(numbers.applyAsInt((String) key.get(position))));
   }
 
-  private static ToIntFunction<String> numbersOfLabels(List<String> labels) {
-    return label -> Math.max(LabelTable.NONE, 1 + Collections.binarySearch(labels, label));
+  /** The column by which a query judges labels that its window may hold after they have left. */
+  public static Optional<ListColumn> windowedColumn(Query query) {
+    return Optional.ofNullable(query.threshold().byLabel())
+        .filter(column -> query.hasWindow())
+        .filter(column -> query.key().get(column.positionIn(query.key())).isLabel());
+  }
+
+  private static Stream<ListVersion> versionsInWindow(
+      Plan plan, long epoch, ListColumn column, Query query) {
+    ListVersion now = plan.list(column.list(), epoch).orElseThrow();
+    return Stream.concat(
+        Stream.of(now),
+        now
+            .predecessorsAmong(
+                Stream.concat(plan.lists().stream(), plan.superseded().lists().stream()))
+            .stream()
+            .filter(earlier -> earlier.lastEpoch() > epoch - query.windowEpochs()));
+  }
+
+  /** By the newest version that has the label. */
+  private static Optional<ColumnValue> lastLimit(String label, List<LabelLimits> newestFirst) {
+    for (LabelLimits version : newestFirst) {
+      int number = version.numberOf(label);
+      if (number != LabelTable.NONE) {
+        return version.valueOf(number);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** One version's column, which is decoded only if a key needs it. */
+  private static final class LabelLimits {
+    private final PrefixList list;
+    private final String column;
+    private @Nullable List<String> labels;
+    private @Nullable ColumnValues values;
+
+    LabelLimits(PrefixList list, String column) {
+      this.list = list;
+      this.column = column;
+    }
+
+    synchronized int numberOf(String label) {
+      if (labels == null) {
+        labels = list.labels();
+        values = list.column(column).orElse(null);
+      }
+      return Math.max(LabelTable.NONE, 1 + Collections.binarySearch(labels, label));
+    }
+
+    synchronized Optional<ColumnValue> valueOf(int number) {
+      return values == null ? Optional.empty() : values.of(number);
+    }
   }
 
   private static ToIntFunction<String> numbersOfAddresses(LabelTable table) {

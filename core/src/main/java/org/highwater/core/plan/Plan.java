@@ -160,16 +160,19 @@ public record Plan(
 
   /**
    * The query as it is counted in an epoch: a threshold by label is lowered to the least that any
-   * key has then. The epoch {@link PlannedQuery#STANDING} stands for the lists' newest versions.
+   * key has then, or had earlier in its window. The epoch {@link PlannedQuery#STANDING} stands for
+   * the lists' newest versions.
    */
   public Query atLeastThreshold(Query query, long epoch) {
     if (!(query.threshold() instanceof Threshold.Absolute absolute) || absolute.byLabel() == null) {
       return query;
     }
     ListColumn column = absolute.byLabel();
+    long since =
+        KeyThresholds.windowedColumn(query).isPresent() ? epoch - query.windowEpochs() + 1 : epoch;
     double least =
-        list(column.list(), epoch).map(ListVersion::content).stream()
-            .flatMap(list -> list.leastValues(column.column()).stream())
+        list(column.list(), epoch).stream()
+            .flatMap(list -> list.leastValues(column.column(), since))
             .filter(value -> value.suits(query.measure().kind()))
             .mapToDouble(value -> value.thresholdOf(query))
             .min()

@@ -198,7 +198,7 @@ final class ExactCount {
       Map<List<Object>, Double> thresholds) {
     values.put(shown, valueOf(count));
     if (own != null && count != null) {
-      thresholds.put(shown, own.of(count.example));
+      thresholds.put(shown, own.of(shown, count.example));
     }
   }
 

@@ -88,17 +88,16 @@ public final class Oracle {
     return truths(CountedReports.of(epoch, contributors), questions);
   }
 
-  /**
-   * The same over a window. Records have their own epoch's labels, and keys the last one's limits.
-   */
+  /** The same over a window. Records have their own epoch's labels, and keys their last limits. */
   public List<Truth> truths(CountedReports reports, List<Question> questions) {
     long last = reports.lastEpoch();
+    long first = reports.byEpoch().keySet().stream().min(Long::compare).orElse(last);
     Function<String, Labels> lists = Labels.inEpoch(history, last);
     List<ExactCount> exactCounts = new ArrayList<>();
     for (Question question : questions) {
       ListColumn column = question.query().threshold().byLabel();
       OwnThresholds own =
-          column == null ? null : new OwnThresholds(question.query(), column, history, last);
+          column == null ? null : new OwnThresholds(question.query(), column, history, first, last);
       exactCounts.add(
           new ExactCount(
               question, lists, own, THREADS, expectedRecords * reports.byEpoch().size()));

@@ -1,8 +1,10 @@
 package org.highwater.lab.oracle;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.highwater.core.query.Field;
+import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
 
@@ -10,16 +12,26 @@ import org.highwater.core.query.Query;
 final class OwnThresholds {
   private final Field address;
   private final Labels labels;
+
+  /** Negative if the key has the address, and not its label. */
+  private final int labelPosition;
+
   private final Map<String, Double> byLabel = new HashMap<>();
   private final double otherwise;
 
-  OwnThresholds(Query query, ListColumn column, ListHistory history, long epoch) {
+  /** A label has its limit of the last of these epochs in which the list had it. */
+  OwnThresholds(Query query, ListColumn column, ListHistory history, long firstEpoch, long epoch) {
     address = column.field();
     labels = new Labels(history.entries(column.list(), epoch));
     otherwise = query.threshold().stated();
-    history
-        .column(column.list(), column.column(), epoch)
-        .forEach((label, text) -> byLabel.put(label, amount(text, query.windowSeconds())));
+    labelPosition = query.key().indexOf(KeyPart.label(address, column.list()));
+    for (long each = labelPosition < 0 ? epoch : firstEpoch; each <= epoch; each++) {
+      Map<String, String> texts = history.column(column.list(), column.column(), each);
+      for (String label : history.entries(column.list(), each).values()) {
+        String text = texts.get(label);
+        byLabel.put(label, text == null ? otherwise : amount(text, query.windowSeconds()));
+      }
+    }
   }
 
   private static double amount(String text, int seconds) {
@@ -32,8 +44,10 @@ final class OwnThresholds {
     return perSecond * seconds / (words[1].endsWith("bps") ? 8 : 1);
   }
 
-  double of(Flow flow) {
-    return byLabel.getOrDefault(labels.of(address, flow), otherwise);
+  double of(List<Object> key, Flow example) {
+    return byLabel.getOrDefault(
+        labelPosition < 0 ? labels.of(address, example) : (String) key.get(labelPosition),
+        otherwise);
   }
 
   double least() {

@@ -6,14 +6,20 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.list.ListLimits;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
+import org.highwater.core.query.ListColumn;
+import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.LateStart;
@@ -123,8 +129,33 @@ public final class PrefixListState {
         : newest;
   }
 
-  List<ListVersion> planned() {
+  private List<ListVersion> planned() {
     return versions.stream().map(StoredList::version).toList();
+  }
+
+  /**
+   * The versions for the plan, each with its former limits.
+   *
+   * @param windowed the columns by which windows judge labels, each with the first epoch of the
+   *     oldest such query
+   */
+  List<ListVersion> planned(Map<ListColumn, Long> windowed) {
+    return planned().stream()
+        .map(
+            list ->
+                list.after(
+                    list.predecessorsAmong(
+                        Stream.concat(superseded.stream(), versions.stream())
+                            .map(StoredList::version)),
+                    windowed.entrySet().stream()
+                        .filter(use -> use.getKey().list().equals(list.name()))
+                        .collect(
+                            Collectors.toMap(
+                                use -> use.getKey().column(),
+                                Map.Entry::getValue,
+                                Math::min,
+                                TreeMap::new))))
+        .toList();
   }
 
   /**
@@ -361,15 +392,26 @@ public final class PrefixListState {
     return superseded;
   }
 
-  /** Keeps the newest superseded versions of the lists in use, as far as there is room. */
-  void keepSuperseded(Predicate<String> isUsed) {
+  /**
+   * Keeps the newest superseded versions of the lists in use, as far as there is room. It always
+   * keeps those that a window can reach back to, for the limits of labels that have left.
+   *
+   * @param windowed the columns by which windows judge labels
+   * @param epoch the first whose answer can still change
+   */
+  void keepSuperseded(Predicate<String> isUsed, Set<ListColumn> windowed, long epoch) {
     List<StoredList> kept = new ArrayList<>();
     long room = ListLimits.MAX_BYTES_IN_ALL;
     for (StoredList list : superseded.reversed()) {
       ListVersion version = list.version();
       long newer =
           kept.stream().filter(other -> other.version().name().equals(version.name())).count();
-      if (newer < MAX_SUPERSEDED && version.bytes() <= room && isUsed.test(version.name())) {
+      boolean isInAWindow =
+          version.lastEpoch() > epoch - Query.MAX_WINDOW_EPOCHS
+              && version.lastEpoch() < epoch
+              && windowed.stream().anyMatch(column -> column.list().equals(version.name()));
+      if (isInAWindow
+          || (newer < MAX_SUPERSEDED && version.bytes() <= room && isUsed.test(version.name()))) {
         kept.addFirst(list);
         room -= version.bytes();
       }

@@ -20,11 +20,13 @@ import org.highwater.core.budget.CapacityClaim;
 import org.highwater.core.budget.Cost;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.plan.Superseded;
+import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
@@ -843,8 +845,26 @@ public final class QueryState {
         superseded.addAll(query.supersededBefore(entries.get(before)));
       }
     }
-    lists.keepSuperseded(name -> entries.stream().anyMatch(entry -> entry.uses(name)));
+    lists.keepSuperseded(
+        name -> entries.stream().anyMatch(entry -> entry.uses(name)),
+        windowedColumns(entries).keySet(),
+        validFromEpoch);
     setPlan(entries, superseded);
+  }
+
+  /** The columns by which windows judge labels, each with its oldest query's first epoch. */
+  private Map<ListColumn, Long> windowedColumns(List<PlannedQuery> entries) {
+    Map<ListColumn, Long> since = new HashMap<>();
+    for (PlannedQuery entry : entries) {
+      KeyThresholds.windowedColumn(entry.query())
+          .ifPresent(
+              column ->
+                  since.merge(
+                      column,
+                      requireNonNull(byNumber.get(entry.number())).first().planned().firstEpoch(),
+                      Math::min));
+    }
+    return since;
   }
 
   private void setPlan(List<PlannedQuery> planned, List<PlannedQuery> superseded) {
@@ -856,7 +876,7 @@ public final class QueryState {
             rotation.secrets(),
             switches,
             planned,
-            lists.planned(),
+            lists.planned(windowedColumns(planned)),
             new Superseded(
                 superseded, lists.superseded().stream().map(StoredList::version).toList()));
   }

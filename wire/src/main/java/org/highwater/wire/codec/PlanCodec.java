@@ -11,8 +11,10 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.highwater.core.list.ColumnValue;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.FormerLimit;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Measurement;
@@ -98,7 +100,24 @@ public final class PlanCodec {
         .setFirstEpoch(list.firstEpoch())
         .setLastEpoch(list.lastEpoch())
         .setBytes(list.bytes())
+        .addAllFormerLimits(map(list.formerLimits(), PlanCodec::encodeLimit))
         .build();
+  }
+
+  private static ListEntry.FormerLimit encodeLimit(FormerLimit limit) {
+    return ListEntry.FormerLimit.newBuilder()
+        .setColumn(limit.column())
+        .setNumber(limit.least().number())
+        .setUnit(limit.least().unit().name())
+        .setLastEpoch(limit.lastEpoch())
+        .build();
+  }
+
+  private static FormerLimit decodeLimit(ListEntry.FormerLimit limit) {
+    return new FormerLimit(
+        limit.getColumn(),
+        new ColumnValue(limit.getNumber(), ColumnValue.Unit.valueOf(limit.getUnit())),
+        limit.getLastEpoch());
   }
 
   /**
@@ -112,7 +131,8 @@ public final class PlanCodec {
         list.getFirstEpoch(),
         list.getLastEpoch(),
         list.getBytes(),
-        content);
+        content,
+        map(list.getFormerLimitsList(), PlanCodec::decodeLimit));
   }
 
   private static HashSecret encodeSecret(HashSecrets.Secret secret) {

@@ -1,0 +1,12 @@
+package org.highwater.core.plan;
+
+import org.highwater.core.list.ColumnValue;
+
+/**
+ * A column's least value in an earlier version of a prefix list. A label that has left the list
+ * keeps its last limit while a window holds its traffic, so that window is counted as finely as
+ * before. Switches are sent this, since they do not keep earlier versions.
+ *
+ * @param lastEpoch the last in which that version was in force
+ */
+public record FormerLimit(String column, ColumnValue least, long lastEpoch) {}

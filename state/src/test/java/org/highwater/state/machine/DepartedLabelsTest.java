@@ -1,0 +1,147 @@
+package org.highwater.state.machine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.json.Prefixes;
+import org.highwater.core.list.ColumnValue;
+import org.highwater.core.list.PrefixList;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.KeyThresholds;
+import org.highwater.core.plan.ListVersion;
+import org.highwater.core.plan.Plan;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.query.Query;
+import org.highwater.core.time.Epochs;
+import org.highwater.language.QueryText;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.SavedList;
+import org.highwater.state.model.AdmissionCodec;
+import org.highwater.wire.codec.PlanCodec;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A label that has left its list keeps its last limit while a window holds its traffic. */
+class DepartedLabelsTest {
+  private static final int WINDOW_EPOCHS = 60;
+  private static final Query QUERY =
+      QueryText.parse(
+          "SELECT dst_ip@customers HAVING SUM(bytes) > dst_ip@customers.limit ELSE 5000 OVER 5m WITHIN 10%");
+
+  private Replica replica;
+
+  @BeforeEach
+  void form(@TempDir Path directory) throws IOException {
+    replica = new Replica(directory).formed(1);
+    put(Map.of("big", 90_000, "small", 10));
+    run(3);
+  }
+
+  @AfterEach
+  void close() throws IOException {
+    replica.close();
+  }
+
+  @Test
+  void aRenamedLabelKeepsItsLastLimitThroughLaterVersionsAndASnapshot(@TempDir Path directory)
+      throws IOException {
+    submit();
+    put(Map.of("big", 40_000, "small", 10));
+    run(3);
+    long left = put(Map.of("big-2", 40_000, "small-2", 1_000));
+    for (int later = 0; now() < left + WINDOW_EPOCHS - 3; later++) {
+      run(2);
+      put(Map.of("big-2", 50_000 + later, "small-2", 1_000));
+    }
+    replica.state.saveTo(directory.resolve("snapshot"));
+    replica.state.loadFrom(directory.resolve("snapshot"));
+
+    KeyThresholds last = KeyThresholds.in(plan(), left + WINDOW_EPOCHS - 2, QUERY);
+    assertThat(last.of(List.of("big"))).isEqualTo(40_000);
+    assertThat(last.of(List.of("small"))).isEqualTo(10);
+    assertThat(last.of(List.of("small-2"))).isEqualTo(1_000);
+    assertThat(last.of(List.of("stranger"))).isEqualTo(5_000);
+  }
+
+  @Test
+  void switchesCountAsFinelyUntilTheSmallestLabelHasLeftTheWindow() {
+    submit();
+    long left = put(Map.of("big", 90_000));
+    run(30);
+
+    Plan sent =
+        plan()
+            .withLists(
+                plan().lists().stream()
+                    .map(list -> PlanCodec.decode(PlanCodec.encode(list), list.content()))
+                    .toList());
+    assertThat(sent.lists()).hasSize(1);
+    assertThat(leastIn(sent, left + WINDOW_EPOCHS - 2)).isEqualTo(10);
+    assertThat(leastIn(sent, left + WINDOW_EPOCHS - 1)).isEqualTo(5_000);
+  }
+
+  @Test
+  void aQueryThatBeginsAfterALabelHasLeftOwesItNothing() {
+    put(Map.of("big", 90_000));
+    run(3);
+    submit();
+
+    assertThat(leastIn(plan(), now())).isEqualTo(5_000);
+  }
+
+  private static double leastIn(Plan plan, long epoch) {
+    return plan.activeIn(epoch).getFirst().query().threshold().value();
+  }
+
+  /** The replica makes no panes, so the epochs are finalized here. */
+  private void run(int epochs) {
+    replica.run(epochs);
+    replica.state.queries().retireBelow(now() - 1, replica.nowMs);
+    replica.tick();
+  }
+
+  private Plan plan() {
+    return replica.state.catalog().plan();
+  }
+
+  private long now() {
+    return Epochs.at(replica.nowMs);
+  }
+
+  private void submit() {
+    CapacityClaim claim = new CapacityClaim(plan().version(), Cost.NONE, Cost.NONE);
+    replica.request(
+        AdmissionCodec.submit(
+            QUERY, new Verdict.Admitted(new Envelope(1e6, 1e5), claim, false), "", 0));
+    run(3);
+  }
+
+  /** Returns the version's first epoch. */
+  private long put(Map<String, Integer> limits) {
+    Map<Prefix, String> entries = new HashMap<>();
+    Map<String, ColumnValue> column = new HashMap<>();
+    limits.forEach(
+        (label, limit) -> {
+          entries.put(Prefixes.parse("10." + entries.size() + ".0.0/16").orElseThrow(), label);
+          column.put(label, new ColumnValue(limit, ColumnValue.Unit.AMOUNT));
+        });
+    PrefixList list = PrefixList.of(entries, Map.of("limit", column));
+    replica.request(
+        Command.newBuilder()
+            .setPutList(
+                SavedList.newBuilder()
+                    .setName("customers")
+                    .setContent(ByteString.copyFrom(list.encoded()))));
+    return plan().newestList("customers").map(ListVersion::firstEpoch).orElseThrow();
+  }
+}
