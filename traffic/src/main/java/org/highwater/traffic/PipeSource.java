@@ -5,7 +5,6 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.highwater.core.flow.HeldTraffic;
@@ -33,12 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 final class PipeSource implements RecordSource {
   private static final Logger LOG = LoggerFactory.getLogger(PipeSource.class);
-
-  /** The clock error that the deadline allows for. tcpdump -U was measured to need under 10 ms. */
-  private static final int CAPTURE_DELAY_MS = 250;
-
-  /** Leaves a few seconds of the 30 in which its report still gets into a revision. */
-  private static final int LONGEST_CAPTURE_DELAY_MS = 25_000;
 
   /** Opening a named pipe waits for its writer, so the reading thread does it. */
   interface Opener {
@@ -68,17 +61,7 @@ final class PipeSource implements RecordSource {
   /** The reading thread owns it. */
   private InputStream input = InputStream.nullInputStream();
 
-  /**
-   * @param localCards the cards of a capture on this host that writes the pipe, if there is one;
-   *     asked once the writer has begun
-   */
-  PipeSource(
-      String name,
-      Opener opener,
-      Supplier<Optional<String>> localCards,
-      SourceOptions options,
-      int maxSamplingRate,
-      Clock clock) {
+  PipeSource(String name, Opener opener, SourceOptions options, int maxSamplingRate, Clock clock) {
     this.name = name;
     this.options = options;
     // The switch must know before the first byte whether samples may come.
@@ -87,19 +70,19 @@ final class PipeSource implements RecordSource {
     PipedTrace first = newTrace();
     path = first;
     // A read of a pipe cannot be interrupted.
-    Thread.ofPlatform().name("traffic-pipe").daemon().start(() -> run(first, opener, localCards));
+    Thread.ofPlatform().name("traffic-pipe").daemon().start(() -> run(first, opener));
   }
 
   private PipedTrace newTrace() {
-    return new PipedTrace(name, options, options.exportDelayMsOr(CAPTURE_DELAY_MS), clock);
+    return new PipedTrace(name, options, clock);
   }
 
-  private void run(PipedTrace first, Opener opener, Supplier<Optional<String>> localCards) {
+  private void run(PipedTrace first, Opener opener) {
     try (Closeable _ = () -> input.close()) {
-      readWriter(opener, () -> first, localCards);
+      readWriter(opener, () -> first);
       while (!closed && options.shiftMs() == 0) {
         LOG.warn("The writer of {} has ended; this switch is missing until another begins", name);
-        if (!readWriter(opener, this::newTrace, localCards) && !opener.isNamed()) {
+        if (!readWriter(opener, this::newTrace) && !opener.isNamed()) {
           throw new EOFException("its writer has ended, and no other follows");
         }
       }
@@ -116,11 +99,9 @@ final class PipeSource implements RecordSource {
   }
 
   /** Reads all that one writer writes. False if that is nothing, or this source is closed. */
-  private boolean readWriter(
-      Opener opener, Supplier<PipedTrace> traces, Supplier<Optional<String>> localCards)
-      throws IOException {
+  private boolean readWriter(Opener opener, Supplier<PipedTrace> traces) throws IOException {
     boolean live = options.shiftMs() == 0;
-    PipeInput pipe = new PipeInput(opener.open(), clock);
+    PipeInput pipe = new PipeInput(opener.open());
     // Only now, since a writer that finds the pipe without a reader is killed.
     input.close();
     input = pipe;
@@ -132,8 +113,8 @@ final class PipeSource implements RecordSource {
       if (live && IpfixDecoder.recognises(Bytes.i32(window.bytes, window.position()))) {
         readExports(pipe, window);
       } else {
-        if (live) {
-          checkCapture(localCards.get());
+        if (live && options.exports().samplingRate() > 1) {
+          throw new UnsuitableInputException("a capture is never scaled; leave sampling_rate out");
         }
         PipedTrace trace = traces.get();
         follow(trace);
@@ -157,22 +138,6 @@ final class PipeSource implements RecordSource {
     }
     if (closed) {
       next.close();
-    }
-  }
-
-  private void checkCapture(Optional<String> localCards) {
-    if (localCards.isPresent()) {
-      String cards = localCards.filter(named -> !named.matches("|any|[0-9,]+")).orElse("CARD");
-      throw new UnsuitableInputException(
-          "a tcpdump or dumpcap on this host hides drops and merged packets; leave it out, and set 'from: capture://%s'"
-              .formatted(cards));
-    }
-    if (options.exportDelayMsOr(0) > LONGEST_CAPTURE_DELAY_MS) {
-      throw new UnsuitableInputException(
-          "a capture's export_delay_ms must be at most " + LONGEST_CAPTURE_DELAY_MS);
-    }
-    if (options.exports().samplingRate() > 1) {
-      throw new UnsuitableInputException("a capture is never scaled; leave sampling_rate out");
     }
   }
 

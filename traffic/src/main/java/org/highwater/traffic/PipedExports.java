@@ -54,7 +54,7 @@ final class PipedExports implements ExportFeed {
     while (!inboxes.isEmpty()) {
       for (Inbox inbox : inboxes) {
         long nowMs = clock.unixMs();
-        if (ended || pipe.isDrainedFor(0)) {
+        if (ended || pipe.isDrained()) {
           inbox.collector().drained(nowMs);
         }
       }

@@ -39,8 +39,7 @@ public record SourceOptions(
       new SourceOptions(0, List.of(), null, DEFAULT_QUEUE_RECORDS, Exports.DEFAULTS);
 
   /**
-   * The options of live exports. A capture in a pipe heeds only {@code maxPacketBytes} and {@link
-   * StatedFact#FRAMES_ARE_PLAIN}.
+   * The options of live exports. A capture in a pipe heeds only {@code maxPacketBytes}.
    *
    * @param exporters the addresses or prefixes that it accepts datagrams from; none means this host
    *     alone

@@ -18,7 +18,6 @@ import org.highwater.traffic.SourceOptions.Exports;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
 import org.highwater.traffic.local.LocalProbes;
-import org.highwater.traffic.local.LocalWriters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,20 +159,13 @@ public final class Sources {
                   // It stays open, so that reading it again shows its end.
                 }
               },
-          () -> LocalWriters.cardsCapturedInto(Path.of("/proc/self/fd/0")),
           options,
           maxSamplingRate,
           clock);
     }
     Path path = Path.of(spec);
     if (Files.readAttributes(path, BasicFileAttributes.class).isOther()) {
-      return new PipeSource(
-          spec,
-          new PipeAtPath(path),
-          () -> LocalWriters.cardsCapturedInto(path),
-          options,
-          maxSamplingRate,
-          clock);
+      return new PipeSource(spec, new PipeAtPath(path), options, maxSamplingRate, clock);
     }
     require(
         options.exports().equals(Exports.DEFAULTS),

@@ -17,7 +17,6 @@ import org.highwater.traffic.live.IncompleteEpochs;
 import org.highwater.traffic.packet.CapturedFrame;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.pcap.FrameDecoder;
-import org.highwater.traffic.pcap.FrameDecoder.Drops;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -205,10 +204,6 @@ final class TraceSource implements RecordSource {
     if (frame != null && frame.outcome() == Outcome.AMBIGUOUS) {
       long frameMs = frames.frameMs() + shiftMs;
       losses.mark(frameMs, frameMs, Counter.FRAMES_AMBIGUOUS);
-    }
-    Drops drops = frames.drops();
-    if (drops != null) {
-      counters.add(Counter.CAPTURE_DROPS, drops.atCard() + drops.inKernel());
     }
   }
 

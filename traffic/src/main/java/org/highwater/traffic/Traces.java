@@ -50,7 +50,10 @@ public final class Traces {
         return new IpfixDecoder(window, counters, edges);
       }
       if (PcapDecoder.recognises(magic)) {
-        return new PcapDecoder(window, counters, edges, live);
+        if (live) {
+          throw PcapngDecoder.foreignCapture();
+        }
+        return new PcapDecoder(window, counters, edges);
       }
       if (PcapngDecoder.recognises(magic)) {
         return new PcapngDecoder(window, counters, edges, live);

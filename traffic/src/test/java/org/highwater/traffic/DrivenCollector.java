@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.time.Epochs;
+import org.highwater.traffic.capture.MiscountedFrames.Kind;
 import org.highwater.traffic.collector.Collector;
 import org.highwater.traffic.collector.CollectorSettings;
 import org.highwater.traffic.collector.KnownStreams;
@@ -41,6 +43,10 @@ abstract class DrivenCollector {
   int maxPacketBytes;
   int streams;
   boolean ipv4Only = true;
+
+  /** Whether the switch watches a probe's card, on which only ordinary frames pass. */
+  boolean probeIsWatched;
+
   final Set<StatedFact> facts = EnumSet.noneOf(StatedFact.class);
 
   Counters counters;
@@ -99,6 +105,9 @@ abstract class DrivenCollector {
     RecordBatch batch = new RecordBatch();
     do {
       nowMs = Math.min(untilMs, nowMs + 100);
+      if (probeIsWatched) {
+        collector.miscounted(router, Map.of(Kind.ANY, 1_000L), nowMs);
+      }
       collector.drained(nowMs);
       for (collector.poll(batch); batch.size > 0; collector.poll(batch)) {
         given.addAll(Row.of(batch));

@@ -1,21 +1,10 @@
 package org.highwater.traffic;
 
-import static org.highwater.traffic.Frames.TCP_V4;
-import static org.highwater.traffic.Frames.block;
-import static org.highwater.traffic.Frames.enhanced;
-import static org.highwater.traffic.Frames.option;
-import static org.highwater.traffic.Frames.pcapHeader;
-import static org.highwater.traffic.Frames.pcapPacket;
-import static org.highwater.traffic.Frames.rawInterface;
-import static org.highwater.traffic.Frames.section;
-import static org.highwater.traffic.Octets.big;
-
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.highwater.core.time.Clock;
@@ -27,8 +16,6 @@ import org.junit.jupiter.api.Timeout;
 /** A pipe's source, with a writer and a clock that a test drives. Epoch 1 is from 5 to 10 s. */
 @Timeout(30)
 abstract class DrivenPipe {
-  static final byte[] INBOUND = option(false, 2, big().ints(4, 1).bytes());
-
   PipedOutputStream writer;
   final List<Row> given = new ArrayList<>();
   volatile long nowMs = 1_000;
@@ -65,9 +52,7 @@ abstract class DrivenPipe {
             return read;
           }
         };
-    source =
-        new PipeSource(
-            "pipe", () -> pipe, Optional::empty, options, Integer.MAX_VALUE, new DrivenClock());
+    source = new PipeSource("pipe", () -> pipe, options, Integer.MAX_VALUE, new DrivenClock());
   }
 
   @AfterEach
@@ -117,28 +102,6 @@ abstract class DrivenPipe {
     for (given.addAll(Row.drain(source)); !done.getAsBoolean(); given.addAll(Row.drain(source))) {
       Thread.sleep(2);
     }
-  }
-
-  void beginPcap() throws Exception {
-    write(pcapHeader(true, false, 101), pcapPacket(true, 1, 0, TCP_V4));
-    readUntil(() -> given.size() == 1);
-  }
-
-  void beginPcapng() throws Exception {
-    // Interface 1 has the link type of NFLOG, which is not read.
-    byte[] unknownLink = block(false, 1, big().ints(2, 239, 0).ints(4, 0));
-    write(
-        section(false),
-        rawInterface(false),
-        unknownLink,
-        enhanced(false, 0, 1_000_000, TCP_V4, INBOUND));
-    readUntil(() -> given.size() == 1);
-  }
-
-  void writeAt(long clockMs, long timeMs) throws Exception {
-    nowMs = clockMs;
-    write(pcapPacket(true, timeMs / 1_000, timeMs % 1_000 * 1_000, TCP_V4));
-    readUntil(() -> given.stream().anyMatch(row -> row.timeMs() == timeMs));
   }
 
   boolean isSealedWhole(long epoch) {

@@ -174,7 +174,7 @@ class ExportSurveyTest extends ScriptedRouter {
   void aProbesLongPacketsAreNamed() {
     run(10, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 1_500)));
     assertThat(advice().yaml())
-        .contains("\n  frames_are_plain: FILL_IN")
+        .contains("the switch must run on its host")
         .doesNotContain("max_packet_bytes");
 
     export(1, SOFTFLOWDS, asSoftflowd(0, 2_948));

@@ -286,7 +286,7 @@ class ExportedCountsTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({"10.0.0.1, 9216, 9216", "127.0.0.1, 29012, 0"})
   void statedJumboFramesAndLoopbacksPacketsAreWhole(String source, int bytes, int stated) {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     maxPacketBytes = stated;
     exportTcp(SOFTFLOWD, source, bytes);
     assertCounted(5);

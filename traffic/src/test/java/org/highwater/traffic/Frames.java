@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.highwater.traffic.Octets.big;
 import static org.highwater.traffic.Octets.join;
 import static org.highwater.traffic.Octets.ordered;
@@ -76,5 +77,23 @@ final class Frames {
   static byte[] enhanced(boolean little, int id, long ticks, byte[] frame, byte[]... options) {
     Octets body = ordered(little).ints(4, id, ticks >>> 32, ticks, frame.length, frame.length);
     return block(little, 6, body.add(frame).pad().add(options));
+  }
+
+  /** How {@code highwater capture} begins a section. */
+  static byte[] ownSection() {
+    byte[] application = option(false, 4, "highwater capture".getBytes(UTF_8));
+    return block(
+        false, 0x0a0d0d0a, big().ints(4, 0x1a2b3c4d).ints(2, 1, 0).ints(8, -1).add(application));
+  }
+
+  static byte[] statistics(int id, long timeMs, long atCard, long inKernel) {
+    Octets body = big().ints(4, id).ints(8, timeMs * 1_000);
+    body.add(option(false, 5, big().ints(8, atCard).bytes()));
+    return block(false, 5, body.add(option(false, 7, big().ints(8, inKernel).bytes())));
+  }
+
+  /** A block with this frame of the first interface. */
+  static byte[] packetAt(long timeMs, byte[] frame) {
+    return enhanced(false, 0, timeMs * 1_000, frame);
   }
 }

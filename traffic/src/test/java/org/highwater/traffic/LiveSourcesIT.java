@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.highwater.traffic.Frames.TCP;
 import static org.highwater.traffic.Frames.TCP_V4;
+import static org.highwater.traffic.Frames.ownSection;
+import static org.highwater.traffic.Frames.packetAt;
 import static org.highwater.traffic.Frames.pcapHeader;
 import static org.highwater.traffic.Frames.pcapPacket;
+import static org.highwater.traffic.Frames.rawInterface;
 import static org.highwater.traffic.Frames.tcpV4Row;
 
 import java.io.FileOutputStream;
@@ -18,7 +21,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -27,7 +29,6 @@ import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.SourceOptions.Exports;
-import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,7 +60,7 @@ class LiveSourcesIT {
 
   private OutputStream pipeWriter() throws Exception {
     OutputStream pipe = new FileOutputStream(dir.resolve("pipe").toFile());
-    pipe.write(pcapHeader(true, false, 101));
+    pipe.write(Octets.join(ownSection(), rawInterface(false)));
     return pipe;
   }
 
@@ -68,16 +69,16 @@ class LiveSourcesIT {
     try (RecordSource source = openPipe()) {
       assertThat(Row.drain(source)).as("with no writer yet").isEmpty();
       try (OutputStream pipe = pipeWriter()) {
-        pipe.write(pcapPacket(true, 1, 0, TCP_V4));
+        pipe.write(packetAt(1_000, TCP_V4));
         readUntil(source, () -> given.size() == 1);
         nowMs = 15_300;
-        pipe.write(pcapPacket(true, 15, 100_000, new byte[40]));
+        pipe.write(packetAt(15_100, new byte[40]));
         readUntil(source, () -> source.completeUntilMs(nowMs++) >= 15_000);
         assertThat(source.quality(0).complete()).isFalse();
         assertThat(source.quality(1)).isEqualTo(InputQuality.EXACT);
         assertThat(source.quality(2)).as("an idle link").isEqualTo(InputQuality.EXACT);
 
-        pipe.write(Octets.join(pcapPacket(true, 14, 0, TCP_V4), pcapPacket(true, 15, 0, TCP_V4)));
+        pipe.write(Octets.join(packetAt(14_000, TCP_V4), packetAt(15_000, TCP_V4)));
         readUntil(source, () -> given.size() == 2);
         assertThat(given).containsExactly(tcpV4Row(1_000), tcpV4Row(15_000));
         assertThat(source.counters()).containsEntry("records_late", 1L);
@@ -97,7 +98,7 @@ class LiveSourcesIT {
         assertThat(Row.drain(source)).isEmpty();
       }
       try (OutputStream pipe = pipeWriter()) {
-        pipe.write(pcapPacket(true, 1, 0, TCP_V4));
+        pipe.write(packetAt(1_000, TCP_V4));
         readUntil(source, () -> given.size() == 1);
       }
     }
@@ -107,16 +108,16 @@ class LiveSourcesIT {
   void aNamedPipeTakesAnotherWriterAfterOneThatWasKilled() throws Exception {
     try (RecordSource source = openPipe()) {
       try (OutputStream pipe = pipeWriter()) {
-        pipe.write(Octets.join(pcapPacket(true, 1, 0, TCP_V4), new byte[5]));
+        pipe.write(Octets.join(packetAt(1_000, TCP_V4), new byte[5]));
         readUntil(source, () -> given.size() == 1);
       }
       readUntil(source, () -> !source.quality(99).complete());
       nowMs = 12_000;
       try (OutputStream pipe = pipeWriter()) {
-        pipe.write(pcapPacket(true, 12, 0, TCP_V4));
+        pipe.write(packetAt(12_000, TCP_V4));
         readUntil(source, () -> given.size() == 2);
         nowMs = 21_000;
-        pipe.write(pcapPacket(true, 21, 0, TCP_V4));
+        pipe.write(packetAt(21_000, TCP_V4));
         readUntil(source, () -> given.size() == 3);
         assertThat(source.quality(1).complete()).isFalse();
         assertThat(source.quality(2).complete()).isFalse();
@@ -128,7 +129,7 @@ class LiveSourcesIT {
   @ParameterizedTest
   @ValueSource(
       strings = {"tcpdump -Z root -U --immediate-mode -ni lo -w -", "dumpcap -q -i lo -w - -f"})
-  void aCaptureOnThisHostIsRefusedWithTheLineToSet(String program) throws Exception {
+  void anotherCaptureProgramIsRefusedWithTheLineToSet(String program) throws Exception {
     try (RecordSource source = openPipe();
         DatagramSocket link = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
       String command = "exec %s 'udp port %d' > \"$0\"".formatted(program, link.getLocalPort());
@@ -143,7 +144,7 @@ class LiveSourcesIT {
                     Thread.sleep(10);
                   }
                 })
-            .hasMessageEndingWith("set 'from: capture://lo'");
+            .hasMessageContaining("set 'from: capture://CARD'");
       } finally {
         capture.destroyForcibly();
       }
@@ -167,11 +168,11 @@ class LiveSourcesIT {
   void aRecordAheadOfTheOthersCostsAPipeOnlyItsPresentEpoch() throws Exception {
     try (RecordSource source = openPipe();
         OutputStream pipe = pipeWriter()) {
-      pipe.write(pcapPacket(true, 1, 0, TCP_V4));
+      pipe.write(packetAt(1_000, TCP_V4));
       readUntil(source, () -> given.size() == 1);
       nowMs = 6_000;
       for (int second : new int[] {6, 26, 6}) {
-        pipe.write(pcapPacket(true, second, 0, TCP_V4));
+        pipe.write(packetAt(1_000L * second, TCP_V4));
       }
       readUntil(source, () -> given.size() == 3);
       assertThat(given).extracting(Row::timeMs).containsExactly(1_000L, 6_000L, 6_000L);
@@ -181,7 +182,7 @@ class LiveSourcesIT {
 
       // Too little ahead to be dropped, this one makes the switch seal before the last is read.
       nowMs = 14_200;
-      pipe.write(Octets.join(pcapPacket(true, 15, 0, TCP_V4), pcapPacket(true, 14, 0, TCP_V4)));
+      pipe.write(Octets.join(packetAt(15_000, TCP_V4), packetAt(14_000, TCP_V4)));
       readUntil(source, () -> given.size() == 5);
       assertThat(source.quality(2).complete()).isFalse();
       assertThat(source.quality(3).complete()).isTrue();
@@ -194,7 +195,7 @@ class LiveSourcesIT {
     try (RecordSource source = openPipe(shifted);
         OutputStream pipe = pipeWriter()) {
       for (int second : new int[] {6, 26, 6}) {
-        pipe.write(pcapPacket(true, second, 0, TCP_V4));
+        pipe.write(packetAt(1_000L * second, TCP_V4));
       }
       readUntil(source, () -> given.size() == 3);
       assertThat(source.quality(1).complete() || source.quality(4).complete()).isFalse();
@@ -218,7 +219,7 @@ class LiveSourcesIT {
                   Thread.sleep(1);
                 }
               })
-          .hasMessageEndingWith("byte 2800024: a packet header is cut short");
+          .hasMessageEndingWith("byte 3600072: a block header is cut short");
       assertThat(records[0]).isEqualTo(50_000);
       written.get();
     }
@@ -227,7 +228,7 @@ class LiveSourcesIT {
   private void writeManyAndThenHalf(CompletableFuture<Void> written) {
     try (OutputStream pipe = pipeWriter()) {
       for (int i = 0; i < 50_000; i++) {
-        pipe.write(pcapPacket(true, 1, 0, TCP_V4));
+        pipe.write(packetAt(1_000, TCP_V4));
       }
       pipe.write(new byte[8]);
       written.complete(null);
@@ -264,17 +265,7 @@ class LiveSourcesIT {
             List.of(),
             20_000,
             512,
-            new Exports(
-                List.of(),
-                true,
-                1,
-                0,
-                false,
-                1_500,
-                1,
-                0,
-                true,
-                Set.of(StatedFact.FRAMES_ARE_PLAIN)));
+            new Exports(List.of(), true, 1, 0, false, 1_500, 1, 0, true));
     nowMs = 0;
     AtomicInteger clockReads = new AtomicInteger();
     // Version 9 is placed by its arrival, so any wait of the listener for a core would make its
@@ -305,7 +296,9 @@ class LiveSourcesIT {
       nowMs = 25_000;
       readUntil(source, () -> source.completeUntilMs(0) >= Epochs.closeMs(Epochs.at(exportedMs)));
 
-      assertThat(source.counters()).containsOnlyKeys("exporter_arrivals");
+      assertThat(source.counters().keySet())
+          .contains("exporter_arrivals")
+          .isSubsetOf("exporter_arrivals", "frames_unwatched");
       assertThat(given.stream().map(row -> row.at(0)))
           .containsExactlyInAnyOrderElementsOf(expected);
       long earliestMs = second * 1000 - (version.equals("9") ? 1_001 : version.equals("5") ? 2 : 1);

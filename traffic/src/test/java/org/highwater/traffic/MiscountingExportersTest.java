@@ -58,14 +58,14 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   @Test
   void twoMergedPacketsAreNotCountedAsOne() {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 2 * 1_488 - 28)));
     assertPackets(100);
   }
 
   @Test
   void softflowdsBytesAreThoseOfTheIpPackets() {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 46).with(7, 53).with(11, 53)));
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
@@ -76,7 +76,7 @@ class MiscountingExportersTest extends ScriptedRouter {
   @ParameterizedTest
   @CsvSource({"47, 0", "1500, 0", "9000, 9000"})
   void aProbesPacketThatIsNeitherPaddedNorMergedIsExact(int bytes, int stated) {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     maxPacketBytes = stated;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, bytes)));
 

@@ -48,7 +48,7 @@ class MisleadingRecordsTest extends ScriptedRouter {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void softflowdCountsBothSidesOfAConversation(boolean overNetflow) {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     netflow = overNetflow;
     run(30, ms -> export(1, SOFTFLOWDS, asSoftflowd(0, 100), asSoftflowd(1, 100)));
     assertThat(counted(4, VICTIM)).isEqualTo(100);

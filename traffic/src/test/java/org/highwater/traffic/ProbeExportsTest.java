@@ -9,13 +9,12 @@ import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.capture.MiscountedFrames.Kind;
 import org.highwater.traffic.collector.CollectorSettings;
-import org.highwater.traffic.decode.StatedFact;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** softflowd and pmacct count only if the switch watches their card, or is told what passes it. */
+/** softflowd and pmacct count only if the switch watches their card. */
 class ProbeExportsTest extends ScriptedRouter {
   private static final int EPOCH = 4;
 
@@ -70,23 +69,19 @@ class ProbeExportsTest extends ScriptedRouter {
 
   @ParameterizedTest
   @ValueSource(strings = {"softflowd", "pmacct", "either, over NetFlow v5"})
-  void aProbeNeedsAWatchOrTheLineThatIsPrinted(String probe) {
+  void aProbeCountsOnlyWhileItsCardIsWatched(String probe) {
     run(40, ms -> exportOnePacket(probe));
     assertMissing(EPOCH, "frames_unwatched");
-    assertThat(collector.problem(EPOCH)).contains("add 'frames_are_plain: true'");
+    assertThat(collector.problem(EPOCH)).contains("run the switch on their host");
 
     watch(probe, ms -> Map.of());
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
     assertThat(collector.countedLoss(EPOCH).dropped().packets()).isZero();
-
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
-    run(40, ms -> exportOnePacket(probe));
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
   }
 
   @Test
   void overNetflowV5PaddingIsInTheBoundToo() {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     run(40, ms -> exportOnePacket("v5"));
 
     assertThat(bytesIn(EPOCH)).isEqualTo(50 * 20);

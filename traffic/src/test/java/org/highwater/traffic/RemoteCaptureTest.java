@@ -77,4 +77,24 @@ class RemoteCaptureTest extends DrivenPipe {
     assertThat(LongStream.of(1, 2, 3).mapToObj(this::isSealedWhole))
         .containsExactly(true, false, false);
   }
+
+  @Test
+  void aPacketThatReachesTheCaptureAfterItsCloseSpoilsItsEpoch() throws Exception {
+    accountUntil(10_000);
+    nowMs = 10_400;
+    capture.accounted(10_350);
+    capture.gap(Counter.RECORDS_LATE, 9_700, 10_000);
+    accountUntil(21_000);
+    readUntil(() -> isSealedWhole(3));
+    assertThat(isSealedWhole(1)).isFalse();
+  }
+
+  @Test
+  void theBytesOfDroppedPacketsThatAreLongerThanJumbosAreInTheBound() throws Exception {
+    accountUntil(8_000);
+    capture.lost(0, Counter.CAPTURE_DROPS, 7_950, 7_950, InputLoss.dropped(2, 120_000));
+    accountUntil(11_000);
+    readUntil(() -> isSealedWhole(1));
+    assertThat(source.quality(1).loss().dropped().bytes()).isGreaterThanOrEqualTo(120_000);
+  }
 }

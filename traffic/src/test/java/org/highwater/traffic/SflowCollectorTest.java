@@ -353,7 +353,7 @@ class SflowCollectorTest extends DrivenCollector {
   @ParameterizedTest
   @CsvSource({"0x3fffffff, 0, false", "0x3fffffff, 9000, true", "7, 0, true"})
   void aProbesLongPacketMayBeMergedOnesUnlessJumbosAreStated(int port, int stated, boolean counts) {
-    facts.add(StatedFact.FRAMES_ARE_PLAIN);
+    probeIsWatched = true;
     maxPacketBytes = stated;
     expectSflow();
     start();

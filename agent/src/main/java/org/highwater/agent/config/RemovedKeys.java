@@ -14,6 +14,11 @@ public final class RemovedKeys {
       new TreeMap<>(
           Map.ofEntries(
               Map.entry(
+                  "frames_are_plain",
+                  "no setting can promise which frames will come. Delete this line. Run the switch on"
+                      + " the host of softflowd or pmacct, with CAP_NET_RAW, or replace that program"
+                      + " with 'from: capture://CARD' or 'highwater capture'"),
+              Map.entry(
                   "stamp_by_arrival",
                   "a record's arrival does not show when its traffic flowed. Delete this line, and"
                       + " set the router's clock by NTP. A router whose IPFIX has no usable times"

@@ -30,13 +30,9 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/**
- * Real programs feed real switches. tcpdump has the options of the how-to, and the test relays its
- * output as ssh would.
- */
+/** Real programs feed real switches, which watch their cards or refuse them. */
 @Tag("timed")
 class LiveTrafficIT {
-  private static final Path HOW_TO = Path.of("../docs/how-to/traffic-sources.md");
   private static final int PACKETS_A_MS = 5;
   private static final double PACKETS_AN_EPOCH = PACKETS_A_MS * Epochs.LENGTH_MS;
 
@@ -48,7 +44,7 @@ class LiveTrafficIT {
 
   @Test
   @Timeout(150)
-  void softflowdPmacctAndTcpdumpGiveTheTrueRate() throws Exception {
+  void watchedProbesGiveTheTrueRateAndOtherMetersAreRefused() throws Exception {
     softflowd = Installed.program("softflowd").toString();
     String pmacctd = Installed.program("pmacctd").toString();
     String tcpdump = Installed.program("tcpdump").toString();
@@ -68,7 +64,7 @@ class LiveTrafficIT {
             - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, active_timeout_ms: 10000}
             - {%s, from: 'netflow://127.0.0.1:%d', sampling_rate: 1, families: [ipv4], active_timeout_ms: 10000}
             - {%s, from: 'sflow://127.0.0.1:%d'}
-            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000, frames_are_plain: true}
+            - {%s, from: 'ipfix://127.0.0.1:%d', sampling_rate: 1, export_delay_ms: 2000}
           """
               .formatted(
                   credentials(0),
@@ -80,7 +76,7 @@ class LiveTrafficIT {
                   credentials(3),
                   ports[3]));
       Process fromTcpdump = lab.startSwitch(4, "from: '-'");
-      Process fromTest = lab.startSwitch(5, "from: '-', export_delay_ms: 2000");
+      Process fromTest = lab.startSwitch(5, "from: '-'");
       lab.awaitSwitches();
 
       startSoftflowd("10", ports[0], filter);
@@ -90,22 +86,23 @@ class LiveTrafficIT {
               .formatted(ports[2]);
       Files.writeString(dir.resolve("sfprobe.conf"), agent + "pcap_filter: " + filter + "\n");
       lab.start("pmacctd", pmacctd, "-f", "sfprobe.conf");
-      String capture = documented("tcpdump -i", " |").replace("tcpdump", tcpdump) + " " + filter;
+      String capture = tcpdump + " -i lo -U --immediate-mode -w - " + filter;
       lab.pipe(fromTcpdump, "tcpdump", capture.split(" "));
       // Reading a capture, softflowd exports only when its table is full, so that is kept small.
       String options = " -d -r - -m 8 -v 10 -A milli -c none -p pid -n 127.0.0.1:" + ports[3];
       Process reader = lab.start("softflowd-reading", (softflowd + options).split(" "));
-      lab.feed(() -> SteadyTraffic.capture(10, reader.getOutputStream()));
-      lab.feed(() -> SteadyTraffic.capture(10, fromTest.getOutputStream()));
+      lab.feed(() -> SteadyTraffic.writePcap(10, reader.getOutputStream()));
+      lab.feed(() -> SteadyTraffic.writeOwnCapture(10, fromTest.getOutputStream()));
       lab.feed(() -> send(target, ms -> true));
 
       // An exporter counts from the first whole epoch after its first record.
       long epoch = Epochs.at(System.currentTimeMillis() + 16_000) + 1;
-      for (int device : List.of(3, 5)) {
-        Answer.ListedKey key = key(answer(queries, device, epoch), "192.0.2.10");
-        assertThat((double) SteadyTraffic.PACKETS_PER_EPOCH).isBetween(key.lower(), key.upper());
-      }
-      for (int device : List.of(0, 1, 4)) {
+      Answer.ListedKey piped = key(answer(queries, 5, epoch), "192.0.2.10");
+      assertThat((double) SteadyTraffic.PACKETS_PER_EPOCH).isBetween(piped.lower(), piped.upper());
+      assertThat(fromTcpdump.waitFor())
+          .as("the exit code of the switch behind tcpdump")
+          .isEqualTo(2);
+      for (int device : List.of(0, 1)) {
         Answer.ListedKey key = key(answer(queries, device, epoch), "127.0.0.1");
         System.out.println(device + ": " + key);
         assertThat(key.estimate()).isCloseTo(PACKETS_AN_EPOCH, withinPercentage(5));
@@ -115,6 +112,10 @@ class LiveTrafficIT {
       Answer.ListedKey key = key(sampled, "127.0.0.1");
       assertThat(sampled.sampled()).hasToString("2");
       assertThat(PACKETS_AN_EPOCH).isBetween(key.lower(), key.upper());
+      assertThat(lab.revisions(queries.get(3), epoch))
+          .as("the answers about a softflowd that cannot be watched")
+          .isNotEmpty()
+          .noneMatch(each -> each.contributors().contains(3));
     }
   }
 
@@ -159,13 +160,6 @@ class LiveTrafficIT {
         "%s -d -6 -i lo -B 67108864 -v %s -A milli -n 127.0.0.1:%d -t maxlife=10 -t expint=1"
             .formatted(softflowd, version, port);
     lab.start("softflowd-" + version, (command + " -c none -p pid " + filter).split(" "));
-  }
-
-  /** The how-to's text from the one string up to the other, on the loopback interface. */
-  private static String documented(String from, String until) throws IOException {
-    String text = Files.readString(HOW_TO);
-    int start = text.indexOf(from);
-    return text.substring(start, text.indexOf(until, start)).replace("eth1", "lo");
   }
 
   /** Sends each millisecond's packets for as long as the condition holds of it. */

@@ -2,7 +2,11 @@ package org.highwater.system.traffic;
 
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import org.highwater.traffic.capture.Frame;
+import org.highwater.traffic.capture.PcapngWriter;
 
 /** One UDP packet every 10 ms exactly, from 192.0.2.{host}, each of a flow of its own. */
 final class SteadyTraffic {
@@ -14,7 +18,7 @@ final class SteadyTraffic {
   private SteadyTraffic() {}
 
   /** As {@code tcpdump -U -w -} would write it, until it is interrupted or the pipe closes. */
-  static void capture(int host, OutputStream pipe) throws IOException, InterruptedException {
+  static void writePcap(int host, OutputStream pipe) throws IOException, InterruptedException {
     ByteBuffer header = ByteBuffer.allocate(24).putInt(0xa1b2c3d4).putInt(0x0002_0004);
     pipe.write(header.putLong(0).putInt(65_535).putInt(1).array());
     for (long ms = System.currentTimeMillis() / GAP_MS * GAP_MS; ; ms += GAP_MS) {
@@ -24,6 +28,26 @@ final class SteadyTraffic {
       packet.putInt(FRAME_BYTES).putInt(FRAME_BYTES).put(frame(host, (int) (ms / GAP_MS)));
       pipe.write(packet.array());
       pipe.flush();
+    }
+  }
+
+  /** The same as {@code highwater capture} would write it. */
+  static void writeOwnCapture(int host, OutputStream pipe)
+      throws IOException, InterruptedException {
+    PcapngWriter writer = new PcapngWriter(pipe, List.of("eth1"));
+    Frame frame = new Frame();
+    frame.capturedBytes = FRAME_BYTES;
+    frame.wireBytes = FRAME_BYTES;
+    for (long ms = System.currentTimeMillis() / GAP_MS * GAP_MS; ; ms += GAP_MS) {
+      LiveLab.sleepUntil(ms);
+      frame.timeMs = ms;
+      ByteBuffer.wrap(frame.bytes).put(frame(host, (int) (ms / GAP_MS)));
+      writer.packets(frame, 1);
+      try {
+        writer.accounted(ms);
+      } catch (UncheckedIOException closed) {
+        throw closed.getCause();
+      }
     }
   }
 

@@ -90,8 +90,7 @@ public final class Capture implements AutoCloseable {
 
   private static void checkNames(List<String> names) {
     if (!"Linux".equals(System.getProperty("os.name"))) {
-      throw new IllegalArgumentException(
-          "capturing needs Linux; elsewhere, pipe tcpdump's pcap in");
+      throw new IllegalArgumentException("capturing needs Linux");
     }
     if (names.size() > MOST_CARDS || Set.copyOf(names).size() < names.size()) {
       throw new IllegalArgumentException("name up to " + MOST_CARDS + " cards, and each only once");

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.highwater.core.flow.InputLoss;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.live.LossLog;
 import org.highwater.traffic.pcap.Pcapng;
@@ -70,10 +71,15 @@ public final class PcapngWriter implements CaptureSink {
   @Override
   public void lost(int card, Counter why, long fromMs, long untilMs, InputLoss loss) {
     log.note(why, untilMs, () -> Capture.advice(why));
+    // pcapng counts no bytes, so the reader takes each drop for a jumbo packet.
+    long packets =
+        Math.max(
+            loss.dropped().packets(),
+            Math.ceilDiv(loss.dropped().bytes(), InputSampling.JUMBO_PACKET_BYTES));
     if (why == Counter.CARD_DROPS) {
-      interfaces.get(card).cardDrops += loss.dropped().packets();
+      interfaces.get(card).cardDrops += packets;
     } else {
-      interfaces.get(card).undeclared.merge(untilMs, loss.dropped().packets(), Long::sum);
+      interfaces.get(card).undeclared.merge(untilMs, packets, Long::sum);
     }
   }
 

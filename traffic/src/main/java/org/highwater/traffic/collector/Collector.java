@@ -21,7 +21,6 @@ import org.highwater.traffic.collector.Exporters.Exporter;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.MalformedInputException;
-import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.Protocol;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
@@ -302,9 +301,6 @@ public final class Collector {
   }
 
   private @Nullable Doubt unwatchedProbe() {
-    if (settings.states(StatedFact.FRAMES_ARE_PLAIN)) {
-      return null;
-    }
     return exporters
         .awaited()
         .filter(each -> router.isProbe || each.stream.comesFromProbe())

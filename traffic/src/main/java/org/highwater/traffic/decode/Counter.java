@@ -31,8 +31,8 @@ public enum Counter {
   /** One captured card has been put beneath another. */
   CARDS_STACKED,
   /**
-   * A piped pcap or a local probe was held up so that its buffer may have overflowed, or a capture
-   * fell 28 s behind.
+   * A local probe was held up so that its buffer may have overflowed, or a capture fell 28 s
+   * behind.
    */
   CAPTURE_BACKLOGS,
   /** A pcapng section after the first, in a live pipe. */

@@ -14,11 +14,6 @@ public enum StatedFact {
   /** The traffic does not keep step with a sampler that takes every nth packet. */
   TRAFFIC_IS_APERIODIC,
 
-  /**
-   * A probe gets no stacked tags, MPLS labels, trailers or merged packets, nor pmacct fragments.
-   */
-  FRAMES_ARE_PLAIN,
-
   /** No monitor is unsampled, so records that name no sampler have their domain's. */
   ALL_MONITORS_SAMPLE,
 

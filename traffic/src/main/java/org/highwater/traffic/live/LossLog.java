@@ -90,9 +90,7 @@ public final class LossLog {
       case FRAMES_MISCOUNTED ->
           "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
       case FRAMES_UNWATCHED ->
-          "softflowd and pmacct miscount stacked tags, MPLS labels, trailers and merged packets, and pmacct fragments and long IPv6 headers. If its link has none, "
-              + add(StatedFact.FRAMES_ARE_PLAIN)
-              + ". Otherwise run the switch on its host, with CAP_NET_RAW";
+          "softflowd and pmacct drop and miscount packets without saying so, and count only while the switch watches their card. Use 'from: capture://CARD' or 'highwater capture' in their place, or run the switch on their host, with CAP_NET_RAW";
       case RECORDS_WITHOUT_SAMPLER ->
           "records name no sampler, so their monitor may be unsampled. Export the sampler's id, or if every monitor has one, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);

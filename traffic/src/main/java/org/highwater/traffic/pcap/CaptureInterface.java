@@ -5,16 +5,9 @@ import org.highwater.traffic.packet.LinkType;
 /**
  * An interface of a pcapng section, with its clock.
  *
- * @param onlyInbound whether its filter keeps out the packets that leave
  * @param ticksPerSecond a power of 10 or of 2
  */
-record CaptureInterface(
-    LinkType link,
-    boolean edge,
-    boolean onlyInbound,
-    long ticksPerSecond,
-    long offsetSeconds,
-    DropCounts drops) {
+record CaptureInterface(LinkType link, boolean edge, long ticksPerSecond, long offsetSeconds) {
   private static final long MAX_SECONDS = 1L << 48;
 
   /** Of an if_tsresol option, or 0 if there would be more than a long holds. */

@@ -27,11 +27,9 @@ public final class PcapDecoder implements FrameDecoder {
   private final ReadBuffer window;
   private final Counters counters;
   private final EdgeInterfaces edges;
-  private final boolean live;
   private boolean swapped;
   private boolean nanoseconds;
   private LinkType link = LinkType.UNKNOWN;
-  private @Nullable Counter gap;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
   private final CapturedFrame parsed = new CapturedFrame();
@@ -45,12 +43,11 @@ public final class PcapDecoder implements FrameDecoder {
     return magic == MICROSECONDS || magic == NANOSECONDS;
   }
 
-  public PcapDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges, boolean live)
+  public PcapDecoder(ReadBuffer window, Counters counters, EdgeInterfaces edges)
       throws IOException {
     this.window = window;
     this.counters = counters;
     this.edges = edges;
-    this.live = live;
     readFileHeader();
   }
 
@@ -67,9 +64,6 @@ public final class PcapDecoder implements FrameDecoder {
       throw new MalformedInputException(
           offset + 20, "link type " + linkNumber + " is not supported");
     }
-    if (live) {
-      LiveCaptures.checkLink(link);
-    }
     if (!edges.isAll() && (link != LinkType.LINUX_COOKED_2 || edges.hasNames())) {
       throw new MalformedInputException(
           offset + 20,
@@ -83,19 +77,12 @@ public final class PcapDecoder implements FrameDecoder {
   public boolean step(RecordBatch batch) throws IOException {
     frameMs = NO_FRAME;
     isParsed = false;
-    gap = null;
     long offset = window.offset();
     if (!window.fill(PACKET_HEADER)) {
       if (window.buffered() == 0) {
         return false;
       }
       throw new MalformedInputException(offset, "a packet header is cut short");
-    }
-    if (live && recognises(Bytes.i32(window.bytes, window.position())) && u32(8) == 0) {
-      // A pipe's next writer began before the last one's end was seen. No packet is of 0 bytes.
-      readFileHeader();
-      gap = Counter.CAPTURE_RESTARTS;
-      return true;
     }
     long timeMs = u32(0) * 1000 + (nanoseconds ? u32(4) / 1_000_000 : u32(4) / 1000);
     long captured = u32(8);
@@ -118,7 +105,7 @@ public final class PcapDecoder implements FrameDecoder {
 
   @Override
   public @Nullable Counter gap() {
-    return gap;
+    return null;
   }
 
   @Override

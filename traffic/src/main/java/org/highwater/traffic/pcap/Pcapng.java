@@ -9,7 +9,6 @@ public final class Pcapng {
   public static final int INTERFACE = 1;
   public static final int NAME_OPTION = 2;
   static final int RESOLUTION_OPTION = 9;
-  static final int FILTER_OPTION = 11;
   static final int OFFSET_OPTION = 14;
 
   static final int OLD_PACKET = 2;
@@ -19,7 +18,6 @@ public final class Pcapng {
   public static final int FLAGS_OPTION = 2;
   public static final int INBOUND = 1;
   static final int OUTBOUND = 2;
-  static final int DROP_COUNT_OPTION = 4;
 
   public static final int STATISTICS = 5;
   public static final int INTERFACE_DROPS_OPTION = 5;

@@ -2,11 +2,8 @@ package org.highwater.traffic.pcap;
 
 import static org.highwater.traffic.pcap.Pcapng.APPLICATION_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.BYTE_ORDER;
-import static org.highwater.traffic.pcap.Pcapng.DROP_COUNT_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.ENHANCED_PACKET;
-import static org.highwater.traffic.pcap.Pcapng.FILTER_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.FLAGS_OPTION;
-import static org.highwater.traffic.pcap.Pcapng.INBOUND;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE;
 import static org.highwater.traffic.pcap.Pcapng.INTERFACE_DROPS_OPTION;
 import static org.highwater.traffic.pcap.Pcapng.KERNEL_DROPS_OPTION;
@@ -22,7 +19,9 @@ import static org.highwater.traffic.pcap.Pcapng.STATISTICS;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
@@ -30,13 +29,32 @@ import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.ReadBuffer;
+import org.highwater.traffic.decode.UnsuitableInputException;
 import org.highwater.traffic.packet.CapturedFrame;
 import org.highwater.traffic.packet.LinkType;
 import org.jspecify.annotations.Nullable;
 
-/** pcapng, a block at a step. Each section has its own byte order and interfaces. */
+/**
+ * pcapng, a block at a step. Each section has its own byte order and interfaces.
+ *
+ * <p>A live stream must come from {@code highwater capture}, and its statistics are read. Other
+ * programs hide drops, merged packets and late packets. A file is the traffic whatever it holds.
+ */
 public final class PcapngDecoder implements FrameDecoder {
-  private static final int UNKNOWN_DROPS = 0xffff;
+  /**
+   * The frames that one interface dropped between two times, at its card and in its kernel.
+   *
+   * @param accountedMs every interface at the edge has declared all its drops before this time
+   */
+  public record Drops(long fromMs, long untilMs, long atCard, long inKernel, long accountedMs) {}
+
+  /** An interface's totals of drops, as a statistics block has them. */
+  private record Totals(long timeMs, long atCard, long inKernel) {
+    static final Totals NONE = new Totals(0, 0, 0);
+  }
+
+  /** No bound is of use beyond so many frames, and sums of such counts still fit in a long. */
+  private static final long MAX_DROPS = 1L << 44;
 
   private static final int SHORTEST_BLOCK = 12;
   private static final int PACKET_DATA = 28;
@@ -47,14 +65,14 @@ public final class PcapngDecoder implements FrameDecoder {
   private final EdgeInterfaces edges;
   private final List<CaptureInterface> interfaces = new ArrayList<>();
 
+  /** The last totals of each interface at the edge, by its number. */
+  private final Map<Integer, Totals> totals = new HashMap<>();
+
   private final boolean live;
   private final CapturedFrame parsed = new CapturedFrame();
   private boolean swapped;
-  private boolean ownCapture;
   private long skipBeforeMs;
   private long frameMs = NO_FRAME;
-  private long firstFrameMs = NO_FRAME;
-  private long accountedMs;
   private boolean isParsed;
   private @Nullable Counter gap;
   private @Nullable Drops drops;
@@ -99,15 +117,8 @@ public final class PcapngDecoder implements FrameDecoder {
     switch (type) {
       case INTERFACE -> addInterface(length);
       case SECTION -> checkApplication(visible);
-      case ENHANCED_PACKET -> {
-        packet(u32(8), length, visible, batch);
-        int options = padded(PACKET_DATA + (int) u32(20));
-        droppedBefore(u32(8), length == visible ? count(options, visible, DROP_COUNT_OPTION) : -1);
-      }
-      case OLD_PACKET -> {
-        packet(u16(8), length, visible, batch);
-        droppedBefore(u16(8), u16(10) == UNKNOWN_DROPS ? -1 : u16(10));
-      }
+      case ENHANCED_PACKET -> packet(u32(8), length, visible, batch);
+      case OLD_PACKET -> packet(u16(8), length, visible, batch);
       case SIMPLE_PACKET -> {
         counters.add(Counter.FRAMES_WITHOUT_TIME);
         gap = Counter.FRAMES_WITHOUT_TIME;
@@ -139,14 +150,9 @@ public final class PcapngDecoder implements FrameDecoder {
     return frameMs;
   }
 
-  @Override
+  /** What the last step of a live stream declared, or null. */
   public @Nullable Drops drops() {
     return drops;
-  }
-
-  /** Every interface at the edge has declared all of its drops before this time. */
-  public long accountedMs() {
-    return accountedMs;
   }
 
   @Override
@@ -168,20 +174,20 @@ public final class PcapngDecoder implements FrameDecoder {
     // Nothing was captured between two sections.
     gap = interfaces.isEmpty() ? null : Counter.CAPTURE_RESTARTS;
     interfaces.clear();
-    firstFrameMs = NO_FRAME;
-  }
-
-  /** Whether a live section was written by this program, which undoes merges. */
-  public boolean isOwnCapture() {
-    return ownCapture;
+    totals.clear();
   }
 
   private void checkApplication(int visible) {
     int application = live ? option(24, visible - 4, APPLICATION_OPTION, 1) : -1;
-    ownCapture = application >= 0 && text(application).equals(Pcapng.OWN_APPLICATION);
-    if (application >= 0) {
-      LiveCaptures.checkApplication(text(application));
+    if (live && (application < 0 || !text(application).equals(Pcapng.OWN_APPLICATION))) {
+      throw foreignCapture();
     }
+  }
+
+  /** The refusal of a live capture that another program writes. */
+  public static UnsuitableInputException foreignCapture() {
+    return new UnsuitableInputException(
+        "tcpdump, dumpcap and other capture programs hide dropped and merged packets. Write this pipe with 'highwater capture CARD', or on the switch's own host set 'from: capture://CARD'. To replay a stored trace, set shift_ms");
   }
 
   private void addInterface(long length) {
@@ -205,20 +211,12 @@ public final class PcapngDecoder implements FrameDecoder {
     int name = option(16, end, NAME_OPTION, 1);
     boolean edge =
         edges.contains(interfaces.size()) || (name >= 0 && edges.containsName(text(name)));
-    LinkType link = LinkType.of(u16(8));
-    if (live && edge) {
-      LiveCaptures.checkLink(link);
+    if (edge) {
+      totals.put(interfaces.size(), Totals.NONE);
     }
-    int filter = option(16, end, FILTER_OPTION, 1);
-    boolean onlyInbound = live && filter >= 0 && LiveCaptures.isOnlyInbound(text(filter));
     interfaces.add(
         new CaptureInterface(
-            link,
-            edge,
-            onlyInbound,
-            ticksPerSecond,
-            offset < 0 ? 0 : i64(offset),
-            new DropCounts()));
+            LinkType.of(u16(8)), edge, ticksPerSecond, offset < 0 ? 0 : i64(offset)));
   }
 
   private void packet(long interfaceId, long length, int visible, RecordBatch batch) {
@@ -239,8 +237,8 @@ public final class PcapngDecoder implements FrameDecoder {
     skipBeforeMs = 0;
     frameMs = timeMs;
     int dataEnd = (int) Math.min(PACKET_DATA + u32(20), visible);
-    if ((live || !edges.isAll())
-        && !enters(capture, length == visible ? direction(dataEnd, visible) : 0)) {
+    if (!edges.isAll()
+        && (!capture.edge() || (length == visible && direction(dataEnd, visible) == OUTBOUND))) {
       counters.add(Counter.RECORDS_NOT_EDGE);
       return;
     }
@@ -251,57 +249,44 @@ public final class PcapngDecoder implements FrameDecoder {
     isParsed = true;
   }
 
-  private boolean enters(CaptureInterface capture, int direction) {
-    if (!capture.edge() || direction == OUTBOUND) {
-      return false;
-    }
-    if (live) {
-      LiveCaptures.checkDirection(direction == INBOUND || capture.onlyInbound());
-    }
-    return true;
-  }
-
-  /** Takes the count of drops of the packet that was just read, or -1 if it has none. */
-  private void droppedBefore(long interfaceId, long count) {
-    CaptureInterface capture = interfaces.get((int) interfaceId);
-    if (frameMs == NO_FRAME || !capture.edge()) {
-      return;
-    }
-    drops = capture.drops().packet(frameMs, count);
-    if (count >= 0) {
-      account();
-    } else if (live && capture.drops().accountedMs() == 0) {
-      firstFrameMs = firstFrameMs == NO_FRAME ? frameMs : firstFrameMs;
-      LiveCaptures.checkWithoutStatistics(frameMs - firstFrameMs);
-    }
-  }
-
   private void statistics(long length) {
-    if (length < 24 || length > ReadBuffer.CAPACITY || u32(8) >= interfaces.size()) {
+    if (!live) {
       return;
     }
-    CaptureInterface capture = interfaces.get((int) u32(8));
-    long atCard = count(20, (int) length, INTERFACE_DROPS_OPTION);
-    long inKernel = count(20, (int) length, KERNEL_DROPS_OPTION);
-    if (capture.edge() && (atCard >= 0 || inKernel >= 0)) {
-      drops = capture.drops().statistics(capture.timeMs(u32(12) << 32 | u32(16)), atCard, inKernel);
-      account();
+    if (length < 24 || length > ReadBuffer.CAPACITY || u32(8) >= interfaces.size()) {
+      throw damage("a statistics block has an impossible length or interface");
+    }
+    int id = (int) u32(8);
+    Totals now =
+        new Totals(
+            interfaces.get(id).timeMs(u32(12) << 32 | u32(16)),
+            count((int) length, INTERFACE_DROPS_OPTION),
+            count((int) length, KERNEL_DROPS_OPTION));
+    Totals before = totals.replace(id, now);
+    if (before != null) {
+      drops =
+          new Drops(
+              before.timeMs(),
+              now.timeMs(),
+              rise(before.atCard(), now.atCard()),
+              rise(before.inKernel(), now.inKernel()),
+              totals.values().stream().mapToLong(Totals::timeMs).min().orElseThrow());
     }
   }
 
-  private void account() {
-    if (live) {
-      accountedMs = Long.MAX_VALUE;
-      for (CaptureInterface each : interfaces) {
-        accountedMs = each.edge() ? Math.min(accountedMs, each.drops().accountedMs()) : accountedMs;
-      }
+  private long rise(long before, long total) {
+    if (total < before) {
+      throw damage("a total of drops has fallen");
     }
+    return Math.min(total - before, MAX_DROPS);
   }
 
-  /** An option that holds a count; negative if it is absent, or says that the count is unknown. */
-  private long count(int start, int length, int code) {
-    int at = option(start, length - 4, code, 8);
-    return at < 0 ? -1 : i64(at);
+  private long count(int length, int code) {
+    int at = option(20, length - 4, code, 8);
+    if (at < 0) {
+      throw damage("a statistics block lacks a count of drops");
+    }
+    return i64(at);
   }
 
   /** 0 if the packet does not say. */

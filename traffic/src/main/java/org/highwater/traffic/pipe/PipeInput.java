@@ -3,31 +3,24 @@ package org.highwater.traffic.pipe;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.highwater.core.time.Clock;
 
 /**
  * A pipe that can tell another thread whether all that was written has been passed on. Its reader
  * must pass on all it has before each read.
  */
 public final class PipeInput extends FilterInputStream {
-  private final Clock clock;
-  private long readMs;
   private boolean ended;
 
-  /** Whether the reader waits on an empty pipe, and since when. */
+  /** Whether the reader waits on an empty pipe. */
   private boolean waiting;
 
-  private long waitingSinceMs;
-
-  public PipeInput(InputStream pipe, Clock clock) {
+  public PipeInput(InputStream pipe) {
     super(pipe);
-    this.clock = clock;
   }
 
   @Override
   public int read(byte[] bytes, int offset, int length) throws IOException {
     int read = in.available() > 0 ? in.read(bytes, offset, length) : await(bytes, offset);
-    readMs = clock.unixMs();
     ended = read < 0;
     return read;
   }
@@ -44,12 +37,6 @@ public final class PipeInput extends FilterInputStream {
 
   private synchronized void setWaiting(boolean now) {
     waiting = now;
-    waitingSinceMs = clock.monotonicMs();
-  }
-
-  /** For the reader: when its latest bytes came out of the pipe. */
-  public long readMs() {
-    return readMs;
   }
 
   /** For the reader: whether every writer has closed the pipe. */
@@ -57,9 +44,9 @@ public final class PipeInput extends FilterInputStream {
     return ended;
   }
 
-  /** Whether nothing has been left to pass on for at least so long. */
-  public synchronized boolean isDrainedFor(long ms) {
-    return waiting && clock.monotonicMs() - waitingSinceMs >= ms && isEmpty();
+  /** Whether nothing is left to pass on. */
+  public synchronized boolean isDrained() {
+    return waiting && isEmpty();
   }
 
   private boolean isEmpty() {

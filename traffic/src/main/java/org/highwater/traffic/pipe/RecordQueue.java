@@ -17,8 +17,7 @@ public final class RecordQueue {
   }
 
   public boolean isFull() {
-    return batches.size() > mostBatches
-        || (batches.size() == mostBatches && batches.getLast().isFull());
+    return batches.size() == mostBatches && batches.getLast().isFull();
   }
 
   /** Copies one row in. It must not be full. */
@@ -27,18 +26,6 @@ public final class RecordQueue {
       batches.addLast(spare.isEmpty() ? new RecordBatch() : spare.pop());
     }
     batches.getLast().add(from, row);
-  }
-
-  /** Empties this into the other, which may then be over its bound by as much. */
-  public void moveTo(RecordQueue other) {
-    for (RecordBatch batch : batches) {
-      for (int row = 0; row < batch.size; row++) {
-        other.add(batch, row);
-      }
-      batch.size = 0;
-      spare.push(batch);
-    }
-    batches.clear();
   }
 
   public void clear() {

@@ -1,2 +1,2 @@
-/** Judges what a pipe's writer may have lost or held back, from the pipe alone. */
+/** Passes a pipe's records from the thread that reads it to the switch. */
 package org.highwater.traffic.pipe;

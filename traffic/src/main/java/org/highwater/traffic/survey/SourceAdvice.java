@@ -41,7 +41,8 @@ public final class SourceAdvice {
     }
     List<Counter> problems = new ArrayList<>(router.problems());
     if (router.isProbe || ofFlows.stream().anyMatch(each -> each.decoder.comesFromProbe())) {
-      describeAssumption(StatedFact.FRAMES_ARE_PLAIN);
+      lines.add(
+          "  # It is softflowd or pmacct, so the switch must run on its host, with CAP_NET_RAW.");
     }
     if (router.countsReplies) {
       changes.add(
@@ -115,8 +116,6 @@ public final class SourceAdvice {
                   "you accept that traffic in step with its sampler, which takes every nth packet, is miscounted. A random sampler has no such risk.";
               case OUT_COUNTS_ARE_FORWARDED ->
                   "elements 23 and 24 count what it forwarded, and not replies.";
-              case FRAMES_ARE_PLAIN ->
-                  "this probe gets no stacked tags, MPLS labels, trailers, merged packets or, if it is pmacct, fragments or long IPv6 headers. A switch on its host needs no such line.";
               case ALL_MONITORS_SAMPLE ->
                   "no port or family is monitored without a sampler. Its records name none.";
               case CUTS_IDLE_FLOWS ->
