@@ -59,30 +59,34 @@ export function Dialog({ title, onClose, children }) {
   return html`<dialog ref=${dialog} aria-label=${title} onClose=${onClose}><h2>${title}</h2>${children}</dialog>`;
 }
 
-/** A button that opens a form. `onSubmit` gets its fields, and the form stays open if that fails. */
-export function FormButton({ label, title = label, confirm = label, danger, small, onSubmit, children }) {
-  const [open, setOpen] = useState(false);
+/** `onSubmit` gets the form's fields, and the form stays open if that fails. */
+export function FormDialog({ title, confirm, danger, disabled, onSubmit, onClose, children }) {
   const change = useChange();
-  const close = () => (setOpen(false), change.reset());
   const submit = (event) => {
     event.preventDefault();
     const fields = Object.fromEntries(new FormData(event.target));
-    change.run(() => onSubmit(fields).then(close));
+    change.run(() => onSubmit(fields).then(onClose));
   };
   return html`
+    <${Dialog} title=${title} onClose=${onClose}>
+      <form class="stack" onSubmit=${submit}>
+        ${children}
+        <${Failure} error=${change.error} />
+        <div class="row end">
+          <button type="button" onClick=${onClose}>Back</button>
+          <button class=${danger ? 'danger' : 'primary'} disabled=${change.busy || disabled}>${confirm}</button>
+        </div>
+      </form>
+    <//>
+  `;
+}
+
+/** A button that opens a FormDialog. */
+export function FormButton({ label, title = label, confirm = label, small, ...form }) {
+  const [open, setOpen] = useState(false);
+  return html`
     <button class=${small ? 'small' : ''} onClick=${() => setOpen(true)}>${label}</button>
-    ${open && html`
-      <${Dialog} title=${title} onClose=${close}>
-        <form class="stack" onSubmit=${submit}>
-          ${children}
-          <${Failure} error=${change.error} />
-          <div class="row end">
-            <button type="button" onClick=${close}>Back</button>
-            <button class=${danger ? 'danger' : 'primary'} disabled=${change.busy}>${confirm}</button>
-          </div>
-        </form>
-      <//>
-    `}
+    ${open && html`<${FormDialog} ...${form} title=${title} confirm=${confirm} onClose=${() => setOpen(false)} />`}
   `;
 }
 

@@ -4,8 +4,7 @@ import { useRead } from '../../link/hooks.js';
 import { Card, Choice, Empty, Failure } from '../../parts/basics.js';
 import { adjust, href } from '../../route.js';
 import { html, useState } from '../../view.js';
-import { rate } from './plot.js';
-import { Report, StateBadges } from './report.js';
+import { Report, StateBadges, peakOf } from './report.js';
 
 const ROWS = 50;
 const STATES = [['', 'All'], ['open', 'Open'], ['ended', 'Ended']];
@@ -13,7 +12,7 @@ const STATES = [['', 'All'], ['open', 'Open'], ['ended', 'Ended']];
 const Row = ({ incident }) => html`
   <a class="incident" data-row href=${href(`incidents/${incident.id}`)}>
     <b class="mono"><bdi>${incident.title}</bdi></b>
-    <b class="number">${incident.peak.upper === null && '≥ '}${rate(incident.peak.value, incident.peak.unit)}</b>
+    <b class="number">${peakOf(incident)}</b>
     <span>${incident.vector}</span>
     <${StateBadges} incident=${incident} />
     <small>${incident.id} · ${dateTime(Date.parse(incident.start))} · ${duration(1000 * incident.seconds)}</small>

@@ -1,27 +1,28 @@
 // One incident: its course, its routes, what its traffic was, and the alerts that it raised.
 import { EPOCH_MS, clock, counted, dateTime, duration, percent, words } from '../../format.js';
-import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
-import { Badge, Card, Empty, Failure, Figure, FormButton, Meter, Notice, Table, mayChange } from '../../parts/basics.js';
+import { Badge, Card, Empty, Failure, Figure, Meter, Notice, Table } from '../../parts/basics.js';
 import { href } from '../../route.js';
 import { html } from '../../view.js';
 import { SeriesPlot, rate } from './plot.js';
+import { Mitigations, RouteBadges, RouteState } from './routes.js';
 
 const NO_BREAKDOWNS = {
   running: 'Its follow-up queries have yet to see it.',
   waiting: 'Its follow-up queries wait for those of other incidents.',
   ended: 'It ended before follow-up queries could see it.',
 };
-const ROUTE_TONES = { announced: 'good', awaiting_approval: 'warn', refused: 'warn', undelivered: 'bad' };
 
 const timeOf = (text) => clock(Date.parse(text));
 const intervalOf = ({ lower, upper, unit }) => (upper === null ? `at least ${rate(lower, unit)}` : lower === upper ? 'exact' : `${rate(lower, unit)} to ${rate(upper, unit)}`);
-const RouteState = ({ state }) => html`<${Badge} tone=${ROUTE_TONES[state]}>${words(state)}<//>`;
+
+/** A peak is only a floor if it counts a part of the target, or of the switches. */
+export const peakOf = ({ peak, missing_switches: missing }) => `${peak.upper === null || missing ? '≥ ' : ''}${rate(peak.value, peak.unit)}`;
 
 export const StateBadges = ({ incident }) => html`
   <div class="badges">
     <${Badge} tone=${incident.state === 'open' ? 'bad' : 'plain'}>${incident.state}<//>
-    ${incident.mitigated && html`<${Badge} tone="good">mitigated<//>`}
+    <${RouteBadges} states=${incident.route_states} />
   </div>
 `;
 
@@ -44,42 +45,10 @@ function Breakdown({ name, breakdown }) {
   `;
 }
 
-/** The routes that can be decided on now. */
-function Mitigations({ incident, me }) {
-  const { data, error, reload } = useRead('/v1/mitigations', EPOCH_MS / 5);
-  const own = data?.mitigations.filter((one) => incident.alerts.some((alert) => !alert.resolved && alert.rule === one.rule && alert.key === one.key));
-  const decision = (one, verb, consequence) => html`
-    <${FormButton} label=${verb} title="${verb} the routes for ${one.key}?" danger onSubmit=${() => request('POST', `/v1/mitigations/${one.id}/${verb.toLowerCase()}`).then(reload)}>
-      ${one.routes.map((route) => html`<code>${route}</code>`)}<p>${consequence}</p>
-    <//>
-  `;
-  const refused = own?.filter((one) => one.state === 'refused');
-  return html`
-    <${Failure} error=${error} />
-    ${own?.length > 0 && html`
-      <${Card} title="Mitigation" flush>
-        ${own.filter((one) => !refused.includes(one)).map((one) => html`
-          <div class="entry mitigation" key=${one.id}>
-            <${RouteState} state=${one.state} />
-            <code class="grow">${one.routes.join('; ') || one.key}</code>
-            ${one.trouble && html`<small>${one.trouble}</small>`}
-            ${mayChange(me, one.owner) && (['awaiting_approval', 'withdrawn'].includes(one.state)
-              ? decision(one, 'Approve', 'Routers will drop this traffic until the alert is resolved.')
-              : decision(one, 'Withdraw', 'The traffic will get through, and the alert will go on firing.'))}
-          </div>
-        `)}
-        ${refused.length > 0 && html`
-          <details class="padded"><summary>${counted(refused.length, 'alert')} got no route</summary>${refused.map((one) => html`<p><code>${one.key}</code>: ${one.trouble}</p>`)}</details>
-        `}
-      <//>
-    `}
-  `;
-}
-
 export function Report({ id, me }) {
   const { data: incident, error } = useRead(`/v1/incidents/${encodeURIComponent(id)}`, EPOCH_MS / 2);
   if (!incident) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
-  const { peak, alerts, routes } = incident;
+  const { peak, alerts, routes, missing_switches: missing } = incident;
   const breakdowns = Object.entries(incident.breakdowns);
   return html`
     <div class="row">
@@ -90,10 +59,12 @@ export function Report({ id, me }) {
     </div>
     <${Failure} error=${error} />
     <div class="figures">
-      <${Figure} label="Peak, at ${timeOf(peak.at)}" value=${rate(peak.value, peak.unit)}>${intervalOf(peak)}<//>
+      <${Figure} label="Peak, at ${timeOf(peak.at)}" value=${peakOf(incident)} tone=${missing ? 'warn' : ''}>
+        ${intervalOf(peak)}${missing > 0 && ` at the switches that reported. Up to ${counted(missing, 'switch was', 'switches were')} missing.`}
+      <//>
       <${Figure} label=${incident.end ? `Until ${timeOf(incident.end)}` : 'So far'} value=${duration(1000 * incident.seconds)}>from ${dateTime(Date.parse(incident.start))}<//>
     </div>
-    ${alerts.some((alert) => !alert.resolved) && html`<${Mitigations} incident=${incident} me=${me} />`}
+    <${Mitigations} incident=${incident} me=${me} />
     ${incident.series.map((series) => html`<${Card} key=${series.peak.unit}><${SeriesPlot} series=${series} /><//>`)}
     ${incident.follow_up_trouble
       ? html`<${Notice} tone="warn" title="A follow-up query was refused">${incident.follow_up_trouble}<//>`

@@ -53,6 +53,13 @@ record IncidentReport(JsonNode incident, Output output, boolean markdown) {
               .formatted(figure(peak, "value"), interval(peak), peak.path("at").asText()));
       fact("Course", plot(series) + " (" + duration(series.path("step_seconds")) + " a bar)");
     }
+    int missing = incident.path("missing_switches").asInt();
+    if (missing > 0) {
+      fact(
+          "Gaps",
+          "its answers lacked up to %s, so the peak may have been higher"
+              .formatted(Figures.count(missing, "switch", "switches")));
+    }
     if (!field("vector").isEmpty()) {
       fact("Vector", field("vector"));
     }

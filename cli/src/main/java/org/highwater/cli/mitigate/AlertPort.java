@@ -1,5 +1,6 @@
 package org.highwater.cli.mitigate;
 
+import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -27,7 +28,7 @@ import org.highwater.wire.link.PortGuard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The port at which coordinators deliver alerts. A connection that has not shown the secret has no
+ * The port at which coordinators deliver alerts, and ask which routes stand. A connection that has not shown the secret has no
  * body kept, and gives way to newer ones, so a stranger keeps nobody out.
  */
 final class AlertPort implements AutoCloseable {
@@ -41,7 +42,7 @@ final class AlertPort implements AutoCloseable {
   /**
    * After any status but 200 the coordinator sends the alerts again.
    *
-   * @param outcomes as {@link RouteLeases#accept} returns them
+   * @param outcomes the body, such as what {@link RouteLeases#accept} returns
    */
   record Reply(int status, Map<String, Object> outcomes) {
     Reply(int status) {
@@ -77,12 +78,14 @@ final class AlertPort implements AutoCloseable {
    *
    * @param tls null for plain HTTP
    * @param receiver takes a request's body
+   * @param standing lists the routes that the speaker holds
    */
   AlertPort(
       InetSocketAddress address,
       @Nullable KeyCertOptions tls,
       String token,
-      Function<byte[], Reply> receiver)
+      Function<byte[], Reply> receiver,
+      Supplier<Reply> standing)
       throws IOException {
     authorization = ("Bearer " + token).getBytes(UTF_8);
     this.receiver = receiver;
@@ -92,6 +95,7 @@ final class AlertPort implements AutoCloseable {
         .post("/api/v2/alerts")
         .handler(BodyHandler.create(false).setBodyLimit(MAX_BODY_BYTES))
         .handler(this::deliver);
+    router.get(WebhookClient.ROUTES_PATH).handler(call -> serve(call, standing));
     HttpServerOptions options =
         new HttpServerOptions()
             .setHttp2ClearTextEnabled(false)
@@ -144,9 +148,13 @@ final class AlertPort implements AutoCloseable {
         .onComplete(replied -> call.request().connection().close());
   }
 
-  /** A coordinator that has hung up sends the alerts again, as they are by then. */
   private void deliver(RoutingContext call) {
     Buffer body = call.body().isEmpty() ? Buffer.buffer() : call.body().buffer();
+    serve(call, () -> receiver.apply(body.getBytes()));
+  }
+
+  /** A coordinator that has hung up sends its request again, with the alerts as they are by then. */
+  private void serve(RoutingContext call, Supplier<Reply> work) {
     started
         .future()
         .compose(
@@ -155,7 +163,7 @@ final class AlertPort implements AutoCloseable {
                     () ->
                         call.response().closed()
                             ? new Reply(500)
-                            : receiver.apply(body.getBytes())))
+                            : work.get()))
         .onComplete(
             reply ->
                 call.response()

@@ -1,5 +1,6 @@
 package org.highwater.cli.mitigate;
 
+import java.util.Map;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.vertx.core.net.KeyCertOptions;
@@ -150,7 +151,7 @@ public final class MitigateCommand implements Callable<Integer> {
         new RouteLeases(policy(), mostRoutes, announce ? routes : Speaker.SILENT, this::log);
 
     // Bound first, so that a second copy fails before it withdraws the routes of the first.
-    AlertPort server = new AlertPort(address, tls(), token, body -> accept(body, leases));
+    AlertPort server = new AlertPort(address, tls(), token, body -> accept(body, leases), () -> standing(leases));
     if (announce) {
       // GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends.
       routes.withdrawAll();
@@ -252,6 +253,15 @@ public final class MitigateCommand implements Callable<Integer> {
       return new AlertPort.Reply(400);
     } catch (IOException e) {
       log(e.getMessage());
+      return new AlertPort.Reply(502);
+    }
+  }
+
+  /** A failure is not logged, since the question comes every two seconds. */
+  private static AlertPort.Reply standing(RouteLeases leases) {
+    try {
+      return new AlertPort.Reply(200, Map.of("routes", leases.standing()));
+    } catch (IOException e) {
       return new AlertPort.Reply(502);
     }
   }

@@ -51,10 +51,15 @@ record OwnRoutes(
 
   @Override
   public void withdraw(Route route) throws IOException {
-    JsonNode present = attributesOf(route);
-    if (present != null && isMarked(present)) {
+    if (holds(route)) {
       speaker.delete(route);
     }
+  }
+
+  @Override
+  public boolean holds(Route route) throws IOException {
+    JsonNode present = attributesOf(route);
+    return present != null && isMarked(present);
   }
 
   /** Also withdraws those of an earlier run. */

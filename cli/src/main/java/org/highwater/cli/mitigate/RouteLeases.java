@@ -123,6 +123,17 @@ final class RouteLeases {
         routes.stream().map(Route::toString).toList());
   }
 
+  /** The announced routes that the speaker still has. One that has restarted has lost them. */
+  synchronized List<String> standing() throws IOException {
+    List<String> standing = new ArrayList<>();
+    for (Route route : announced) {
+      if (speaker.holds(route)) {
+        standing.add(route.toString());
+      }
+    }
+    return standing;
+  }
+
   /** Withdraws the routes that no alert asks for any more. */
   synchronized void expire(Instant now) throws IOException {
     leases.values().removeIf(lease -> !lease.end().isAfter(now));

@@ -14,10 +14,18 @@ interface Speaker {
 
         @Override
         public void withdraw(Route route) {}
+
+        @Override
+        public boolean holds(Route route) {
+          return false;
+        }
       };
 
   /** Returns false, and changes nothing, if it would replace somebody else's route. */
   boolean announce(Route route) throws IOException;
 
   void withdraw(Route route) throws IOException;
+
+  /** Whether the speaker has the route now, as this process's own. */
+  boolean holds(Route route) throws IOException;
 }

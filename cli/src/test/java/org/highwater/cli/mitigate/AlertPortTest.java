@@ -33,7 +33,8 @@ class AlertPortTest {
             body -> {
               bodies.add(new String(body, UTF_8));
               return new AlertPort.Reply(200);
-            })) {
+            },
+            () -> new AlertPort.Reply(200))) {
       port.start();
       for (int i = 0; i < 600; i++) {
         held.add(new Socket(local, port.port()));

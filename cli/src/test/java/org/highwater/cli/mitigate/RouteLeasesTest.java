@@ -59,6 +59,11 @@ class RouteLeasesTest {
             }
             routes.remove(route.toString());
           }
+
+          @Override
+          public boolean holds(Route route) {
+            return routes.contains(route.toString());
+          }
         };
     return new RouteLeases(policy, 2, speaker, log::add);
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
@@ -71,6 +72,7 @@ public final class Alerter implements AutoCloseable {
   private final PeakTraffic peaks = new PeakTraffic();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final WebhookClient webhooks;
+  private final RouteWatch routes;
   private final Map<String, DeliveryQueue> deliveries = new HashMap<>();
   private final Map<FormerWebhook, FormerWebhookQueue> formerWebhooks = new HashMap<>();
   private final ScheduledExecutorService thread =
@@ -96,6 +98,7 @@ public final class Alerter implements AutoCloseable {
     this.knowsTime = knowsTime;
     this.fleet = fleet;
     this.webhooks = new WebhookClient(() -> Math.max(0, fleet.clockDisagreementMs()));
+    this.routes = new RouteWatch(webhooks::standingRoutes);
     this.meters = new AlertMeters(metrics);
   }
 
@@ -166,6 +169,7 @@ public final class Alerter implements AutoCloseable {
       if (log.leader().filter(name::equals).isEmpty()) {
         newest = Map.of();
         reader = null;
+        routes.clear();
         deliveries.clear();
       } else if (log.inTouch() && knowsTime.getAsBoolean()) {
         // Traffic is as old as the switches' clocks say, even if epochs close by the voters'.
@@ -223,14 +227,15 @@ public final class Alerter implements AutoCloseable {
           .computeIfAbsent(former, fresh -> new FormerWebhookQueue(state, webhooks, this::append))
           .step(former, nowMs);
     }
-    newest =
-        rules.stream()
-            .filter(rule -> deliveries.containsKey(rule.getDestination()))
-            .collect(
-                Collectors.toMap(
-                    AlertRule::getNumber,
-                    rule ->
-                        requireNonNull(deliveries.get(rule.getDestination())).progressOf(rule)));
+    Map<Long, AlertProgress> progress = new HashMap<>();
+    for (AlertDestination destination : destinations) {
+      List<AlertProgress> delivered =
+          byDestination.getOrDefault(destination.getName(), List.of()).stream()
+              .map(requireNonNull(deliveries.get(destination.getName()))::progressOf)
+              .toList();
+      routes.check(destination, delivered, nowMs).forEach(one -> progress.put(one.getRule(), one));
+    }
+    newest = progress;
     long sinceCloseMs = Math.floorMod(nowMs, Epochs.LENGTH_MS);
     boolean isLogIdle = sinceCloseMs >= SAVE_FROM_MS && sinceCloseMs < SAVE_UNTIL_MS;
     if (saving.isDone() && (isLogIdle || rules.stream().anyMatch(this::hasUnsavedRoutes))) {

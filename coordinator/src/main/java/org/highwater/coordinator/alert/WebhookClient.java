@@ -1,5 +1,7 @@
 package org.highwater.coordinator.alert;
 
+import java.util.Set;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,6 +41,9 @@ public final class WebhookClient {
    * incident.
    */
   public static final String REFUSALS_TYPE = "application/vnd.highwater.refusals+json";
+
+  /** Where {@code mitigate} lists the routes of its own that its BGP speaker holds. */
+  public static final String ROUTES_PATH = "/routes";
 
   /** A request has about 900 alerts at most, and a reason is one sentence. */
   private static final int MAX_REFUSALS_BYTES = 1 << 20;
@@ -107,8 +112,7 @@ public final class WebhookClient {
     if (to.getKind() == AlertDestination.Kind.WEBHOOK) {
       return post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames));
     }
-    // The path ends where a query or a fragment begins.
-    String url = to.getUrl().replaceFirst("/*(?=[?#]|$)", "/api/v2/alerts");
+    String url = urlOf(to, "/api/v2/alerts");
     JsonNode body = Payloads.alertmanager(alerts, deviceNames, nowMs + votersAheadMs.getAsLong());
     if (to.getKind() == AlertDestination.Kind.ALERTMANAGER) {
       return post(to, url, body);
@@ -123,23 +127,49 @@ public final class WebhookClient {
                     : CompletableFuture.completedFuture(probe));
   }
 
+  /** Asks {@code mitigate} which of its routes stand. A failure gives none. */
+  CompletableFuture<Set<String>> standingRoutes(AlertDestination to) {
+    return exchange(to, HttpRequest.newBuilder(URI.create(urlOf(to, ROUTES_PATH))))
+        .thenApply(
+            reply ->
+                QueryJson.readTree(reply.body())
+                    .path("routes")
+                    .valueStream()
+                    .map(WebhookClient::shortText)
+                    .collect(Collectors.toSet()))
+        .exceptionally(failure -> Set.of());
+  }
+
+  /** A URL's path ends where a query or a fragment begins. */
+  private static String urlOf(AlertDestination to, String path) {
+    return to.getUrl().replaceFirst("/*(?=[?#]|$)", path);
+  }
+
   private CompletableFuture<Result> post(AlertDestination to, String url, JsonNode body) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url))
             .header("Content-Type", "application/json")
-            .header("User-Agent", "Highwater")
             .POST(BodyPublishers.ofString(body.toString()));
+    return exchange(to, request)
+        .thenApply(WebhookClient::resultOf)
+        .exceptionally(failure -> Result.failed(describe(failure)));
+  }
+
+  private CompletableFuture<HttpResponse<byte[]>> exchange(
+      AlertDestination to, HttpRequest.Builder request) {
+    request.header("User-Agent", "Highwater");
     if (!to.getBearerToken().isEmpty()) {
       request.header("Authorization", "Bearer " + to.getBearerToken());
     }
     CompletableFuture<HttpResponse<byte[]>> sent =
         clientFor(to).sendAsync(request.build(), WebhookClient::onlyRefusals);
-    return sent.thenApply(WebhookClient::resultOf)
+    return sent.copy()
         .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .exceptionally(
-            failure -> {
-              sent.cancel(true);
-              return Result.failed(describe(failure));
+        .whenComplete(
+            (reply, failure) -> {
+              if (failure != null) {
+                sent.cancel(true);
+              }
             });
   }
 
@@ -186,10 +216,10 @@ public final class WebhookClient {
   }
 
   private static String describe(Throwable failure) {
-    if (failure instanceof TimeoutException) {
+    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
+    if (cause instanceof TimeoutException) {
       return "no reply in " + TIMEOUT_SECONDS + " s";
     }
-    Throwable cause = failure.getCause() == null ? failure : failure.getCause();
     if (cause instanceof SSLException) {
       return "TLS failed: is its certificate trusted, in date and for this host?";
     }

@@ -150,13 +150,8 @@ final class AttackGrouping {
     return true;
   }
 
-  /** An attack that is known only in another unit may have any amount of this one. */
   private static double mostOf(Found inner, Sighting wide) {
-    return inner.attacks.stream()
-            .mapToDouble(
-                attack ->
-                    attack.sizeBeside(wide).map(Sighting::upper).orElse(Double.POSITIVE_INFINITY))
-            .sum()
+    return inner.attacks.stream().mapToDouble(attack -> attack.mostOf(wide)).sum()
         + inner.unlisted.stream().filter(wide::isComparableTo).mapToDouble(Sighting::upper).sum();
   }
 

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.incident;
 
+import org.highwater.core.answer.Answer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -94,10 +95,16 @@ final class IncidentSession {
                 || state.queries().find(query).filter(StoredQuery::isFollowUp).isPresent();
     for (UnreadEpochs.Whole whole : unread.take(known, matters, nowMs)) {
       labels = labels.in(state.catalog().plan());
-      for (LiveIncident seen :
-          tracker.accept(
-              whole.epoch(), AttackGrouping.of(sightingsIn(whole, known), labels), known)) {
+      Map<Long, Answer> answers = answersIn(whole, known);
+      List<Attack> attacks = AttackGrouping.of(sightingsIn(answers, known), labels);
+      for (LiveIncident seen : tracker.accept(whole.epoch(), attacks, known)) {
         followUps.read(seen, whole.epoch());
+      }
+      for (LiveIncident incident : tracker.incidents()) {
+        Answer lead = answers.get(incident.record.getLeadQuery());
+        if (lead != null) {
+          MissingSwitches.note(incident.record, whole.epoch(), lead.missingInLastEpoch().size());
+        }
       }
     }
     tracker.incidents().forEach(incident -> incident.follow(known, nowMs));
@@ -115,21 +122,31 @@ final class IncidentSession {
         present);
   }
 
-  /** The keys of every rule's query count, so the order in which alerts fire decides nothing. */
-  private List<Sighting> sightingsIn(UnreadEpochs.Whole whole, KnownAlerts known) {
-    long epoch = whole.epoch();
-    List<Sighting> sightings = new ArrayList<>();
-    if (known.queries().stream().allMatch(query -> known.of(query, epoch).isEmpty())) {
-      return sightings;
+  /** The answer of every rule's query, by its number. There are none in an epoch without alerts. */
+  private Map<Long, Answer> answersIn(UnreadEpochs.Whole whole, KnownAlerts known) {
+    Map<Long, Answer> answers = new LinkedHashMap<>();
+    if (known.queries().stream().allMatch(query -> known.of(query, whole.epoch()).isEmpty())) {
+      return answers;
     }
     for (long number : known.queries()) {
       byte[] json = whole.read(state.answers(), number);
-      Optional<StoredQuery> query = state.queries().find(number);
-      if (json != null && query.isPresent()) {
-        sightings.addAll(
-            Sighting.allIn(
-                AnswerJson.parse(json), query.get().at(epoch).query(), known.of(number, epoch)));
+      if (json != null) {
+        answers.put(number, AnswerJson.parse(json));
       }
+    }
+    return answers;
+  }
+
+  /** The keys of every rule's query count, so the order in which alerts fire decides nothing. */
+  private List<Sighting> sightingsIn(Map<Long, Answer> answers, KnownAlerts known) {
+    List<Sighting> sightings = new ArrayList<>();
+    for (Answer answer : answers.values()) {
+      state
+          .queries()
+          .find(answer.query())
+          .map(query -> query.at(answer.epoch()).query())
+          .map(query -> Sighting.allIn(answer, query, known.of(answer.query(), answer.epoch())))
+          .ifPresent(sightings::addAll);
     }
     return sightings;
   }

@@ -1,10 +1,10 @@
 package org.highwater.coordinator.incident;
 
+import org.highwater.core.query.Measure;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -91,7 +91,7 @@ final class IncidentTracker {
     final Set<LiveIncident> unclaimed = new LinkedHashSet<>();
 
     private final Map<KnownAlerts.Name, LiveIncident> byDirectAlert = new HashMap<>();
-    private final Set<KnownAlerts.Name> indirect = new HashSet<>();
+    private final Map<KnownAlerts.Name, LiveIncident> byIndirectAlert = new HashMap<>();
     private final long epoch;
 
     Candidates(long epoch) {
@@ -111,7 +111,7 @@ final class IncidentTracker {
             continue;
           }
           if (alert.getIndirect()) {
-            indirect.add(KnownAlerts.Name.of(alert));
+            byIndirectAlert.put(KnownAlerts.Name.of(alert), incident);
           } else {
             byDirectAlert.put(KnownAlerts.Name.of(alert), incident);
           }
@@ -126,15 +126,30 @@ final class IncidentTracker {
     boolean isAfterglow(Attack attack) {
       return attack.direct().stream()
               .allMatch(
-                  sighting -> sighting.query().hasWindow() || !sighting.target().isDestination())
-          && attack.alerts().map(KnownAlerts.Name::of).allMatch(indirect::contains);
+                  sighting ->
+                      !sighting.target().isDestination()
+                          || (sighting.query().hasWindow() && !hasOutgrownItsCause(sighting)))
+          && attack.alerts().map(KnownAlerts.Name::of).allMatch(byIndirectAlert::containsKey);
+    }
+
+    /** Whether the key would pass its threshold without a whole window of its incident's peak. */
+    private boolean hasOutgrownItsCause(Sighting wide) {
+      return wide.alerts().stream()
+          .flatMap(alert -> Stream.ofNullable(byIndirectAlert.get(KnownAlerts.Name.of(alert))))
+          .flatMap(cause -> cause.record.getSeriesList().stream())
+          .filter(series -> !series.getPeak().getPartial())
+          .mapToDouble(
+              series ->
+                  wide.mostFrom(
+                      Measure.Kind.valueOf(series.getMeasure()), series.getPeak().getUpper(), 1))
+          .anyMatch(most -> wide.lower() - most >= wide.threshold());
     }
 
     /** An early notice may have raised its alert in an epoch whose answer lacks that switch. */
     long startOf(Attack attack) {
       return attack
           .directAlerts()
-          .filter(alert -> !indirect.contains(KnownAlerts.Name.of(alert)))
+          .filter(alert -> !byIndirectAlert.containsKey(KnownAlerts.Name.of(alert)))
           .mapToLong(IncidentAlert::getSinceEpoch)
           .min()
           .orElse(epoch);

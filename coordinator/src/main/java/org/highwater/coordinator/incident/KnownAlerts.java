@@ -100,7 +100,8 @@ final class KnownAlerts {
                       decision ->
                           decision.getKey().equals(key)
                               && decision.getApproved() != isWithdrawn
-                              && report.getState() != RouteReport.State.AWAITING_APPROVAL)
+                              && report.getState() != RouteReport.State.AWAITING_APPROVAL
+&& report.getState() != RouteReport.State.UNCONFIRMED)
                   .forEach(decision -> route.setDecidedBy(decision.getDecidedBy()));
               routes.put(
                   new Name(rule.getNumber(), key),

@@ -191,6 +191,7 @@ final class LiveIncident {
           .forEach(alert -> addAlert(alert, rule, false, known));
     }
     other.getRoutesList().forEach(this::addRoute);
+    record.putAllMissingSwitches(other.getMissingSwitchesMap());
     part.record
         .setMergedInto(number())
         .setClosedEpoch(epoch)
@@ -198,6 +199,7 @@ final class LiveIncident {
         .clearRules()
         .clearAlerts()
         .clearRoutes()
+        .clearMissingSwitches()
         .clearRound()
         .clearBreakdowns();
   }
@@ -245,7 +247,14 @@ final class LiveIncident {
     return route.toBuilder().clearFromMs().clearDecidedBy().build();
   }
 
+  /** The present state of a route matters more than its oldest, which makes room for it. */
   private void addRoute(IncidentRoute route) {
+    if (record.getRoutesCount() >= MAX_ROUTES) {
+      IntStream.range(0, record.getRoutesCount())
+          .filter(i -> record.getRoutes(i).getUntilMs() != 0)
+          .findFirst()
+          .ifPresent(i -> record.removeRoutes(i).setMoreAlerts(true));
+    }
     if (record.getRoutesCount() < MAX_ROUTES) {
       record.addRoutes(route);
     } else {

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.incident;
 
+import org.highwater.core.query.Measure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,14 @@ record Sighting(
     double upper,
     double threshold,
     List<IncidentAlert> alerts) {
+  /**
+   * The Internet's MTU. A flood of larger packets may get a second incident for its prefix, which
+   * does less harm than a large attack that gets none.
+   */
+  private static final int LARGEST_PACKET_BYTES = 1_500;
+
+  /** An IPv4 header alone. */
+  private static final int SMALLEST_PACKET_BYTES = 20;
 
   /**
    * One for each target that the answer lists, or that has an alert in its hold-down.
@@ -74,6 +83,24 @@ record Sighting(
   boolean isComparableTo(Sighting other) {
     return query.measure().equals(other.query.measure())
         && query.windowEpochs() == other.query.windowEpochs();
+  }
+
+  /**
+   * The most that other traffic can add to this sighting, in this one's unit and window. It is
+   * infinite if that traffic is a distinct count, which says nothing about a volume.
+   *
+   * @param amount an upper bound of that traffic, over so many epochs. It is taken to have gone on
+   *     at that rate for the rest of a longer window
+   */
+  double mostFrom(Measure.Kind kind, double amount, int epochs) {
+    double inWindow = amount * Math.max(1, (double) query.windowEpochs() / epochs);
+    boolean countsBytes = query.measure().kind() == Measure.Kind.BYTES;
+    // A packet brings at most one distinct value.
+    return switch (kind) {
+      case BYTES -> countsBytes ? inWindow : inWindow / SMALLEST_PACKET_BYTES;
+      case PACKETS -> countsBytes ? inWindow * LARGEST_PACKET_BYTES : inWindow;
+      case DISTINCT -> Double.POSITIVE_INFINITY;
+    };
   }
 
   /** Together with other traffic in the same answer, which may have the same distinct values. */

@@ -337,6 +337,7 @@ paths:
       summary: Announce an alert's routes; for the rule's owner or an administrator
       x-role: operator
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      requestBody: {$ref: "#/components/requestBodies/RouteDecision"}
       responses:
         "200":
           description: The decision is saved. Its state follows once mitigate has obeyed.
@@ -348,6 +349,7 @@ paths:
       summary: Withdraw an alert's routes while it fires; for the rule's owner or an administrator
       x-role: operator
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      requestBody: {$ref: "#/components/requestBodies/RouteDecision"}
       responses:
         "200":
           description: The decision is saved. Its state follows once mitigate has obeyed.
@@ -951,6 +953,13 @@ components:
       schema: {type: string, pattern: "^([0-9]+|latest)$", default: "0"}
 
   requestBodies:
+    RouteDecision:
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              version: {type: string, description: "The mitigation's, as it was read. If it has another by now, the reply is 409 and nothing is done, unless this very decision is in force."}
     Edit:
       required: true
       content:
@@ -1045,7 +1054,7 @@ components:
     Incident:
       type: object
       description: A listing has only the required fields.
-      required: [id, state, title, target, start, end, seconds, peak, vector, mitigated]
+      required: [id, state, title, target, start, end, seconds, peak, vector, mitigated, route_states, missing_switches]
       properties:
         id: {type: string}
         state: {enum: [open, ended]}
@@ -1056,7 +1065,12 @@ components:
         seconds: {type: integer}
         peak: {$ref: "#/components/schemas/Rate"}
         vector: {type: string, description: "For a person, as in udp from port 123. Empty if unknown."}
-        mitigated: {type: boolean, description: Whether a route was announced.}
+        mitigated: {type: boolean, description: Whether route_states has announced.}
+        route_states:
+          type: array
+          description: The states of its routes now, or for an ended incident from when it was last seen.
+          items: {enum: [announced, unconfirmed, awaiting_approval, withdrawn, dry_run]}
+        missing_switches: {type: integer, description: "The most switches that one of its answers lacked. Its figures leave those out, so the true peak may be higher."}
         series:
           type: array
           description: The target's traffic, in each measure that showed it.
@@ -1100,7 +1114,7 @@ components:
             type: object
             properties:
               route: {type: string}
-              state: {enum: [announced, awaiting_approval, withdrawn, dry_run]}
+              state: {enum: [announced, unconfirmed, awaiting_approval, withdrawn, dry_run]}
               from: {type: string, format: date-time}
               until: {type: [string, "null"], format: date-time}
               decided_by: {type: string}
@@ -1119,11 +1133,12 @@ components:
         share: {type: number}
     Mitigation:
       type: object
-      required: [id, key, state, since, rule, owner, query, destination, routes]
+      required: [id, key, state, version, since, rule, owner, query, destination, routes]
       properties:
         id: {type: string, description: The alert's incident field.}
         key: {type: string}
-        state: {enum: [announced, awaiting_approval, withdrawn, dry_run, refused, undelivered], description: As mitigate last reported it.}
+        state: {enum: [announced, unconfirmed, awaiting_approval, withdrawn, dry_run, refused, undelivered], description: "As mitigate last reported it. Announced routes are unconfirmed while it does not reply, or its speaker lacks them."}
+        version: {type: string, description: "It changes with the state, the routes and the decision."}
         since: {type: string, format: date-time}
         rule: {type: string}
         owner: {type: string}

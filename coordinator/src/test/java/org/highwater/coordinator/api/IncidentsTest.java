@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import org.highwater.state.message.IncidentRoute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -78,6 +79,24 @@ class IncidentsTest extends TwoNodes {
   })
   void aMistakeIsAnError(String path, int status) {
     assertThat(b.get("/v1/" + path).status()).isEqualTo(status);
+  }
+
+  /** The attack was last seen at 2,550 s. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, true", "0, 2600, false", "530, 2600, true", "530, 2520, false"})
+  void anIncidentIsMitigatedOnlyIfARouteStandsNowOrStoodAtItsEnd(
+      long closedEpoch, long untilSeconds, boolean mitigated) {
+    IncidentRoute.Builder route =
+        IncidentRoute.newBuilder().setFromMs(2_501_000).setUntilMs(1000 * untilSeconds);
+    RecordIncidents.Builder one =
+        RecordIncidents.newBuilder()
+            .setVersion(a.backend.state().incidents().version())
+            .addIncidents(incident(5, "192.0.2.1").setClosedEpoch(closedEpoch).addRoutes(route));
+    a.log()
+        .append(Command.newBuilder().setRecordIncidents(one).build().toByteArray(), Duration.ZERO)
+        .join();
+    assertThat(b.get("/v1/incidents/i-5").json().path("mitigated").asBoolean())
+        .isEqualTo(mitigated);
   }
 
   @Test

@@ -208,12 +208,20 @@ public final class AlertState {
       throw new CommandRejectedException(Code.NOT_FOUND, "that alert is no longer firing");
     }
     requireOwner(rule, token);
+    if (decision.getUnlessOpposed()
+        && decisionsOf(rule).stream()
+            .anyMatch(
+                other ->
+                    other.getKey().equals(decision.getKey())
+                        && other.getApproved() != decision.getApproved())) {
+      throw new CommandRejectedException(Code.CONFLICT, "somebody has just decided otherwise");
+    }
     decisions.put(
         rule.getNumber(),
         Stream.concat(
                 decisionsOf(rule).stream()
                     .filter(other -> !other.getKey().equals(decision.getKey())),
-                Stream.of(decision.toBuilder().setDecidedBy(token.getOwner()).build()))
+                Stream.of(decision.toBuilder().clearUnlessOpposed().setDecidedBy(token.getOwner()).build()))
             .toList());
     rules.values().stream()
         .filter(other -> other.getSucceeds() == rule.getNumber())

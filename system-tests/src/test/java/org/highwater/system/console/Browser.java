@@ -162,6 +162,17 @@ final class Browser implements AutoCloseable {
     }
   }
 
+  /** Saves the page at a laptop's width and at a phone's, and checks that it fits both. */
+  void screenshotsAtBothWidths(String name) {
+    for (int width : List.of(390, 1280)) {
+      resize(width, 900);
+      await(
+          "a page that fits " + width + " px",
+          () -> (Boolean) run("return document.documentElement.scrollWidth <= innerWidth"));
+      screenshot(name + "-" + width);
+    }
+  }
+
   /** Since the last call: exceptions, and what the content security policy stopped. */
   List<String> scriptErrors() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()

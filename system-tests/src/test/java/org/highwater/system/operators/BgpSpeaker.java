@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 import org.highwater.system.support.Installed;
 
 /** A real {@code gobgpd} on the loopback interface. */
-record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
+public record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
   static BgpSpeaker start(Path directory, String name, String configuration) throws IOException {
     int apiPort = Program.freePort();
     Path file = Files.writeString(directory.resolve(name + ".toml"), configuration);
@@ -28,7 +28,7 @@ record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
   }
 
   /** One without peers, once it answers. */
-  static BgpSpeaker alone(Path directory) throws IOException, InterruptedException {
+  public static BgpSpeaker alone(Path directory) throws IOException, InterruptedException {
     BgpSpeaker speaker =
         start(
             directory, "own", "[global.config]\nas = 64512\nrouter-id = '192.0.2.10'\nport = -1\n");
@@ -47,7 +47,7 @@ record BgpSpeaker(Process process, int apiPort) implements AutoCloseable {
   }
 
   /** What {@code gobgp} prints for these words. */
-  String ask(String words) throws IOException {
+  public String ask(String words) throws IOException {
     List<String> command =
         Stream.concat(Stream.of("gobgp", "-p", "" + apiPort), Stream.of(words.split(" "))).toList();
     Process asking = new ProcessBuilder(command).redirectErrorStream(true).start();

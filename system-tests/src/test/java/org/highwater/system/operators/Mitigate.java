@@ -17,11 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** A real {@code highwater mitigate} that obeys the owner {@code desk}. Closing it kills it. */
-record Mitigate(Process process, int port, Path secret, Path log) implements AutoCloseable {
+public record Mitigate(Process process, int port, Path secret, Path log) implements AutoCloseable {
   static final String SECRET = "a-secret-of-some-length";
 
   /** Returns once it listens. */
-  static Mitigate start(
+  public static Mitigate start(
       Path directory, BgpSpeaker speaker, String action, int port, String... options)
       throws IOException, InterruptedException {
     Path secret = Files.writeString(directory.resolve("secret"), SECRET);

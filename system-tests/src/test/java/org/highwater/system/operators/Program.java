@@ -17,7 +17,7 @@ import java.util.function.Predicate;
 import org.highwater.system.support.Installed;
 
 /** Somebody else's server, listening on a free local port. */
-record Program(Process process, URI address) implements AutoCloseable {
+public record Program(Process process, URI address) implements AutoCloseable {
   static Program serve(String name, Path directory, String... options) throws IOException {
     String listen = "127.0.0.1:" + freePort();
     List<String> command =
@@ -33,7 +33,7 @@ record Program(Process process, URI address) implements AutoCloseable {
     return new Program(process, URI.create("http://" + listen));
   }
 
-  static int freePort() throws IOException {
+  public static int freePort() throws IOException {
     try (ServerSocket free = new ServerSocket(0)) {
       return free.getLocalPort();
     }

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.incident;
 
+import org.highwater.coordinator.incident.MissingSwitches;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -36,6 +37,7 @@ final class IncidentViews {
 
   static ObjectNode summary(Incident incident) {
     boolean isOpen = incident.getClosedEpoch() == 0;
+    List<RouteReport.State> states = routeStatesOf(incident);
     ObjectNode json =
         Json.object()
             .put("id", IncidentArchive.idOf(incident.getNumber()))
@@ -48,10 +50,9 @@ final class IncidentViews {
                 (Epochs.closeMs(incident.getLastEpoch()) - Epochs.startMs(incident.getFirstEpoch()))
                     / 1000)
             .put("vector", vectorOf(incident))
-            .put(
-                "mitigated",
-                incident.getRoutesList().stream()
-                    .anyMatch(route -> route.getState() == RouteReport.State.ANNOUNCED));
+            .put("mitigated", states.contains(RouteReport.State.ANNOUNCED))
+            .put("missing_switches", MissingSwitches.mostIn(incident));
+    states.stream().map(IncidentViews::nameOf).forEach(json.putArray("route_states")::add);
     ObjectNode target = json.putObject("target");
     for (int i = 0; i < incident.getTargetFieldsCount(); i++) {
       target.put(incident.getTargetFields(i), incident.getTargetValues(i));
@@ -85,6 +86,27 @@ final class IncidentViews {
     json.putArray("routes")
         .addAll(incident.getRoutesList().stream().map(IncidentViews::route).toList());
     return json.put("truncated", incident.getMoreAlerts());
+  }
+
+  /**
+   * The states of an open incident's routes now, or of an ended one's from when it was last seen.
+   * A route that one rule has announced drops traffic, whatever other rules say about it.
+   */
+  private static List<RouteReport.State> routeStatesOf(Incident incident) {
+    long fromMs =
+        incident.getClosedEpoch() == 0 ? Long.MAX_VALUE : Epochs.closeMs(incident.getLastEpoch());
+    return incident.getRoutesList().stream()
+        .filter(route -> route.getUntilMs() == 0 || route.getUntilMs() >= fromMs)
+        .collect(
+            Collectors.toMap(
+                IncidentRoute::getRoute,
+                IncidentRoute::getState,
+                (one, later) -> one == RouteReport.State.ANNOUNCED ? one : later))
+        .values()
+        .stream()
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static String titleOf(Incident incident) {

@@ -1,5 +1,7 @@
 package org.highwater.coordinator.api.incident;
 
+import org.highwater.coordinator.api.call.RequestBody;
+import org.highwater.coordinator.access.Secrets;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.LinkedHashMap;
@@ -25,7 +27,8 @@ import org.highwater.state.message.RouteReport;
 
 /**
  * The routes of firing alerts, as {@code highwater mitigate} last reported them, and operators'
- * word on them.
+ * decisions on them. A decision may name the version of the routes that its operator saw, and is
+ * then refused if they have changed.
  */
 public final class Mitigations {
   private record Mitigation(AlertRule rule, AlertProgress progress, AlertTrack track) {
@@ -64,6 +67,22 @@ public final class Mitigations {
                     new Problem(
                         Problem.Kind.NOT_FOUND,
                         "no mitigation " + id + "; its alert may have been resolved"));
+    Optional<String> version = versionIn(call);
+    Optional<RouteDecision> inForce = decisionOn(mitigation);
+    // A retry finds the version changed by its own first attempt.
+    boolean isRepeat =
+        inForce
+            .filter(saved -> saved.getApproved() == approved)
+            .filter(saved -> saved.getTraffic().equals(mitigation.track().getTraffic()))
+            .isPresent();
+    ObjectNode now = view(mitigation);
+    if (version.isPresent() && !isRepeat && !version.get().equals(now.path("version").asText())) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "these routes have changed since they were read, so nothing was done; their state is now "
+              + now.path("state").asText());
+    }
+    boolean overrules = inForce.filter(saved -> saved.getApproved() != approved).isPresent();
     backend.change(
         call,
         Command.newBuilder()
@@ -73,9 +92,23 @@ public final class Mitigations {
                     .setKey(mitigation.track().getKey())
                     .setSinceEpoch(mitigation.track().getSinceEpoch())
                     .setTraffic(mitigation.track().getTraffic())
-                    .setApproved(approved)));
+                    .setApproved(approved)
+.setUnlessOpposed(version.isPresent() && !overrules)));
     backend.catchUp();
     return Reply.json(view(mitigation));
+  }
+
+  /** The version that the caller saw, if it names one. */
+  private static Optional<String> versionIn(Call call) {
+    return Optional.of(call)
+        .filter(any -> any.body().length > 0)
+        .map(any -> RequestBody.of(any, "version"))
+        .filter(body -> body.json().has("version"))
+        .map(body -> body.text("version"));
+  }
+
+  private Optional<RouteDecision> decisionOn(Mitigation mitigation) {
+    return backend.state().alerts().decisionOn(mitigation.rule(), mitigation.track());
   }
 
   private Stream<Mitigation> all() {
@@ -118,14 +151,13 @@ public final class Mitigations {
             .put("destination", rule.getDestination());
     ArrayNode routes = json.putArray("routes");
     report.ifPresent(one -> one.getRoutesList().forEach(routes::add));
-    backend
-        .state()
-        .alerts()
-        .decisionOn(rule, mitigation.track())
+    decisionOn(mitigation)
         .ifPresent(
             decision ->
                 json.put("decision", decision.getApproved() ? "approved" : "withdrawn")
                     .put("decided_by", decision.getDecidedBy()));
+    // An edit changes the traffic before the routes follow it.
+    json.put("version", Secrets.sha256(json + mitigation.track().getTraffic()).substring(0, 16));
     String trouble = progress.getRefusalsOrDefault(key, progress.getDeliveryError());
     return trouble.isEmpty() ? json : json.put("trouble", trouble);
   }

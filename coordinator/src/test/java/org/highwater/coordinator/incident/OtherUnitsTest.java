@@ -1,0 +1,75 @@
+package org.highwater.coordinator.incident;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.highwater.core.query.Query;
+import org.highwater.language.QueryText;
+import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.IncidentAlert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A flooded host and its prefix, whose rules count in different units or windows. */
+class OtherUnitsTest {
+  private static final String HOST = "32.1.0.8";
+  private static final String PREFIX = "32.1.0.0/20";
+  private static final double GBPS = 6.25e8;
+
+  @ParameterizedTest
+  @CsvSource({
+    // 2 Mpps can be 24 Gbps at most.
+    "SUM(packets) > 1000, 1e7, 100, 400, 2",
+    "SUM(packets) > 1000, 1e7, 100, 70, 2",
+    "SUM(packets) > 1000, 1e7, 100, 60, 1",
+    "SUM(bytes) > 1000 OVER 1m, 7.5e9, 100, 400, 2",
+    "SUM(bytes) > 1000 OVER 1m, 3e11, 100, 400, 1",
+    "COUNT(DISTINCT src_ip) > 1000, 5000, 88, 400, 2",
+    "COUNT(DISTINCT src_ip) > 1000, 5000, 99, 400, 1"
+  })
+  void aPrefixHasItsOwnIncidentUnlessItsHostMayExplainIt(
+      String hostsRule, double amount, long hostSince, double prefixGbps, int attacks) {
+    List<Sighting> both =
+        List.of(
+            sighting(1, "dst_ip HAVING " + hostsRule, HOST + "/32", amount, hostSince),
+            sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps", PREFIX, prefixGbps * GBPS, 100));
+    assertThat(AttackGrouping.of(both, (list, label, prefix) -> false)).hasSize(attacks);
+  }
+
+  @Test
+  void aWindowThatAHostFirstExplainedGetsAnIncidentOnceItOutgrowsThat() {
+    IncidentTracker tracker = new IncidentTracker(List.of(), 0);
+    KnownAlerts known = new KnownAlerts();
+    for (int rule = 1; rule <= 2; rule++) {
+      AlertRule saved = AlertRule.newBuilder().setNumber(rule).build();
+      known.add(saved, "", AlertProgress.getDefaultInstance(), List.of());
+    }
+    for (int step = 0; step < 2; step++) {
+      double bytes = 12 * GBPS * (step == 0 ? 50 : 100);
+      List<Sighting> both =
+          List.of(
+              sighting(1, "dst_ip HAVING packets > 1000", HOST + "/32", 1e7, 90),
+              sighting(2, "dst_ip/20 HAVING bytes > 40 Gbps OVER 1m", PREFIX, bytes, 100));
+      tracker.accept(100 + step, AttackGrouping.of(both, (list, label, prefix) -> false), known);
+      assertThat(tracker.incidents()).hasSize(1 + step);
+    }
+  }
+
+  private static Sighting sighting(long rule, String text, String key, double amount, long since) {
+    Query query = QueryText.parse("SELECT " + text + " WITHIN 20%");
+    IncidentAlert alert =
+        IncidentAlert.newBuilder().setRule(rule).setKey(key).setSinceEpoch(since).build();
+    double threshold = key.equals(PREFIX) ? 40 * GBPS * query.windowEpochs() : 1000;
+    return new Sighting(
+        rule,
+        query,
+        Target.of(query, List.of(key)),
+        amount,
+        amount,
+        amount,
+        threshold,
+        List.of(alert));
+  }
+}

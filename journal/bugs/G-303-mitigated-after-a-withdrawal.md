@@ -1,0 +1,19 @@
+# G-303. An incident stayed "mitigated" after its route was withdrawn
+
+**Fixed.** `mitigated` describes the present, or the end of an ended incident.
+
+## How it showed
+
+Found by a model that used the console in a browser, as an operator would. A route was approved and then withdrawn, while the flood went on. The incident kept its green badge. One whose route awaited approval had no badge.
+
+## Cause
+
+`mitigated` meant that any route had ever been announced.
+
+## Fix
+
+The API gives `route_states`: those in force now, or for an ended incident from when it was last seen. The console shows a badge for each. A full record of routes now drops its oldest ended entry, so that it always has the present state.
+
+## Test
+
+`IncidentsTest.anIncidentIsMitigatedOnlyIfARouteStandsNowOrStoodAtItsEnd` and `ConsoleRoutesIT`.

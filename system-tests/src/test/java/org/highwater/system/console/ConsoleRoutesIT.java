@@ -1,0 +1,107 @@
+package org.highwater.system.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.nio.file.Path;
+import org.highwater.client.Request;
+import org.highwater.system.operators.Program;
+import org.highwater.system.operators.Run;
+import org.highwater.system.operators.BgpSpeaker;
+import org.highwater.system.operators.Mitigate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An incident's page, with a real {@code highwater mitigate} that awaits approval, and GoBGP. */
+class ConsoleRoutesIT extends ConsoleLab {
+  private static final String BADGES = ".row > .badges";
+
+  @Test
+  void anIncidentIsMitigatedOnlyWhileItsRouteStandsAndSaysWhichSwitchesItLacks(
+      @TempDir Path directory) throws Exception {
+    try (BgpSpeaker speaker = BgpSpeaker.alone(directory);
+        Mitigate mitigate =
+            Mitigate.start(
+                directory,
+                speaker,
+                "blackhole",
+                Program.freePort(),
+                "--await-approval",
+                "--shortest-v4=24")) {
+      openTheIncidentOfARuleTo(mitigate);
+      browser.awaitText(BADGES, "route awaiting approval");
+
+      aColleagueApprovesWhileTheDialogIsOpen();
+      assertThat(speaker.ask("global rib")).contains(VICTIM);
+      browser.awaitText(BADGES, "mitigated");
+
+      decide("Withdraw");
+      browser.awaitText(BADGES, "route withdrawn");
+      assertThat(browser.texts(BADGES).getFirst()).doesNotContain("mitigated");
+      decide("Approve");
+      browser.awaitText(BADGES, "mitigated");
+
+      speaker.ask("global rib del " + VICTIM);
+      browser.awaitText(BADGES, "route unconfirmed");
+      decide("Withdraw");
+      decide("Approve");
+      browser.awaitText(BADGES, "mitigated");
+
+      mitigate.process().destroy();
+      browser.awaitText(BADGES, "route unconfirmed");
+      JsonNode incident = client.incident(browser.url().replaceFirst(".*/", ""));
+      assertThat(incident.path("mitigated").asBoolean()).isFalse();
+      assertThat(incident.path("routes"))
+          .filteredOn(route -> route.path("state").asText().equals("announced"))
+          .hasSize(3)
+          .allMatch(route -> route.hasNonNull("until"));
+
+      cluster.pause(cluster.switchProcesses().getLast().name());
+      browser.awaitText(".figure.warn", "Up to 2 switches were missing");
+      browser.screenshotsAtBothWidths("unconfirmed");
+      cluster.resume(cluster.switchProcesses().getLast().name());
+    }
+  }
+
+  private void openTheIncidentOfARuleTo(Mitigate mitigate) {
+    String url = "http://127.0.0.1:" + mitigate.port();
+    String secret = "--bearer-token-file=" + mitigate.secret();
+    Run.on(cluster, "alert destination set bgp --blackhole", url, secret).ok();
+    String id =
+        submit("SELECT dst_ip/24 WHERE dst_ip IN (%s) HAVING bytes > 1%% WITHIN 20%%".formatted(VICTIM))
+            .id();
+    signInAs("desk");
+    browser.go("alerts?query=" + id);
+    browser.clickButton("Add a rule");
+    browser.type("dialog [name=hold]", "900\n");
+    browser.awaitText(".firing", VICTIM);
+    browser.go("incidents?target=" + VICTIM);
+    browser.click(".incident");
+  }
+
+  private void aColleagueApprovesWhileTheDialogIsOpen() {
+    browser.clickButton("Approve");
+    JsonNode seen = client.call(Request.get("/v1/mitigations")).at("/mitigations/0");
+    String path = "/v1/mitigations/" + seen.path("id").asText();
+    String version = "{'version': '%s'}".formatted(seen.path("version").asText());
+    call("POST", path + "/approve", version);
+    call("POST", path + "/approve", version);
+    assertThatThrownBy(() -> call("POST", path + "/withdraw", version))
+        .hasMessageContaining("changed since they were read");
+
+    browser.awaitText("dialog .notice", "Their state is now: announced");
+    assertThat(browser.texts("dialog h2").getFirst()).startsWith("Approve");
+    assertThat(browser.texts("dialog button:enabled")).containsExactly("Back");
+    browser.screenshotsAtBothWidths("decided-meanwhile");
+    browser.clickButton("Back");
+  }
+
+  /** Presses the row's button, and then the dialog's. */
+  private void decide(String verb) {
+    browser.clickButton(verb);
+    browser.awaitText("dialog h2", verb);
+    browser.clickButton(verb);
+    browser.await("the decision", () -> !browser.has("dialog"));
+  }
+}
