@@ -1,11 +1,15 @@
 // Sign-on by OpenID Connect: a trip to the provider, which sends the reader back with a code.
+import { pause } from './api.js';
 import { session, signIn } from './session.js';
 
 const redirect = `${location.origin}/`;
+const TRIES = 8;
 
-async function post(path, body) {
+/** An overloaded coordinator has not passed the request on, so even a code is still good. */
+async function post(path, body, tries = TRIES) {
   const reply = await fetch(path, { method: 'POST', headers: { 'Content-Type': 'application/json' }, body: JSON.stringify(body) });
   const json = await reply.json();
+  if (json.code === 'overloaded' && tries > 1) return pause(500 + 1000 * Math.random()).then(() => post(path, body, tries - 1));
   if (!reply.ok) throw new Error(json.detail);
   return json;
 }

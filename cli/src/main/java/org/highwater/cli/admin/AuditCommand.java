@@ -39,7 +39,8 @@ public final class AuditCommand extends RemoteCommand {
             Column.text("ACTION", "action"),
             Column.text("OUTCOME", "outcome"),
             Column.text("SUBJECT", "subject"),
-            Column.text("PERSON", "person")));
+            Column.text("PERSON", "person"),
+            Column.text("PERSON ID", "person_id")));
     return 0;
   }
 }

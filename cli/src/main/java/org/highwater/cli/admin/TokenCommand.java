@@ -39,7 +39,8 @@ public final class TokenCommand {
           Column.time("EXPIRES", "expires_at_ms"),
           Column.time("REVOKED", "revoked_at_ms"),
           Column.yesOrNo("SUSPENDED", "suspended"),
-          Column.text("PERSON", "person"));
+          Column.text("PERSON", "person"),
+          Column.text("PERSON ID", "person_id"));
 
   enum Role {
     VIEWER,

@@ -1,6 +1,5 @@
 package org.highwater.cli.mitigate;
 
-import java.util.function.Supplier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,14 +21,16 @@ import java.security.MessageDigest;
 import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.GuardedTransport;
 import org.highwater.wire.link.PortGuard;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The port at which coordinators deliver alerts, and ask which routes stand. A connection that has not shown the secret has no
- * body kept, and gives way to newer ones, so a stranger keeps nobody out.
+ * The port at which coordinators deliver alerts, and ask which routes stand. A connection that has
+ * not shown the secret has no body kept, and gives way to newer ones, so a stranger keeps nobody
+ * out.
  */
 final class AlertPort implements AutoCloseable {
   /** This and the next three limits were chosen by judgement. */
@@ -153,17 +154,15 @@ final class AlertPort implements AutoCloseable {
     serve(call, () -> receiver.apply(body.getBytes()));
   }
 
-  /** A coordinator that has hung up sends its request again, with the alerts as they are by then. */
+  /**
+   * A coordinator that has hung up sends its request again, with the alerts as they are by then.
+   */
   private void serve(RoutingContext call, Supplier<Reply> work) {
     started
         .future()
         .compose(
             ready ->
-                vertx.executeBlocking(
-                    () ->
-                        call.response().closed()
-                            ? new Reply(500)
-                            : work.get()))
+                vertx.executeBlocking(() -> call.response().closed() ? new Reply(500) : work.get()))
         .onComplete(
             reply ->
                 call.response()

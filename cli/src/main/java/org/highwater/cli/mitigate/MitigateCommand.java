@@ -1,6 +1,5 @@
 package org.highwater.cli.mitigate;
 
-import java.util.Map;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.vertx.core.net.KeyCertOptions;
@@ -14,6 +13,7 @@ import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.cli.input.TextFiles;
@@ -151,7 +151,8 @@ public final class MitigateCommand implements Callable<Integer> {
         new RouteLeases(policy(), mostRoutes, announce ? routes : Speaker.SILENT, this::log);
 
     // Bound first, so that a second copy fails before it withdraws the routes of the first.
-    AlertPort server = new AlertPort(address, tls(), token, body -> accept(body, leases), () -> standing(leases));
+    AlertPort server =
+        new AlertPort(address, tls(), token, body -> accept(body, leases), () -> standing(leases));
     if (announce) {
       // GoBGP keeps a route until it is withdrawn, so none may outlast a run, however that ends.
       routes.withdrawAll();

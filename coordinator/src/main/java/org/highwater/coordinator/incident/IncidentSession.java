@@ -1,18 +1,17 @@
 package org.highwater.coordinator.incident;
 
-import org.highwater.core.answer.Answer;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.highwater.admission.decision.Admission;
+import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Epochs;

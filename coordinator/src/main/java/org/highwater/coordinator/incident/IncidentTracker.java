@@ -1,6 +1,5 @@
 package org.highwater.coordinator.incident;
 
-import org.highwater.core.query.Measure;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.highwater.core.query.Measure;
 import org.highwater.state.message.Incident;
 import org.highwater.state.message.IncidentAlert;
 

@@ -101,7 +101,7 @@ final class KnownAlerts {
                           decision.getKey().equals(key)
                               && decision.getApproved() != isWithdrawn
                               && report.getState() != RouteReport.State.AWAITING_APPROVAL
-&& report.getState() != RouteReport.State.UNCONFIRMED)
+                              && report.getState() != RouteReport.State.UNCONFIRMED)
                   .forEach(decision -> route.setDecidedBy(decision.getDecidedBy()));
               routes.put(
                   new Name(rule.getNumber(), key),

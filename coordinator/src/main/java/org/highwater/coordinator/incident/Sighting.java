@@ -1,6 +1,5 @@
 package org.highwater.coordinator.incident;
 
-import org.highwater.core.query.Measure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.stream.Stream;
 import org.highwater.coordinator.alert.AlertKeys;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
+import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.state.message.Amount;
 import org.highwater.state.message.IncidentAlert;

@@ -37,7 +37,8 @@ public final class RouteWatch {
    * Returns the progress of one destination's rules, with their routes' states by the last reply.
    * It never waits.
    */
-  public List<AlertProgress> check(AlertDestination destination, List<AlertProgress> rules, long nowMs) {
+  public List<AlertProgress> check(
+      AlertDestination destination, List<AlertProgress> rules, long nowMs) {
     Set<String> announced =
         rules.stream()
             .flatMap(progress -> progress.getRoutesMap().values().stream())

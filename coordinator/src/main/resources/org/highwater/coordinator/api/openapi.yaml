@@ -1575,7 +1575,8 @@ components:
         created_at_ms: {type: integer}
         expires_at_ms: {type: integer}
         revoked_at_ms: {type: integer}
-        person: {type: string, description: Who signed on. The owner is then their team.}
+        person: {type: string, description: "The name of who signed on, which need not be unique. The owner is then their team."}
+        person_id: {type: string, description: "Their provider's issuer, a space, and their subject there."}
         suspended: {type: boolean}
         usage:
           type: object
@@ -1589,6 +1590,7 @@ components:
         time_ms: {type: integer}
         owner: {type: string}
         person: {type: string}
+        person_id: {type: string}
         token_id: {type: string}
         address: {type: string}
         action: {type: string}

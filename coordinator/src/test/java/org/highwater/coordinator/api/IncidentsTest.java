@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api;
 
-import org.highwater.state.message.IncidentRoute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -11,6 +10,7 @@ import org.highwater.state.message.Amount;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Incident;
 import org.highwater.state.message.IncidentAlert;
+import org.highwater.state.message.IncidentRoute;
 import org.highwater.state.message.IncidentSeries;
 import org.highwater.state.message.RecordIncidents;
 import org.junit.jupiter.api.BeforeEach;

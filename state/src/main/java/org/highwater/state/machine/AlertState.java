@@ -221,7 +221,11 @@ public final class AlertState {
         Stream.concat(
                 decisionsOf(rule).stream()
                     .filter(other -> !other.getKey().equals(decision.getKey())),
-                Stream.of(decision.toBuilder().clearUnlessOpposed().setDecidedBy(token.getOwner()).build()))
+                Stream.of(
+                    decision.toBuilder()
+                        .clearUnlessOpposed()
+                        .setDecidedBy(token.getOwner())
+                        .build()))
             .toList());
     rules.values().stream()
         .filter(other -> other.getSucceeds() == rule.getNumber())

@@ -212,6 +212,7 @@ final class RequestApplier {
             .setTimeMs(parts.timeMs)
             .setOwner(token == null ? "" : token.getOwner())
             .setPerson(token == null ? "" : token.getPerson())
+            .setPersonId(token == null ? "" : token.getPersonId())
             .setToken(command.getCaller().getToken())
             .setAddress(command.getCaller().getAddress())
             .setAction(command.getKindCase().name().toLowerCase(Locale.ROOT))

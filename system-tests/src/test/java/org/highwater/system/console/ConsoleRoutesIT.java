@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Path;
 import org.highwater.client.Request;
-import org.highwater.system.operators.Program;
-import org.highwater.system.operators.Run;
 import org.highwater.system.operators.BgpSpeaker;
 import org.highwater.system.operators.Mitigate;
+import org.highwater.system.operators.Program;
+import org.highwater.system.operators.Run;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -69,7 +69,9 @@ class ConsoleRoutesIT extends ConsoleLab {
     String secret = "--bearer-token-file=" + mitigate.secret();
     Run.on(cluster, "alert destination set bgp --blackhole", url, secret).ok();
     String id =
-        submit("SELECT dst_ip/24 WHERE dst_ip IN (%s) HAVING bytes > 1%% WITHIN 20%%".formatted(VICTIM))
+        submit(
+                "SELECT dst_ip/24 WHERE dst_ip IN (%s) HAVING bytes > 1%% WITHIN 20%%"
+                    .formatted(VICTIM))
             .id();
     signInAs("desk");
     browser.go("alerts?query=" + id);

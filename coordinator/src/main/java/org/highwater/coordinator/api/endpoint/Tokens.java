@@ -157,11 +157,18 @@ public final class Tokens {
               .put("action", entry.getAction())
               .put("subject", entry.getSubject())
               .put("outcome", label(entry.getCode()));
-      if (!entry.getPerson().isEmpty()) {
-        row.put("person", entry.getPerson());
-      }
+      putPerson(row, entry.getPerson(), entry.getPersonId());
     }
     return Reply.json(json);
+  }
+
+  private static void putPerson(ObjectNode json, String name, String id) {
+    if (!name.isEmpty()) {
+      json.put("person", name);
+    }
+    if (!id.isEmpty()) {
+      json.put("person_id", id);
+    }
   }
 
   public static String label(Enum<?> value) {
@@ -187,9 +194,7 @@ public final class Tokens {
     if (token.getExpiresAtMs() != 0) {
       json.put("expires_at_ms", token.getExpiresAtMs());
     }
-    if (!token.getPerson().isEmpty()) {
-      json.put("person", token.getPerson());
-    }
+    putPerson(json, token.getPerson(), token.getPersonId());
     if (token.getSuspended()) {
       json.put("suspended", true);
     }

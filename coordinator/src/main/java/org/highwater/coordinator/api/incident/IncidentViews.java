@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api.incident;
 
-import org.highwater.coordinator.incident.MissingSwitches;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
@@ -12,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Json;
+import org.highwater.coordinator.incident.MissingSwitches;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.query.Rates;
@@ -89,8 +89,8 @@ final class IncidentViews {
   }
 
   /**
-   * The states of an open incident's routes now, or of an ended one's from when it was last seen.
-   * A route that one rule has announced drops traffic, whatever other rules say about it.
+   * The states of an open incident's routes now, or of an ended one's from when it was last seen. A
+   * route that one rule has announced drops traffic, whatever other rules say about it.
    */
   private static List<RouteReport.State> routeStatesOf(Incident incident) {
     long fromMs =

@@ -1,13 +1,12 @@
 package org.highwater.coordinator.api.incident;
 
-import org.highwater.coordinator.api.call.RequestBody;
-import org.highwater.coordinator.access.Secrets;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
 import org.highwater.coordinator.api.call.Backend;
@@ -15,6 +14,7 @@ import org.highwater.coordinator.api.call.Call;
 import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
+import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
@@ -93,7 +93,7 @@ public final class Mitigations {
                     .setSinceEpoch(mitigation.track().getSinceEpoch())
                     .setTraffic(mitigation.track().getTraffic())
                     .setApproved(approved)
-.setUnlessOpposed(version.isPresent() && !overrules)));
+                    .setUnlessOpposed(version.isPresent() && !overrules)));
     backend.catchUp();
     return Reply.json(view(mitigation));
   }

@@ -17,7 +17,9 @@ import com.nimbusds.oauth2.sdk.Scope;
 import com.nimbusds.oauth2.sdk.TokenRequest;
 import com.nimbusds.oauth2.sdk.TokenResponse;
 import com.nimbusds.oauth2.sdk.auth.ClientAuthentication;
+import com.nimbusds.oauth2.sdk.auth.ClientAuthenticationMethod;
 import com.nimbusds.oauth2.sdk.auth.ClientSecretBasic;
+import com.nimbusds.oauth2.sdk.auth.ClientSecretPost;
 import com.nimbusds.oauth2.sdk.auth.Secret;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationGrantError;
 import com.nimbusds.oauth2.sdk.device.DeviceAuthorizationRequest;
@@ -32,11 +34,16 @@ import com.nimbusds.oauth2.sdk.id.Issuer;
 import com.nimbusds.oauth2.sdk.id.State;
 import com.nimbusds.oauth2.sdk.pkce.CodeChallengeMethod;
 import com.nimbusds.oauth2.sdk.pkce.CodeVerifier;
+import com.nimbusds.oauth2.sdk.token.AccessToken;
 import com.nimbusds.openid.connect.sdk.AuthenticationRequest;
 import com.nimbusds.openid.connect.sdk.Nonce;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponse;
 import com.nimbusds.openid.connect.sdk.OIDCTokenResponseParser;
+import com.nimbusds.openid.connect.sdk.UserInfoRequest;
+import com.nimbusds.openid.connect.sdk.UserInfoResponse;
+import com.nimbusds.openid.connect.sdk.claims.ClaimsSet;
 import com.nimbusds.openid.connect.sdk.claims.IDTokenClaimsSet;
+import com.nimbusds.openid.connect.sdk.claims.UserInfo;
 import com.nimbusds.openid.connect.sdk.op.OIDCProviderMetadata;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import java.io.IOException;
@@ -64,8 +71,16 @@ final class Provider {
 
   private static final int MAX_KEYS_BYTES = 1 << 20;
 
-  /** Who the provider says that someone is. */
-  record Person(String name, List<String> groups) {}
+  /** OpenID Connect Core, section 2. */
+  private static final int MAX_SUBJECT_CHARS = 255;
+
+  /**
+   * Who the provider says that someone is.
+   *
+   * @param id the issuer, a space and the subject, which alone identify a person (Core, 5.7)
+   * @param name only to be shown, since it may change and others may have it too
+   */
+  record Person(String id, String name, List<String> groups) {}
 
   /** The person has yet to approve a device, which asks too often. */
   static final class SlowDownException extends GeneralException {
@@ -79,7 +94,7 @@ final class Provider {
   private final SignOnConfig config;
   private final ClientID client;
   private final Scope scope;
-  private final @Nullable ClientAuthentication secret;
+  private final @Nullable Secret secret;
   private final @Nullable SSLSocketFactory tls;
 
   Provider(SignOnConfig config) throws IOException {
@@ -89,8 +104,7 @@ final class Provider {
     secret =
         config.clientSecretFile() == null
             ? null
-            : new ClientSecretBasic(
-                client, new Secret(Files.readString(config.clientSecretFile()).strip()));
+            : new Secret(Files.readString(config.clientSecretFile()).strip());
     tls =
         config.authority() == null
             ? null
@@ -125,9 +139,9 @@ final class Provider {
     OIDCProviderMetadata provider = discover();
     URI endpoint = provider.getTokenEndpointURI();
     TokenRequest.Builder request =
-        secret == null
-            ? new TokenRequest.Builder(endpoint, client, grant)
-            : new TokenRequest.Builder(endpoint, secret, grant);
+        authenticationAt(provider)
+            .map(proof -> new TokenRequest.Builder(endpoint, proof, grant))
+            .orElseGet(() -> new TokenRequest.Builder(endpoint, client, grant));
     TokenResponse response = OIDCTokenResponseParser.parse(send(request.build().toHTTPRequest()));
     if (!(response instanceof OIDCTokenResponse tokens)) {
       ErrorObject error = response.toErrorResponse().getErrorObject();
@@ -138,18 +152,70 @@ final class Provider {
       }
       throw refusal(error);
     }
-    return Optional.of(personOf(validated(tokens.getOIDCTokens().getIDToken(), nonce, provider)));
+    IDTokenClaimsSet claims = validated(tokens.getOIDCTokens().getIDToken(), nonce, provider);
+    return Optional.of(
+        personOf(claims, userInfo(provider, claims, tokens.getTokens().getAccessToken())));
+  }
+
+  /** Empty for a public client. A provider that lists no methods takes Basic (Discovery, 3). */
+  private Optional<ClientAuthentication> authenticationAt(OIDCProviderMetadata provider) {
+    if (secret == null) {
+      return Optional.empty();
+    }
+    List<ClientAuthenticationMethod> listed = provider.getTokenEndpointAuthMethods();
+    if (listed == null
+        || listed.isEmpty()
+        || listed.contains(ClientAuthenticationMethod.CLIENT_SECRET_BASIC)) {
+      return Optional.of(new ClientSecretBasic(client, secret));
+    } else if (listed.contains(ClientAuthenticationMethod.CLIENT_SECRET_POST)) {
+      return Optional.of(new ClientSecretPost(client, secret));
+    }
+    throw new Problem(
+        Problem.Kind.CONFLICT,
+        "%s takes neither client_secret_basic nor client_secret_post, but only %s"
+            .formatted(config.issuer(), listed));
+  }
+
+  /**
+   * A provider may give a scope's claims only here (Core, 5.4). It is not asked if the ID token has
+   * a name and the groups, so a sign-on depends on no more than it needs.
+   */
+  private ClaimsSet userInfo(
+      OIDCProviderMetadata provider, IDTokenClaimsSet claims, AccessToken access)
+      throws IOException, GeneralException {
+    URI endpoint = provider.getUserInfoEndpointURI();
+    if (endpoint == null
+        || (nameIn(claims).isPresent() && claims.getClaim(config.groupsClaim()) != null)) {
+      return new ClaimsSet();
+    }
+    UserInfoResponse response =
+        UserInfoResponse.parse(send(new UserInfoRequest(endpoint, access).toHTTPRequest()));
+    if (!response.indicatesSuccess()) {
+      // The ID token may be enough, as it is where only the name is lacking.
+      if (claims.getClaim(config.groupsClaim()) != null) {
+        return new ClaimsSet();
+      }
+      throw refusal(response.toErrorResponse().getErrorObject());
+    }
+    UserInfo info = response.toSuccessResponse().getUserInfo();
+    if (info == null || !info.getSubject().equals(claims.getSubject())) {
+      throw new Problem(
+          Problem.Kind.UNAUTHENTICATED,
+          "the provider's UserInfo is not plain JSON about the subject of its ID token");
+    }
+    return info;
   }
 
   DeviceAuthorizationSuccessResponse authorizeDevice() throws IOException, GeneralException {
-    URI endpoint = discover().getDeviceAuthorizationEndpointURI();
+    OIDCProviderMetadata provider = discover();
+    URI endpoint = provider.getDeviceAuthorizationEndpointURI();
     if (endpoint == null) {
       throw new Problem(Problem.Kind.CONFLICT, config.issuer() + " does not offer the device flow");
     }
     DeviceAuthorizationRequest.Builder request =
-        secret == null
-            ? new DeviceAuthorizationRequest.Builder(client)
-            : new DeviceAuthorizationRequest.Builder(secret);
+        authenticationAt(provider)
+            .map(proof -> new DeviceAuthorizationRequest.Builder(proof))
+            .orElseGet(() -> new DeviceAuthorizationRequest.Builder(client));
     DeviceAuthorizationResponse response =
         DeviceAuthorizationResponse.parse(
             send(request.endpointURI(endpoint).scope(scope).build().toHTTPRequest()));
@@ -182,7 +248,8 @@ final class Provider {
       if (party != null && !party.equals(client.getValue())) {
         throw new BadJOSEException("it was issued to another client (azp)");
       }
-      if (claims.getStringClaim("sub").isBlank()) {
+      String subject = claims.getStringClaim("sub");
+      if (subject.isBlank() || subject.length() > MAX_SUBJECT_CHARS) {
         throw new BadJOSEException("it names nobody (sub)");
       }
       return claims;
@@ -194,19 +261,26 @@ final class Provider {
     }
   }
 
-  private Person personOf(IDTokenClaimsSet claims) {
-    String name =
-        Stream.of("preferred_username", "email", "sub")
-            .map(claims::getStringClaim)
-            .filter(one -> one != null && !one.isBlank())
-            .findFirst()
-            .orElseThrow();
-    Object groups = claims.getClaim(config.groupsClaim());
+  /** The ID token's claims come first, since it is signed. */
+  private Person personOf(IDTokenClaimsSet claims, ClaimsSet userInfo) {
+    String subject = claims.getSubject().getValue();
+    String name = nameIn(claims).or(() -> nameIn(userInfo)).orElse(subject);
+    Object groups =
+        Optional.ofNullable(claims.getClaim(config.groupsClaim()))
+            .orElse(userInfo.getClaim(config.groupsClaim()));
     return new Person(
+        config.issuer() + " " + subject,
         name.substring(0, Math.min(name.length(), 128)).replaceAll("\\p{C}", "?"),
         (groups instanceof List<?> list ? list.stream() : Stream.ofNullable(groups))
             .map(String::valueOf)
             .toList());
+  }
+
+  private static Optional<String> nameIn(ClaimsSet claims) {
+    return Stream.of("preferred_username", "email")
+        .map(claims::getStringClaim)
+        .filter(one -> one != null && !one.isBlank())
+        .findFirst();
   }
 
   /**

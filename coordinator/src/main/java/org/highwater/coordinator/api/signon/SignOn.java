@@ -42,11 +42,17 @@ public final class SignOn {
 
   private static final long POLL_MS = 20;
 
-  /** Anyone may begin a sign-on, so only this many may wait for the provider. Not measured. */
-  private static final int MAX_WAITING = 64;
+  /**
+   * Anyone may begin a sign-on, so only this many may wait for the provider. Each holds a virtual
+   * thread and a socket. It is half of the API's connections without a token.
+   */
+  private static final int MAX_WAITING = 1_024;
 
-  /** So that one stranger cannot take all those places. */
-  private static final int MAX_WAITING_FROM_ONE_ADDRESS = 4;
+  /**
+   * One stranger cannot take all those places, but a whole team behind one proxy can sign on in the
+   * same second. Chosen by judgement.
+   */
+  private static final int MAX_WAITING_FROM_ONE_ADDRESS = 64;
 
   /** The address of each. */
   private final List<String> waiting = new ArrayList<>();
@@ -139,15 +145,15 @@ public final class SignOn {
   private Reply issue(Provider.Person person, String wanted, Call call) {
     SignOnConfig.Team team = teamOf(person, wanted);
     if (backend.state().tokens().all().stream()
-            .filter(one -> one.getPerson().equals(person.name()))
+            .filter(one -> one.getPersonId().equals(person.id()) && one.getRevokedAtMs() == 0)
             .count()
         >= MAX_TOKENS_A_PERSON) {
       throw new Problem(
           Problem.Kind.FORBIDDEN,
           person.name()
-              + " has signed on "
+              + " holds "
               + MAX_TOKENS_A_PERSON
-              + " times, and must wait for a token to expire");
+              + " tokens already, and must wait until one expires or is revoked");
     }
     String secret = Secrets.newToken();
     String hash = Secrets.sha256(secret);
@@ -157,6 +163,7 @@ public final class SignOn {
             .setId(TokenState.idFor(hash))
             .setSha256(hash)
             .setPerson(person.name())
+            .setPersonId(person.id())
             .setOwner(team.name())
             .setRole(team.role())
             .setMaxQueries(team.maxQueries())

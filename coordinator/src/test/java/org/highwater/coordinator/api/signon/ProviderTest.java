@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,9 +29,11 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.config.SignOnConfig;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,6 +42,11 @@ class ProviderTest {
   private record Served(int status, String json) {}
 
   private final Map<String, Served> served = new ConcurrentHashMap<>();
+
+  /** By path, the last request's Authorization header and its body. */
+  private final Map<String, String> received = new ConcurrentHashMap<>();
+
+  private @Nullable Path secretFile;
   private HttpServer server;
   private String issuer;
   private ECKey key;
@@ -48,20 +57,16 @@ class ProviderTest {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     issuer = "http://127.0.0.1:" + server.getAddress().getPort();
     served.put("/keys", new Served(200, new JWKSet(key).toString()));
-    served.put(
-        "/.well-known/openid-configuration",
-        new Served(
-            200,
-            """
-            {"issuer": "URL", "authorization_endpoint": "URL/auth", "token_endpoint": "URL/token",
-             "jwks_uri": "URL/keys", "subject_types_supported": ["public"]}
-            """
-                .replace("URL", issuer)));
+    discover("");
     server.createContext(
         "/",
         exchange -> {
           try (exchange) {
-            exchange.getRequestBody().readAllBytes();
+            received.put(
+                exchange.getRequestURI().getPath(),
+                exchange.getRequestHeaders().getFirst("Authorization")
+                    + " "
+                    + new String(exchange.getRequestBody().readAllBytes(), UTF_8));
             Served reply =
                 served.getOrDefault(exchange.getRequestURI().getPath(), new Served(404, "{}"));
             exchange.getResponseHeaders().set("Content-Type", "application/json");
@@ -111,6 +116,64 @@ class ProviderTest {
     assertThatThrownBy(this::signOn).hasMessageContaining("fewer requests");
   }
 
+  @Test
+  void aPersonIsTheIssuerAndTheSubjectWhateverTheirName() throws Exception {
+    assertThat(person().id()).isEqualTo(issuer + " u-1");
+    issueTokenWith("preferred_username", "bo");
+    assertThat(person().id()).isEqualTo(issuer + " u-1");
+  }
+
+  @Test
+  void userInfoGivesWhatTheIdTokenLacks() throws Exception {
+    discover(", 'userinfo_endpoint': 'URL/me'");
+    serve("/me", "{'sub': 'u-1', 'preferred_username': 'other', 'groups': ['noc']}");
+    assertThat(person()).isEqualTo(new Provider.Person(issuer + " u-1", "ana", List.of("noc")));
+    assertThat(received.get("/me")).startsWith("Bearer a ");
+  }
+
+  @Test
+  void userInfoAboutAnotherSubjectIsRefused() {
+    discover(", 'userinfo_endpoint': 'URL/me'");
+    serve("/me", "{'sub': 'u-2', 'groups': ['platform']}");
+    assertThatThrownBy(this::person).isInstanceOf(Problem.class).hasMessageContaining("UserInfo");
+  }
+
+  @Test
+  void anIdTokenWithGroupsIsEnoughWhereUserInfoRefuses() throws Exception {
+    discover(", 'userinfo_endpoint': 'URL/me'");
+    served.put("/me", new Served(403, "{}"));
+    issueTokenWith("groups", "noc");
+    assertThat(person().groups()).containsExactly("noc");
+  }
+
+  @Test
+  void theSecretIsSentInAWayThatTheProviderLists(@TempDir Path directory) throws Exception {
+    secretFile = Files.writeString(directory.resolve("secret"), "s3");
+    person();
+    assertThat(received.get("/token")).startsWith("Basic ").doesNotContain("client_secret");
+
+    discover(", 'token_endpoint_auth_methods_supported': ['client_secret_post']");
+    person();
+    assertThat(received.get("/token")).startsWith("null ").contains("client_secret=s3");
+
+    discover(", 'token_endpoint_auth_methods_supported': ['private_key_jwt']");
+    assertThatThrownBy(this::person).hasMessageContaining("only [private_key_jwt]");
+  }
+
+  private void discover(String more) {
+    String metadata =
+        """
+        {'issuer': 'URL', 'authorization_endpoint': 'URL/auth', 'token_endpoint': 'URL/token',
+         'jwks_uri': 'URL/keys', 'subject_types_supported': ['public']%s}
+        """;
+    serve("/.well-known/openid-configuration", metadata.replace("%s", more).replace("URL", issuer));
+  }
+
+  /** The JSON has single quotes for double ones. */
+  private void serve(String path, String json) {
+    served.put(path, new Served(200, json.replace('\'', '"')));
+  }
+
   private void issueTokenWith(String claim, String value) throws JOSEException {
     long now = Instant.now().getEpochSecond();
     SignedJWT token =
@@ -134,16 +197,20 @@ class ProviderTest {
   }
 
   private String signOn() throws Exception {
+    return person().name();
+  }
+
+  private Provider.Person person() throws Exception {
     SignOnConfig config =
         new SignOnConfig(
             URI.create(issuer),
             "highwater",
-            null,
+            secretFile,
             null,
             "profile",
             "groups",
             Duration.ofHours(1),
             List.of());
-    return new Provider(config).redeem(new DeviceCode("code")).orElseThrow().name();
+    return new Provider(config).redeem(new DeviceCode("code")).orElseThrow();
   }
 }
