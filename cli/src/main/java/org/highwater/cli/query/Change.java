@@ -16,7 +16,6 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.route.RouteAction;
-import org.highwater.core.route.RouteRefusedException;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
@@ -184,11 +183,12 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
         if (wanted != null
             && to.path("name").equals(rule.path("destination"))
             && action.name().equalsIgnoreCase(to.path("kind").asText())) {
-          try {
-            action.check(wanted);
-          } catch (RouteRefusedException refused) {
+          List<String> objections = action.objectionsTo(wanted);
+          if (!objections.isEmpty()) {
             throw new CommandException(
-                describe(rule) + " could get no routes, since " + refused.getMessage());
+                describe(rule)
+                    + " could get no routes, since "
+                    + String.join(", and ", objections));
           }
         }
       }

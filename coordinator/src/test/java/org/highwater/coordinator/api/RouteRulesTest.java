@@ -2,7 +2,13 @@ package org.highwater.coordinator.api;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.Caller;
+import org.highwater.state.message.Command;
+import org.highwater.coordinator.api.query.RouteRules;
+import java.time.Duration;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.net.httpserver.HttpExchange;
@@ -18,33 +24,33 @@ import org.highwater.state.machine.Samples;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The destination replies as {@code highwater mitigate} does, and has room for one rule's route.
  */
 class RouteRulesTest extends TwoNodes {
+  private static final String FLOODS = "SELECT dst_ip %s HAVING SUM(bytes) > 100 Gbps WITHIN 20%%";
+  private static final String CUSTOMERS = "WHERE dst_ip IN @customers";
+  private static final String LOWER = "\"threshold\": {\"absolute\": 5e10}";
+
   private final Semaphore refusals = new Semaphore(0);
   private HttpServer destination;
-  private String queryOwner;
+  private String desk;
+  private String bob;
   private long first;
 
   @BeforeEach
-  void putTwoRulesOnAColleaguesQuery() throws IOException {
+  void putTwoRulesOnAQuery() throws IOException {
     destination = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     destination.createContext("/", this::reply);
     destination.start();
-    queryOwner = a.issue("\"owner\": \"bob\", \"role\": \"operator\"").text("token");
-    first = a.send(queryOwner, "POST", "/v1/queries", Node.QUERY).number("first_epoch");
-    String bgp = "{\"kind\": \"blackhole\", \"url\": \"http://127.0.0.1:%d\"}";
-    a.send(
-        Node.ADMIN,
-        "PUT",
-        "/v1/alerts/destinations/bgp",
-        bgp.formatted(destination.getAddress().getPort()));
+    desk = a.issue("\"owner\": \"desk\", \"role\": \"operator\"").text("token");
+    bob = a.issue("\"owner\": \"bob\", \"role\": \"operator\"").text("token");
+    first = submit(desk, FLOODS.formatted("")).number("first_epoch");
+    setDestination("bgp", "blackhole");
     String rule = "{\"query\": \"q-1\", \"destination\": \"bgp\", \"hold_down_epochs\": %d}";
     for (int holdDown : new int[] {1, 12}) {
-      assertThat(a.send(Node.ADMIN, "POST", "/v1/alerts/rules", rule.formatted(holdDown)).status())
+      assertThat(a.send(desk, "POST", "/v1/alerts/rules", rule.formatted(holdDown)).status())
           .isEqualTo(201);
     }
   }
@@ -91,58 +97,119 @@ class RouteRulesTest extends TwoNodes {
   }
 
   @Test
-  void theOwnerOfTheQueryCannotWidenWhatAnotherOwnersRuleDrops() {
-    String lower = "{\"threshold\": {\"share\": 0.04}}";
-    assertThat(a.send(queryOwner, "PATCH", "/v1/queries/q-1", lower).status()).isNotEqualTo(200);
+  void nobodyCanPutARouteRuleOnAnotherOwnersQuery() {
+    for (String token : List.of(bob, Node.ADMIN)) {
+      assertRefused(addRule(token, "q-1", "bgp"), "the query belongs to desk");
+    }
   }
 
   @Test
-  void norLoosenItsAccuracyOrChangeItsFilter() {
-    assertThat(edit(queryOwner, "\"epsilon\": 0.4")).isEqualTo(409);
-    assertThat(edit(queryOwner, "\"filter\": {\"dst_ip\": [\"192.0.2.0/24\"]}")).isEqualTo(409);
+  void aRouteRuleReadsNoOtherOwnersListSoThatImportsNeverFail() {
+    putList(bob, "192.0.2.0/25");
+    String query = submit(desk, FLOODS.formatted(CUSTOMERS)).text("id");
+    assertRefused(addRule(desk, query, "bgp"), "the list customers belongs to bob");
+    assertRefused(
+        edit(desk, "q-1", "\"filter\": {\"dst_ip\": [\"@customers\"]}"), "belongs to bob");
+    assertThat(putList(bob, "192.0.2.0/24").status()).isEqualTo(200);
   }
 
   @Test
-  void butMayRenameItOrRaiseItsThresholdWhichAnAdministratorMayLower() {
-    assertThat(edit(queryOwner, "\"name\": \"other\"")).isEqualTo(200);
-    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.1}, \"epsilon\": 0.15"))
+  void onesOwnRoutesAndOthersWebhooksHinderNoEditOrImport() {
+    setDestination("noc", "webhook");
+    assertThat(addRule(bob, "q-1", "noc").status()).isEqualTo(201);
+    putList(desk, "192.0.2.0/25");
+    assertThat(edit(desk, "q-1", LOWER + ", \"filter\": {\"dst_ip\": [\"@customers\"]}").status())
         .isEqualTo(200);
-    assertThat(edit(Node.ADMIN, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
+    assertThat(putList(desk, "192.0.2.0/24").status()).isEqualTo(200);
+    assertRefused(setDestination("noc", "blackhole"), "the query belongs to desk");
   }
 
   @Test
-  void onesOwnRoutesAndOthersWebhooksHinderNoEdit() {
-    a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-1", "");
-    a.send(Node.ADMIN, "DELETE", "/v1/alerts/rules/a-2", "");
-    String hook = "{\"kind\": \"webhook\", \"url\": \"http://127.0.0.1:%d\"}";
-    a.send(
-        Node.ADMIN,
-        "PUT",
-        "/v1/alerts/destinations/noc",
-        hook.formatted(destination.getAddress().getPort()));
-    addRule(Node.ADMIN, "q-1", "noc");
-    addRule(queryOwner, "q-1", "bgp");
-    assertThat(edit(queryOwner, "\"threshold\": {\"share\": 0.04}")).isEqualTo(200);
+  void aShareOrALimitDrivesNoRoutes() {
+    String share = submit(desk, "SELECT dst_ip HAVING SUM(bytes) > 5% WITHIN 20%").text("id");
+    assertRefused(addRule(desk, share, "bgp"), "its threshold is a share");
+    assertRefused(edit(desk, "q-1", "\"threshold\": {\"share\": 0.05}"), "is a share");
+    assertRefused(edit(desk, "q-1", "\"limit\": 10"), "it has a LIMIT");
   }
 
   @Test
-  @ExpectedToFail("A-822: a list's owner is not checked")
-  void theOwnerOfAListCannotWidenWhatAnotherOwnersRuleDrops() {
-    String list = "{\"entries\": {\"%s\": \"acme\"}}";
-    a.send(queryOwner, "PUT", "/v1/lists/customers", list.formatted("192.0.2.0/25"));
-    String query =
-        "{\"text\": \"SELECT dst_ip WHERE dst_ip IN @customers HAVING bytes > 5% WITHIN 20%\"}";
-    addRule(Node.ADMIN, a.send(Node.ADMIN, "POST", "/v1/queries", query).text("id"), "bgp");
-    String wider = list.formatted("192.0.2.0/24");
-    assertThat(a.send(queryOwner, "PUT", "/v1/lists/customers", wider).status()).isNotEqualTo(200);
+  void aStoredRuleOnAShareStaysAndCanStillBeEditedAndMoved() {
+    submit(desk, "SELECT dst_ip HAVING SUM(bytes) > 5% WITHIN 20%");
+    storeRuleUnchecked("desk", 2);
+
+    assertThat(edit(desk, "q-2", "\"threshold\": {\"share\": 0.1}").status()).isEqualTo(200);
+    assertThat(setDestination("bgp", "blackhole").status()).isEqualTo(200);
+    assertRefused(edit(desk, "q-2", "\"limit\": 10"), "it has a LIMIT");
+    JsonNode rules = a.get("/v1/alerts/rules").json();
+    assertThat(rules.findValuesAsText("state")).containsOnly("standing").hasSize(3);
   }
 
-  private void addRule(String token, String query, String to) {
+  @Test
+  void theOwnersOfAStoredRulesQueryAndListCannotSteerItsRoutes() {
+    putList(bob, "192.0.2.0/25");
+    submit(bob, FLOODS.formatted(CUSTOMERS));
+    storeRuleUnchecked("desk", 2);
+
+    assertRefused(edit(bob, "q-2", LOWER), "the rule a-3 on q-2");
+    assertRefused(edit(bob, "q-2", "\"epsilon\": 0.4"), "the rule a-3 on q-2");
+    assertRefused(edit(bob, "q-2", "\"filter\": null"), "the rule a-3 on q-2");
+    assertRefused(putList(bob, "192.0.2.0/24"), "the rule a-3 on q-2");
+    assertThat(edit(bob, "q-2", "\"name\": \"other\"").status()).isEqualTo(200);
+    assertThat(putList(bob, "192.0.2.0/25").status()).isEqualTo(200);
+    assertThat(edit(Node.ADMIN, "q-2", LOWER).status()).isEqualTo(200);
+    RouteRules rules = new RouteRules(a.backend.state());
+    assertThatThrownBy(rules::checkOwnersOfAll).hasMessageContaining("a-3");
+
+    a.send(desk, "DELETE", "/v1/alerts/rules/a-3", null);
+    rules.checkOwnersOfAll();
+    assertThat(putList(bob, "192.0.2.0/24").status()).isEqualTo(200);
+  }
+
+  /** As an earlier release did, whose API made none of these checks. */
+  private void storeRuleUnchecked(String owner, long query) {
+    String token =
+        a.backend.state().tokens().all().stream()
+            .filter(one -> one.getOwner().equals(owner))
+            .findAny()
+            .orElseThrow()
+            .getId();
+    Command command =
+        Command.newBuilder()
+            .setTimestampMs(fleet.nowMs)
+            .setCaller(Caller.newBuilder().setRequest("old").setToken(token).setRules(7))
+            .setAddAlertRule(
+                AlertRule.newBuilder().setQuery(query).setDestination("bgp").setOnKeys(true))
+            .build();
+    a.log().append(command.toByteArray(), Duration.ZERO).join();
+  }
+
+  private static void assertRefused(Node.Response reply, String why) {
+    assertThat(reply.status()).isEqualTo(409);
+    assertThat(reply.text("detail")).contains(why);
+  }
+
+  private Node.Response submit(String token, String text) {
+    return a.send(token, "POST", "/v1/queries", "{\"text\": \"" + text + "\"}");
+  }
+
+  private Node.Response putList(String token, String prefix) {
+    return a.send(
+        token, "PUT", "/v1/lists/customers", "{\"entries\": {\"" + prefix + "\": \"acme\"}}");
+  }
+
+  private Node.Response setDestination(String name, String kind) {
+    String body =
+        "{\"kind\": \"%s\", \"url\": \"http://127.0.0.1:%d\"}"
+            .formatted(kind, destination.getAddress().getPort());
+    return a.send(Node.ADMIN, "PUT", "/v1/alerts/destinations/" + name, body);
+  }
+
+  private Node.Response addRule(String token, String query, String to) {
     String rule = "{\"query\": \"%s\", \"destination\": \"%s\"}".formatted(query, to);
-    assertThat(a.send(token, "POST", "/v1/alerts/rules", rule).status()).isEqualTo(201);
+    return a.send(token, "POST", "/v1/alerts/rules", rule);
   }
 
-  private int edit(String token, String fields) {
-    return a.send(token, "PATCH", "/v1/queries/q-1", "{" + fields + "}").status();
+  private Node.Response edit(String token, String query, String fields) {
+    return a.send(token, "PATCH", "/v1/queries/" + query, "{" + fields + "}");
   }
 }

@@ -2,6 +2,7 @@ package org.highwater.core.route;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import org.highwater.core.query.Threshold;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -44,8 +45,28 @@ public enum RouteAction {
     };
   }
 
+  /** Every reason why this query must not drive such routes. Empty if it may. */
+  public List<String> objectionsTo(Query query) {
+    List<String> objections = new ArrayList<>();
+    try {
+      check(query);
+    } catch (RouteRefusedException refused) {
+      objections.add(String.valueOf(refused.getMessage()));
+    }
+    if (query.hasLimit()) {
+      objections.add(
+          "it has a LIMIT, so a larger attack would end the route of one that still goes on");
+    }
+    if (query.threshold() instanceof Threshold.Share) {
+      objections.add(
+          "its threshold is a share, which a bystander passes when other traffic falls (use a"
+              + " rate, such as 10 Gbps)");
+    }
+    return objections;
+  }
+
   /** Refuses a query whose keys could have no routes, whatever their values. */
-  public void check(Query query) throws RouteRefusedException {
+  void check(Query query) throws RouteRefusedException {
     if (query.key().stream().noneMatch(part -> part.columnName().equals("dst_ip"))) {
       throw new RouteRefusedException(NO_DESTINATION);
     }

@@ -96,7 +96,7 @@ final class AlertDestinations {
           "url",
           "must be https:// beyond loopback, or its secret would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
     }
-    RouteRules.checkDestination(backend.state(), destination.build());
+    new RouteRules(backend.state()).checkDestination(destination.build());
     backend.change(call, Command.newBuilder().setPutDestination(destination));
     return Reply.json(view(destination.build(), call));
   }

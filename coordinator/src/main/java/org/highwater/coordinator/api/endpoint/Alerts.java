@@ -95,11 +95,8 @@ final class Alerts {
       throw Problem.malformed("on_keys", "either this or on_degraded must be true");
     }
     backend.catchUp();
-    backend
-        .state()
-        .alerts()
-        .destination(rule.getDestination())
-        .ifPresent(destination -> RouteRules.check(destination, rule, query.planned().query()));
+    new RouteRules(backend.state())
+        .checkNewRule(rule.clone().setOwner(call.token().getOwner()).build());
     if (body.json().has("succeeds")) {
       rule.setSucceeds(numberOf(body.text("succeeds")));
     }

@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
+import org.highwater.coordinator.api.query.RouteRules;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -108,6 +109,8 @@ public final class PrefixLists {
               encoded.size(),
               ListLimits.MAX_BYTES));
     }
+    backend.catchUp();
+    new RouteRules(backend.state()).checkImport(name, content, call.token());
     Command.Builder command =
         Command.newBuilder()
             .setAwaitsSwitches(true)

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.fleet;
 
+import org.highwater.coordinator.api.query.RouteRules;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ public final class Upgrades {
             Problem.Kind.CONFLICT,
             "not every node has wire version " + target + ". " + String.join(". ", obstacles));
       }
+      new RouteRules(backend.state()).checkOwnersOfAll();
       backend.change(call, Command.newBuilder().setFinalizeUpgrade(target));
       backend.catchUp();
     }

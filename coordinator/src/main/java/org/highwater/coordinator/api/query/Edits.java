@@ -148,8 +148,7 @@ public final class Edits {
     Query query =
         QueryBody.patch(
             call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
-    RouteRules.checkEdit(backend.state().alerts(), stored.number(), query);
-    RouteRules.checkEditor(backend.state().alerts(), stored, query, call.token());
+    new RouteRules(backend.state()).checkEdit(stored, query, call.token());
     return query;
   }
 

@@ -1,114 +1,165 @@
 package org.highwater.coordinator.api.query;
 
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.highwater.coordinator.api.call.Problem;
+import org.highwater.core.list.PrefixList;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.route.RouteAction;
-import org.highwater.core.route.RouteRefusedException;
+import org.highwater.state.alert.Destination;
+import org.highwater.state.alert.RuleOwnership;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertRule;
-import org.highwater.state.message.AlertRuleOrBuilder;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.Token;
 import org.highwater.state.model.StoredQuery;
 
 /**
- * Refuses, with a 409, any change that would leave a rule without the routes that its destination
- * is there to announce. So an operator learns of it before an attack. Safety does not rest on this:
- * {@code highwater mitigate} checks every alert itself.
+ * Refuses, with a 409, any change that would make a rule which announces routes unsafe or useless.
+ * The query of such a rule must suit its {@link RouteAction}. The rule's owner must also own that
+ * query and its lists, because {@code highwater mitigate} obeys a rule for its owner's sake.
+ *
+ * <p>A stored rule from an earlier release may break these conditions. It keeps its routes, but no
+ * change may add to its faults, and the other owners cannot change what it reads.
  */
 public final class RouteRules {
-  private static final Map<AlertDestination.Kind, RouteAction> ACTIONS =
-      Map.of(
-          AlertDestination.Kind.BLACKHOLE,
-          RouteAction.BLACKHOLE,
-          AlertDestination.Kind.FLOWSPEC,
-          RouteAction.FLOWSPEC);
+  private record RouteRule(AlertRule rule, RouteAction action, StoredQuery stored) {
+    Query query() {
+      return stored.newest().query();
+    }
+  }
 
-  private RouteRules() {}
+  private final ClusterState state;
 
-  /** For a destination that is being set. */
-  public static void checkDestination(ClusterState state, AlertDestination destination) {
-    for (AlertRule rule : state.alerts().rules()) {
-      if (AlertState.isStanding(rule) && rule.getDestination().equals(destination.getName())) {
-        state
-            .queries()
-            .find(rule.getQuery())
-            .filter(StoredQuery::isStanding)
-            .ifPresent(query -> check(destination, rule, query.planned().query()));
+  public RouteRules(ClusterState state) {
+    this.state = state;
+  }
+
+  public void checkNewRule(AlertRule rule) {
+    state.alerts().destination(rule.getDestination()).ifPresent(to -> check(rule, to));
+  }
+
+  /** A destination that keeps its kind can always get a new address or secret. */
+  public void checkDestination(AlertDestination next) {
+    Optional<AlertDestination> present = state.alerts().destination(next.getName());
+    if (present.filter(one -> one.getKind() != next.getKind()).isPresent()) {
+      state.alerts().rules().stream()
+          .filter(rule -> AlertState.isStanding(rule))
+          .filter(rule -> rule.getDestination().equals(next.getName()))
+          .forEach(rule -> check(rule, next));
+    }
+  }
+
+  void checkEdit(StoredQuery stored, Query edited, Token editor) {
+    for (RouteRule one : all().filter(one -> one.stored().number() == stored.number()).toList()) {
+      List<String> added = objections(one, edited);
+      added.removeAll(objections(one, one.query()));
+      refuseIfAny(one.rule(), added);
+      if (stored.mayBeChangedBy(editor) && !edited.withName(one.query().name()).equals(one.query())) {
+        requireRightToSteer(one.rule(), editor);
       }
     }
   }
 
-  /**
-   * For an edit. The owner of a query need not own its rules, and must not disable them unawares.
-   */
-  static void checkEdit(AlertState alerts, long number, Query edited) {
-    for (AlertRule rule : alerts.rules()) {
-      if (AlertState.isStanding(rule) && rule.getQuery() == number) {
-        alerts.destination(rule.getDestination()).ifPresent(to -> check(to, rule, edited));
-      }
+  /** It refuses only for a stored rule that reads another owner's list. */
+  public void checkImport(String name, PrefixList content, Token importer) {
+    if (state
+        .queries()
+        .lists()
+        .find(name)
+        .filter(list -> list.mayBeChangedBy(importer) && !list.has(content))
+        .isPresent()) {
+      all()
+          .filter(one -> one.query().listNames().contains(name))
+          .forEach(one -> requireRightToSteer(one.rule(), importer));
     }
   }
 
-  /**
-   * For an edit by an operator. {@code highwater mitigate} obeys a rule for its owner's sake, and
-   * cannot see who has changed the query since. So this is the one check that it does not repeat.
-   */
-  static void checkEditor(AlertState alerts, StoredQuery stored, Query edited, Token editor) {
-    if (editor.getRole() == Role.ADMINISTRATOR
-        || !stored.mayBeChangedBy(editor)
-        || !stored.isStanding()
-        || listsNoMore(edited, stored.newest().query())) {
-      return;
-    }
-    for (AlertRule rule : alerts.rules()) {
-      if (AlertState.isStanding(rule)
-          && rule.getQuery() == stored.number()
-          && rule.getOnKeys()
-          && !rule.getOwner().equals(editor.getOwner())
-          && alerts
-              .destination(rule.getDestination())
-              .filter(AlertState::announcesRoutes)
-              .isPresent()) {
-        throw new Problem(
-            Problem.Kind.CONFLICT,
-            ("this edit could make %s's rule %s drop other traffic at %s. Ask an administrator to"
-                    + " make it, or have that rule removed first and added again afterwards")
-                .formatted(
-                    rule.getOwner(), AlertState.idOf(rule.getNumber()), rule.getDestination()));
-      }
-    }
+  /** Why this stored rule would be refused if it were added now. */
+  public List<String> objectionsTo(AlertRule rule) {
+    return find(rule).map(one -> objections(one, one.query())).orElse(List.of());
   }
 
-  /** A looser accuracy lists keys that are further below the threshold. */
-  private static boolean listsNoMore(Query edited, Query present) {
-    return edited.epsilon() <= present.epsilon()
-        && edited.delta() <= present.delta()
-        && edited.withEpsilon(present.epsilon()).withDelta(present.delta()).asksNoMoreThan(present);
-  }
-
-  public static void check(AlertDestination destination, AlertRuleOrBuilder rule, Query query) {
-    RouteAction action = ACTIONS.get(destination.getKind());
-    if (action == null) {
-      return;
-    }
-    try {
-      action.check(query);
-    } catch (RouteRefusedException refused) {
+  /** An upgrade is finished only once no rule holds up another owner's edits and imports. */
+  public void checkOwnersOfAll() {
+    List<String> faults =
+        all()
+            .flatMap(
+                one ->
+                    ownersObjections(one, one.query()).stream()
+                        .map(why -> nameOf(one.rule()) + " announces routes, but " + why))
+            .toList();
+    if (!faults.isEmpty()) {
       throw new Problem(
           Problem.Kind.CONFLICT,
-          "%s on %s could get no routes from %s, since %s"
-              .formatted(
-                  rule.getNumber() == 0
-                      ? "a rule"
-                      : "the rule " + AlertState.idOf(rule.getNumber()),
-                  QueryIds.of(rule.getQuery()),
-                  destination.getName(),
-                  refused.getMessage()));
+          String.join("; ", faults)
+              + ". Give each rule a query and lists of its own owner, or remove it");
     }
+  }
+
+  private Stream<RouteRule> all() {
+    return state.alerts().rules().stream().flatMap(rule -> find(rule).stream());
+  }
+
+  private Optional<RouteRule> find(AlertRule rule) {
+    return state
+        .alerts()
+        .destination(rule.getDestination())
+        .filter(to -> AlertState.isStanding(rule))
+        .flatMap(to -> find(rule, to));
+  }
+
+  private Optional<RouteRule> find(AlertRule rule, AlertDestination to) {
+    Optional<StoredQuery> query =
+        state.queries().find(rule.getQuery()).filter(StoredQuery::isStanding);
+    return Destination.of(to)
+        .routes()
+        .flatMap(action -> query.map(stored -> new RouteRule(rule, action, stored)));
+  }
+
+  private void check(AlertRule rule, AlertDestination to) {
+    find(rule, to).ifPresent(one -> refuseIfAny(rule, objections(one, one.query())));
+  }
+
+  private List<String> objections(RouteRule one, Query query) {
+    List<String> objections = new ArrayList<>(one.action().objectionsTo(query));
+    objections.addAll(ownersObjections(one, query));
+    return objections;
+  }
+
+  private List<String> ownersObjections(RouteRule one, Query query) {
+    return RuleOwnership.objections(
+        one.rule().getOwner(), one.stored().owner(), query, state.queries().lists()::find);
+  }
+
+  private static void refuseIfAny(AlertRule rule, List<String> objections) {
+    if (!objections.isEmpty()) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          "%s could get no routes from %s, since %s"
+              .formatted(nameOf(rule), rule.getDestination(), String.join(", and ", objections)));
+    }
+  }
+
+  private static void requireRightToSteer(AlertRule rule, Token token) {
+    if (token.getRole() != Role.ADMINISTRATOR && !token.getOwner().equals(rule.getOwner())) {
+      throw new Problem(
+          Problem.Kind.CONFLICT,
+          ("this would change what %s drops at %s. That rule belongs to %s, and is from an earlier"
+                  + " release: have it moved to a query and lists of that owner, or ask an"
+                  + " administrator to make this change")
+              .formatted(nameOf(rule), rule.getDestination(), rule.getOwner()));
+    }
+  }
+
+  private static String nameOf(AlertRule rule) {
+    String name =
+        rule.getNumber() == 0 ? "a rule" : "the rule " + AlertState.idOf(rule.getNumber());
+    return name + " on " + QueryIds.of(rule.getQuery());
   }
 }
