@@ -1,5 +1,11 @@
 package org.highwater.cli.mitigate;
 
+import static org.highwater.state.message.RouteReport.State.ANNOUNCED;
+
+import org.jspecify.annotations.Nullable;
+import org.highwater.core.route.RouteMatch;
+import org.highwater.core.route.KeyTraffic;
+import org.highwater.core.query.Prefix;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,12 +31,47 @@ import org.highwater.state.message.RouteReport;
  * minutes and is renewed every minute, and a resolved one has ended. So a route is a lease. It is
  * withdrawn if the coordinators fall silent, and a speaker that has restarted gets it again with
  * the next renewal.
+ *
+ * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes await
+ * approval, for as long as its alert fires, if an alert for a part of it began no later.
  */
 final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */
   private static final Duration MAX_LEASE = Duration.ofMinutes(5);
 
-  private record Lease(List<Route> routes, Instant end) {}
+  /** A firing alert whose routes the policy allows, whether or not they are announced. */
+  private static final class Lease {
+    final JsonNode alert;
+    final List<Route> routes;
+    final List<Prefix> targets;
+    final Instant end;
+    boolean isExplained;
+    boolean isGranted;
+
+    Lease(JsonNode alert, List<Route> routes, List<Prefix> targets, Instant end) {
+      this.alert = alert;
+      this.routes = routes;
+      this.targets = targets;
+      this.end = end;
+    }
+
+    String note(String name) {
+      return alert.path("annotations").path(name).asText();
+    }
+
+    Instant start() {
+      return Instant.parse(alert.path("startsAt").asText());
+    }
+
+    /** Whether the other alert's traffic may be all that raised this one. */
+    boolean isExplainedBy(Lease other) {
+      return other.targets.stream()
+              .anyMatch(
+                  part -> targets.stream().anyMatch(all -> all.covers(part) && !all.equals(part)))
+          && !other.start().isAfter(start())
+          && KeyTraffic.mayOverlap(note("traffic"), other.note("traffic"));
+    }
+  }
 
   private final RoutePolicy policy;
   private final int mostRoutes;
@@ -59,7 +100,8 @@ final class RouteLeases {
    */
   synchronized Map<String, Object> accept(JsonNode alerts, Instant now) throws IOException {
     Map<String, Object> outcomes = new HashMap<>();
-    Map<Route, List<String>> renewed = new LinkedHashMap<>();
+    Map<Map<String, String>, Lease> asked = new LinkedHashMap<>();
+    leases.values().removeIf(lease -> !lease.end.isAfter(now));
     for (JsonNode alert : alerts) {
       Map<String, String> labels =
           alert
@@ -70,36 +112,52 @@ final class RouteLeases {
               .collect(Collectors.toMap(Map.Entry::getKey, label -> label.getValue().asText()));
       Instant end = Instant.parse(alert.path("endsAt").asText());
       // What an alert asks for changes with its query's filter, so it gives up what it had.
-      leases.remove(labels);
+      Lease before = leases.remove(labels);
+      asked.remove(labels);
       if (!end.isAfter(now)) {
         continue;
       }
-      String incident = alert.at("/annotations/incident").asText();
       try {
-        List<Route> routes = policy.routesFor(alert);
-        RouteReport.State state = policy.stateFor(alert);
-        outcomes.put(incident, report(state, routes));
-        if (state != RouteReport.State.ANNOUNCED) {
-          continue;
-        }
-        if (Stream.concat(wanted().stream(), routes.stream()).distinct().count() > mostRoutes) {
-          throw new RouteRefusedException("the limit of " + mostRoutes + " routes is reached");
-        }
         Instant latest = now.plus(MAX_LEASE);
-        leases.put(labels, new Lease(routes, end.isAfter(latest) ? latest : end));
-        routes.forEach(
-            route -> renewed.computeIfAbsent(route, first -> new ArrayList<>()).add(incident));
+        List<RouteMatch> matches = policy.matchesFor(alert);
+        List<Route> routes = new ArrayList<>();
+        for (RouteMatch match : matches) {
+          routes.add(policy.routeFor(match));
+        }
+        Lease lease =
+            new Lease(
+                alert,
+                routes,
+                matches.stream().map(RouteMatch::destination).distinct().toList(),
+                end.isAfter(latest) ? latest : end);
+        if (before != null && before.note("incident").equals(lease.note("incident"))) {
+          lease.isExplained = before.isExplained;
+          lease.isGranted = before.isGranted && before.routes.equals(lease.routes);
+        }
+        leases.put(labels, lease);
+        asked.put(labels, lease);
       } catch (RouteRefusedException refusal) {
-        outcomes.put(incident, refusal.getMessage());
-        log.accept(
-            "ignored, since "
-                + refusal.getMessage()
-                + ": "
-                + alert.at("/annotations/summary").asText());
+        refuse(alert, refusal.getMessage(), outcomes);
+      }
+    }
+    asked.values().forEach(this::compareWithOthers);
+    leases.values().forEach(lease -> lease.isGranted &= stateOf(lease) == ANNOUNCED);
+    Map<Route, List<String>> renewed = new LinkedHashMap<>();
+    for (Lease lease : asked.values()) {
+      outcomes.put(lease.note("incident"), report(stateOf(lease), lease.routes));
+      if (stateOf(lease) != ANNOUNCED) {
+        continue;
+      }
+      if (Stream.concat(wanted().stream(), lease.routes.stream()).distinct().count() > mostRoutes) {
+        refuse(lease.alert, "the limit of " + mostRoutes + " routes is reached", outcomes);
+        continue;
+      }
+      lease.isGranted = true;
+      for (Route route : lease.routes) {
+        renewed.computeIfAbsent(route, first -> new ArrayList<>()).add(lease.note("incident"));
       }
     }
     expire(now);
-    renewed.keySet().retainAll(wanted());
     for (Route route : renewed.keySet()) {
       if (announced.add(route)) {
         log.accept("announcing " + route);
@@ -114,8 +172,31 @@ final class RouteLeases {
     return outcomes;
   }
 
+  private void compareWithOthers(Lease lease) {
+    for (Lease other : leases.values()) {
+      noteIfExplained(lease, other);
+      noteIfExplained(other, lease);
+    }
+  }
+
+  private void noteIfExplained(Lease wide, Lease narrow) {
+    if (!wide.isExplained && wide.isExplainedBy(narrow)) {
+      wide.isExplained = true;
+      log.accept(wide.targets + " needs approval, since " + narrow.targets + " may be all of it");
+    }
+  }
+
+  private RouteReport.State stateOf(Lease lease) {
+    return policy.stateFor(lease.alert, lease.isExplained);
+  }
+
+  private void refuse(JsonNode alert, @Nullable String reason, Map<String, Object> outcomes) {
+    outcomes.put(alert.at("/annotations/incident").asText(), String.valueOf(reason));
+    log.accept("ignored, since " + reason + ": " + alert.at("/annotations/summary").asText());
+  }
+
   private Map<String, Object> report(RouteReport.State state, List<Route> routes) {
-    boolean isDryRun = state == RouteReport.State.ANNOUNCED && speaker.equals(Speaker.SILENT);
+    boolean isDryRun = state == ANNOUNCED && speaker.equals(Speaker.SILENT);
     return Map.of(
         "state",
         (isDryRun ? RouteReport.State.DRY_RUN : state).name().toLowerCase(Locale.ROOT),
@@ -136,7 +217,7 @@ final class RouteLeases {
 
   /** Withdraws the routes that no alert asks for any more. */
   synchronized void expire(Instant now) throws IOException {
-    leases.values().removeIf(lease -> !lease.end().isAfter(now));
+    leases.values().removeIf(lease -> !lease.end.isAfter(now));
     Set<Route> wanted = wanted();
     for (Route route : List.copyOf(announced)) {
       if (!wanted.contains(route)) {
@@ -149,7 +230,8 @@ final class RouteLeases {
 
   private Set<Route> wanted() {
     return leases.values().stream()
-        .flatMap(lease -> lease.routes().stream())
+        .filter(lease -> lease.isGranted)
+        .flatMap(lease -> lease.routes.stream())
         .collect(Collectors.toSet());
   }
 }

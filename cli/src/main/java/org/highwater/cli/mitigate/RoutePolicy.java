@@ -30,7 +30,7 @@ record RoutePolicy(
   /**
    * @param alert as Alertmanager gets it
    */
-  List<Route> routesFor(JsonNode alert) throws RouteRefusedException {
+  List<RouteMatch> matchesFor(JsonNode alert) throws RouteRefusedException {
     JsonNode labels = alert.path("labels");
     if (!labels.path("alertname").asText().equals("HighwaterKeyListed")) {
       throw new RouteRefusedException("it is not about a key");
@@ -47,20 +47,29 @@ record RoutePolicy(
           "it does not say which traffic was counted: its query's filter has too many values, or"
               + " the coordinators need upgrading");
     }
-    List<Route> routes = new ArrayList<>();
-    for (RouteMatch match : action.matches(traffic)) {
+    List<RouteMatch> matches = action.matches(traffic);
+    for (RouteMatch match : matches) {
       requireAllowed(match.destination());
-      Route route = GoBgpSyntax.write(action, match);
-      routes.add(bytesPerSecond == 0 ? route : route.then("rate-limit", "" + bytesPerSecond));
     }
-    return routes;
+    return matches;
   }
 
-  /** What the alert's routes are to be, by what an operator has decided. */
-  RouteReport.State stateFor(JsonNode alert) {
+  Route routeFor(RouteMatch match) throws RouteRefusedException {
+    Route route = GoBgpSyntax.write(action, match);
+    return bytesPerSecond == 0 ? route : route.then("rate-limit", "" + bytesPerSecond);
+  }
+
+  /**
+   * What the alert's routes are to be, by what an operator has decided. They also need approval if
+   * the coordinator says that other owners can change what the rule fires on.
+   *
+   * @param isExplained whether a narrower alert may account for its traffic
+   */
+  RouteReport.State stateFor(JsonNode alert, boolean isExplained) {
+    boolean waits = awaitsApproval || isExplained || alert.path("annotations").has("other_owners");
     return switch (alert.at("/annotations/decision").asText()) {
       case "approved" -> RouteReport.State.ANNOUNCED;
-      case "" -> awaitsApproval ? RouteReport.State.AWAITING_APPROVAL : RouteReport.State.ANNOUNCED;
+      case "" -> waits ? RouteReport.State.AWAITING_APPROVAL : RouteReport.State.ANNOUNCED;
       default -> RouteReport.State.WITHDRAWN;
     };
   }

@@ -26,6 +26,7 @@ class RouteLeasesTest {
   private static final int FIRING = 300;
   private static final int RESOLVED = -1;
   private static final String VICTIM = "dst_ip=203.0.113.5";
+  private static final String AROUND = "dst_ip=203.0.113.0/25";
 
   private final Set<String> routes = new HashSet<>();
   private final List<String> log = new ArrayList<>();
@@ -72,6 +73,7 @@ class RouteLeasesTest {
   private static ArrayNode alert(String labels, int endsInSeconds) {
     ArrayNode alerts = JsonNodeFactory.instance.arrayNode();
     ObjectNode alert = alerts.addObject().put("endsAt", NOW.plusSeconds(endsInSeconds).toString());
+    alert.put("startsAt", NOW.toString());
     ObjectNode fields =
         alert.putObject("labels").put("alertname", "HighwaterKeyListed").put("owner", "desk");
     ObjectNode traffic = alerts.objectNode();
@@ -85,6 +87,58 @@ class RouteLeasesTest {
     }
     alert.putObject("annotations").put("traffic", traffic.toString());
     return alerts;
+  }
+
+  private static ArrayNode decided(ArrayNode alerts, String annotation, String value) {
+    alerts.get(0).withObjectProperty("annotations").put(annotation, value);
+    return alerts;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aFloodOnOneHostDropsNoPrefixAroundItUntilThatIsApproved(
+      boolean isHostFirst, boolean inOneRequest) throws IOException {
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    ArrayNode first = alert(isHostFirst ? VICTIM : AROUND, FIRING);
+    ArrayNode second = alert(isHostFirst ? AROUND : VICTIM, FIRING);
+    leases.accept(inOneRequest ? first.addAll(second) : first, NOW);
+    leases.accept(second, NOW);
+    assertThat(routes).containsExactly("203.0.113.5/32");
+
+    leases.accept(alert(VICTIM, RESOLVED), NOW);
+    assertThat(leases.accept(alert(AROUND, FIRING), NOW).toString()).contains("awaiting_approval");
+    assertThat(routes).as("while the prefix's longer hold-down runs").isEmpty();
+
+    leases.accept(decided(alert(AROUND, FIRING), "decision", "approved"), NOW);
+    assertThat(routes).containsExactly("203.0.113.0/25");
+  }
+
+  @Test
+  void aSpreadFloodKeepsItsRouteWhenAHostInsideItFiresLater() throws IOException {
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    leases.accept(alert(AROUND, FIRING), NOW);
+    ArrayNode host = alert(VICTIM, FIRING);
+    ((ObjectNode) host.get(0)).put("startsAt", NOW.plusSeconds(5).toString());
+    leases.accept(host, NOW.plusSeconds(10));
+    assertThat(routes).containsExactlyInAnyOrder("203.0.113.0/25", "203.0.113.5/32");
+  }
+
+  @Test
+  void aHostsFloodOfAnotherProtocolHoldsNoPrefixBack() throws IOException {
+    leases(RouteAction.FLOWSPEC)
+        .accept(
+            alert(VICTIM + ";proto=6", FIRING).addAll(alert(AROUND + ";proto=17", FIRING)), NOW);
+    assertThat(routes).hasSize(2);
+  }
+
+  @Test
+  void aRuleThatOtherOwnersCanSteerDropsNothingUntilItIsApproved() throws IOException {
+    RouteLeases leases = leases(RouteAction.BLACKHOLE);
+    ArrayNode alerts = decided(alert(VICTIM, FIRING), "other_owners", "the query belongs to bob");
+    assertThat(leases.accept(alerts, NOW).toString()).contains("awaiting_approval");
+    assertThat(routes).isEmpty();
+    leases.accept(decided(alerts, "decision", "approved"), NOW);
+    assertThat(routes).hasSize(1);
   }
 
   @ParameterizedTest
