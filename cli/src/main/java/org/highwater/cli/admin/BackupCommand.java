@@ -19,8 +19,6 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.Reply;
 import org.highwater.client.Request;
 import org.highwater.coordinator.founding.BackupFile;
-import org.highwater.core.json.InvalidQueryException;
-import org.highwater.core.json.QueryJson;
 import org.highwater.identity.Authority;
 import org.highwater.identity.RevocationList;
 import org.highwater.wire.disk.DurableFiles;
@@ -98,16 +96,17 @@ public final class BackupCommand {
 
     private JsonNode read() throws IOException {
       try {
-        return QueryJson.readTree(Files.readAllBytes(file));
-      } catch (InvalidQueryException e) {
-        throw new CommandException(ExitCodes.MALFORMED, file + ": " + e.problem());
+        return BackupFile.document(BackupFile.open(file, authority.directory()));
+      } catch (BackupFile.UnreadableException e) {
+        throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
       }
     }
   }
 
   @Command(
       name = "unlock",
-      description = "Decrypt the destinations' secrets in a backup, so that it can be restored.")
+      description =
+          "Decrypt a backup's secrets, to restore it where ca.key is not, or through the API.")
   static final class Unlock implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "FILE", description = "As 'backup save' wrote it.")
     Path file;

@@ -2,10 +2,6 @@ package org.highwater.cli.mitigate;
 
 import static org.highwater.state.message.RouteReport.State.ANNOUNCED;
 
-import org.jspecify.annotations.Nullable;
-import org.highwater.core.route.RouteMatch;
-import org.highwater.core.route.KeyTraffic;
-import org.highwater.core.query.Prefix;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.time.Duration;
@@ -21,8 +17,12 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.highwater.core.query.Prefix;
+import org.highwater.core.route.KeyTraffic;
+import org.highwater.core.route.RouteMatch;
 import org.highwater.core.route.RouteRefusedException;
 import org.highwater.state.message.RouteReport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a route announced for as long as an alert that asks for it is firing.
@@ -32,8 +32,8 @@ import org.highwater.state.message.RouteReport;
  * withdrawn if the coordinators fall silent, and a speaker that has restarted gets it again with
  * the next renewal.
  *
- * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes await
- * approval, for as long as its alert fires, if an alert for a part of it began no later.
+ * <p>A flood on one host also fires the rules for the prefixes around it. So a prefix's routes
+ * await approval, for as long as its alert fires, if an alert for a part of it began no later.
  */
 final class RouteLeases {
   /** A firing alert ends after five minutes. No lease is longer, whatever a sender's clock says. */

@@ -1,7 +1,6 @@
 package org.highwater.cli.mitigate;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
 import java.util.List;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.route.RouteAction;

@@ -10,10 +10,10 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import org.highwater.coordinator.access.Secrets;
 import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.identity.Authority;
@@ -36,6 +36,15 @@ public final class BackupFile {
               .streamReadConstraints(
                   StreamReadConstraints.builder().maxStringLength(Integer.MAX_VALUE).build())
               .build());
+
+  /** The file is damaged, or is no backup that this release can read. */
+  public static final class UnreadableException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnreadableException(String message, Exception cause) {
+      super(message, cause);
+    }
+  }
 
   private BackupFile() {}
 
@@ -75,7 +84,34 @@ public final class BackupFile {
    * @param authority decrypts the secrets; without one, they are discarded
    */
   public static ObjectNode unlock(Path file, Optional<Authority> authority) throws IOException {
-    Backup backup = read(file, BackupFile::decode);
+    return document(unlocked(read(file), authority));
+  }
+
+  /**
+   * That file's backup, fit to be restored.
+   *
+   * @param authority its directory, which needs the key only if the backup has secrets
+   */
+  public static Backup open(Path file, Path authority) throws IOException {
+    Backup backup = read(file);
+    if (!isLocked(backup)) {
+      return backup;
+    }
+    try {
+      return unlocked(backup, Optional.of(Authority.load(authority)));
+    } catch (NoSuchFileException e) {
+      throw new IOException(
+          file
+              + " has encrypted secrets: give --dir with the old cluster's ca.key, or if that is"
+              + " lost, run \"highwater backup unlock --discard-secrets\" on it first");
+    }
+  }
+
+  private static boolean isLocked(Backup backup) {
+    return backup.getLockedTokensCount() > 0 || backup.getLockedUrlsCount() > 0;
+  }
+
+  private static Backup unlocked(Backup backup, Optional<Authority> authority) throws IOException {
     SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
     for (AlertDestination one : backup.getAlerts().getDestinationsList()) {
       AlertDestination.Builder open = one.toBuilder();
@@ -89,12 +125,7 @@ public final class BackupFile {
       }
       alerts.addDestinations(open);
     }
-    return document(
-        backup.toBuilder().clearLockedTokens().clearLockedUrls().setAlerts(alerts).build());
-  }
-
-  static Backup restorable(Path file) throws IOException {
-    return read(file, BackupFile::restorable);
+    return backup.toBuilder().clearLockedTokens().clearLockedUrls().setAlerts(alerts).build();
   }
 
   /**
@@ -104,22 +135,21 @@ public final class BackupFile {
    */
   public static Backup restorable(String data, @Nullable String sha256) {
     Backup backup = decode(data, sha256);
-    if (backup.getLockedTokensCount() > 0 || backup.getLockedUrlsCount() > 0) {
+    if (isLocked(backup)) {
       throw new IllegalArgumentException(
-          "has encrypted secrets: run \"highwater backup unlock\" on it first");
+          "has encrypted secrets: use \"highwater backup restore --dir\", or run \"highwater backup unlock\" on it first");
     }
     return backup;
   }
 
-  private static Backup read(Path file, BiFunction<String, String, Backup> decoder)
-      throws IOException {
+  private static Backup read(Path file) throws IOException {
     try {
       JsonNode json = JSON.readTree(Files.readAllBytes(file));
-      return decoder.apply(json.path("data").asText(), json.path("sha256").asText());
+      return decode(json.path("data").asText(), json.path("sha256").asText());
     } catch (JsonProcessingException e) {
-      throw new IOException(file + " is not a backup: it is not valid JSON", e);
+      throw new UnreadableException(file + " is not a backup: it is not valid JSON", e);
     } catch (IllegalArgumentException e) {
-      throw new IOException(file + " " + e.getMessage(), e);
+      throw new UnreadableException(file + " " + e.getMessage(), e);
     }
   }
 

@@ -63,7 +63,7 @@ public final class StoppedCoordinator implements AutoCloseable {
             adminTokenSha256,
             new RevocationList(directory.resolve(Authority.CERTIFICATE_FILE)).serials());
     if (!Files.isDirectory(source)) {
-      Backup backup = BackupFile.restorable(source);
+      Backup backup = BackupFile.open(source, directory);
       return founding()
           .fromNothing(
               id -> {

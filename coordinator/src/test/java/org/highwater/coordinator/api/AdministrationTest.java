@@ -168,6 +168,12 @@ class AdministrationTest extends TwoNodes {
         .isThrownBy(() -> BackupFile.unlock(file, other))
         .withMessageContaining("another authority");
 
+    assertThatIOException()
+        .isThrownBy(() -> BackupFile.open(file, directory.resolve("nowhere")))
+        .withMessageContaining("give --dir");
+    assertThat(BackupFile.open(file, directory).getAlerts().getDestinations(0).getUrl())
+        .endsWith("=s3cret");
+
     for (Optional<Authority> key : List.of(own, Optional.<Authority>empty())) {
       try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
         assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup.raw().body()).text("detail"))

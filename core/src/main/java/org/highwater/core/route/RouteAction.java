@@ -2,7 +2,6 @@ package org.highwater.core.route;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.highwater.core.query.Threshold;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Filter;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.Threshold;
 
 /**
  * A way to drop traffic with BGP. Each names the fields that it can match and refuses all others,

@@ -2,7 +2,6 @@ package org.highwater.coordinator.api.endpoint;
 
 import static java.util.Objects.requireNonNull;
 
-import org.highwater.coordinator.api.query.RouteRules;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import org.highwater.coordinator.api.call.Json;
 import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
+import org.highwater.coordinator.api.query.RouteRules;
 import org.highwater.core.budget.ListVerdict;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.list.ListLimits;

@@ -60,7 +60,8 @@ public final class RouteRules {
       List<String> added = objections(one, edited);
       added.removeAll(objections(one, one.query()));
       refuseIfAny(one.rule(), added);
-      if (stored.mayBeChangedBy(editor) && !edited.withName(one.query().name()).equals(one.query())) {
+      if (stored.mayBeChangedBy(editor)
+          && !edited.withName(one.query().name()).equals(one.query())) {
         requireRightToSteer(one.rule(), editor);
       }
     }
