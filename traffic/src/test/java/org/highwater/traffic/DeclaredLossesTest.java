@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.traffic.collector.KnownStreams;
 import org.junit.jupiter.api.Test;
@@ -271,5 +272,43 @@ class DeclaredLossesTest extends ScriptedRouter {
     stateEvery(10, ms -> total(164, 1_000));
     saved.flush();
     assertThat(counted(4, VICTIM)).isEqualTo(500);
+  }
+
+  /** From 22 s on it loses flows, which it says from a second port once a minute. */
+  @Test
+  void totalsFromASecondPortAreAwaitedBesideThoseThatComeWithTheFlows() {
+    run(
+        100,
+        ms -> {
+          exportFrom(1, 1, FLOWS, flow(VICTIM, 10));
+          if (ms % 5_000 == 50) {
+            exportFrom(1, 1, OPTIONS, total(164, 0));
+          } else if (ms % 60_000 == 15_150) {
+            exportFrom(2, 1, OPTIONS + 1, about(144, 2).with(167, ms < 22_000 ? 0 : 900));
+          }
+          if (ms == 70_050) {
+            assertThat(collector.isComplete(6)).isFalse();
+          }
+        });
+
+    assertBoundHolds(6, 1_400);
+  }
+
+  /** Its totals come 100 s apart, and the second statement opens a new port. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void lossesAfterAFirstOneAreNotTakenForNone(int laterPort) {
+    streams = 1;
+    run(
+        280,
+        ms -> {
+          int port = ms < 130_000 ? 1 : laterPort;
+          if (ms == 30_050 || ms == 130_050) {
+            exportFrom(port, 1, OPTIONS, total(164, ms < 130_000 ? 0 : 500));
+          }
+          exportFrom(port, 1, FLOWS, flow(VICTIM, ms < 135_000 ? 100 : 10));
+        });
+
+    assertThat(LongStream.range(27, 56)).noneMatch(collector::isComplete);
   }
 }

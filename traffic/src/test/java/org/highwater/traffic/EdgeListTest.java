@@ -20,7 +20,7 @@ class EdgeListTest {
   @Nested
   class Flows extends ScriptedRouter {
     private Fields between(int input, int output) {
-      return flow(VICTIM, 1).with(10, input).with(14, output);
+      return flow(VICTIM, 1).with(10, input).with(14, output).with(61, 0);
     }
 
     @ParameterizedTest
@@ -86,10 +86,11 @@ class EdgeListTest {
               export(
                   1,
                   FLOWS,
-                  flow(OTHER, 1).with(10, 100).with(14, 9),
+                  flow(OTHER, 1).with(10, 100).with(14, 9).with(61, 0),
                   flow(ms < 17_000 ? VICTIM : "203.0.113.3", 1)
                       .with(10, ms < 17_000 ? 1 : 100)
-                      .with(14, 9)));
+                      .with(14, 9)
+                      .with(61, 0)));
 
       assertThat(counted(2, VICTIM)).isEqualTo(50);
       assertMissing(3, "edge_interfaces_unmatched");

@@ -88,8 +88,8 @@ class FlowFieldsTest extends DrivenCollector {
     "true, 43, 0, tcp_flags or src_port or dst_port or proto",
     "true, 44, 0, tcp_flags or src_port or dst_port or proto",
     "false, 132, 0, src_port or dst_port",
-    "true, 17, 0, src_port or dst_port",
-    "false, 6, 0, tcp_flags or src_port or dst_port",
+    "true, 17, 0, ''",
+    "false, 6, 0, ''",
     "true, 58, 0, ''",
     "false, 132, 2905, ''",
     "false, 17, 0, ''",
@@ -122,10 +122,11 @@ class FlowFieldsTest extends DrivenCollector {
     "2048, 4, 136, 0, src_port or dst_port",
     "2048, 8, 136, 0, src_port or dst_port",
     "2048, 8, 136, 53, ''",
-    "2048, 8, 210, 0, src_port or dst_port",
-    "256, 8, 136, 0, src_port or dst_port"
+    "2048, 8, 210, 0, ''",
+    "256, 8, 136, 0, ''"
   })
-  void soIsAnyExportersOverNetflow(int id, int timeBytes, int tenth, int dstPort, String unknown) {
+  void overNetflowSoftflowdIsKnownByItsTemplate(
+      int id, int timeBytes, int tenth, int dstPort, String unknown) {
     byte[] fields =
         Octets.join(
             Ipfix.shorts(id, 16, 27, 16, 28, 16),

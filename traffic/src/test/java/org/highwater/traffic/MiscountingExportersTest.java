@@ -14,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Exporters whose kind or statements show that they may miscount. The truth must be in the bound,
@@ -33,13 +32,6 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   private void assertPackets(long truth) {
     assertMissingOrInBound(truth, Row::packets, collector.countedLoss(EPOCH).dropped().packets());
-  }
-
-  private void assertMissingOrPortsInDoubt() {
-    if (collector.isComplete(EPOCH)) {
-      assertThat(collector.unknownFields(EPOCH) | collector.countedLoss(EPOCH).unreadFields())
-          .isNotZero();
-    }
   }
 
   /** Of two packets it skips the one with two VLAN tags. */
@@ -92,23 +84,62 @@ class MiscountingExportersTest extends ScriptedRouter {
     assertMissingOrInBound(50 * 100, Row::bytes, collector.countedLoss(EPOCH).dropped().bytes());
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "I-27: the port 0 of an unknown exporter that gave up is believed",
-      withExceptions = AssertionError.class)
-  void udpThatTheExporterGaveUpOnHasUnknownPorts() {
-    run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(7, 0).with(11, 0)));
-    assertMissingOrPortsInDoubt();
+  /** They are those of later fragments, unless the router gave up, which nothing shows. */
+  @ParameterizedTest
+  @CsvSource({"8, 12, 203.0.113.1, 17", "8, 12, 203.0.113.1, 6", "27, 28, 2001:db8::1, 17"})
+  void aRoutersPortsOfZeroAreBelieved(int source, int destination, String address, int proto) {
+    run(
+        30,
+        ms -> {
+          Fields key = new Fields().with(source, address).with(destination, address).with(4, proto);
+          export(
+              1, FLOWS, key.with(7, 0).with(11, 0).with(6, 0).with(2, 1).with(1, 99).from(ms, ms));
+        });
+
+    assertThat(collector.isComplete(EPOCH)).isTrue();
+    assertThat(collector.unknownFields(EPOCH)).isZero();
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
   }
 
-  /** The second of the two packets is a later fragment, which has no ports. */
+  /** The records' uptimes are 5 s behind the header's, as those of flows that idled would be. */
   @Test
-  @ExpectedToFail(
-      value = "I-27: ports that an unknown exporter gives to later fragments are believed",
-      withExceptions = AssertionError.class)
-  void laterFragmentsAreNotCountedUnderTheirFirstOnesPorts() {
-    run(30, ms -> export(1, FLOWS, flow(VICTIM, 2).with(7, 53).with(11, 53)));
-    assertMissingOrPortsInDoubt();
+  void aLineCardsUptimesAreTakenToBeOnItsHeadersClock() {
+    netflow = true;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          long stamp = UPTIME_AT_START_MS + ms - 5_000;
+          export(1, FLOWS, packets(VICTIM, ms == 27_050 ? 9 : 1).with(22, stamp).with(21, stamp));
+        });
+
+    assertThat(counted(4, VICTIM)).isEqualTo(58);
+  }
+
+  /**
+   * The header's uptime is cut to seconds, and may have wrapped. The records' uptimes are finer. A
+   * burst comes 600 ms before a close.
+   */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "100, 704", "1000, 0"})
+  void aHeadersCoarseUptimeMovesNoFinelyTimedBurstOverAClose(int everyMs, int wrappedMs) {
+    netflow = true;
+    delayMs = 17_000;
+    run(
+        60,
+        ms -> {
+          if (ms % everyMs == 50) {
+            long bootMs = 100 - UPTIME_AT_START_MS;
+            long stamp = (ms == 34_050 ? 24_400 : ms - 7) - bootMs + wrappedMs;
+            Fields flow =
+                packets(VICTIM, ms == 34_050 ? 1_000 : 1).with(22, stamp - 3).with(21, stamp);
+            ByteBuffer datagram = ByteBuffer.wrap(datagram(1, FLOWS, flow));
+            send(ms, datagram.putInt(4, (int) ((ms - bootMs) / 1_000 * 1_000 + wrappedMs)).array());
+          }
+        });
+
+    assertBoundHolds(4, 1_000 + 5_000 / everyMs);
+    assertBoundHolds(5, 5_000 / everyMs);
   }
 
   @Test

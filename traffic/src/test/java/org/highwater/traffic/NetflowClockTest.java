@@ -17,7 +17,8 @@ class NetflowClockTest extends DrivenCollector {
   private static final byte[] TEMPLATE =
       set(0, shorts(256, 7, 22, 4, 21, 4, 8, 4, 12, 4, 4, 1, 2, 4, 1, 4));
 
-  private static final long BOOT_MS = 123_456;
+  /** Uptimes that are all multiples of 8 ms and whole seconds apart could have been cut. */
+  private static final long BOOT_MS = 123_457;
 
   private LongUnaryOperator uptimeAt = ms -> ms - BOOT_MS;
   private long clockAheadMs;

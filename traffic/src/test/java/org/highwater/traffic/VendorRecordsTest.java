@@ -192,7 +192,7 @@ class VendorRecordsTest extends ScriptedRouter {
     delayMs = 17_000;
     edges = new EdgeInterfaces(List.of("7"), List.of(8L));
     run(
-        100,
+        110,
         ms -> {
           export(1, FLOWS, flow(OTHER, 1).with(10, 8));
           if (ms > 50_000 && ms % 10_000 == 50) {

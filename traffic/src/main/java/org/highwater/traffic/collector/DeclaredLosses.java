@@ -164,6 +164,8 @@ final class DeclaredLosses {
     if (byScope.containsKey(scope) || makeRoom(byScope)) {
       long intervalMs = last == null ? 0 : arrivedMs - last.arrivedMs();
       byScope.put(scope, new Statement(totals, countedMs, arrivedMs, intervalMs, rising));
+    } else {
+      router.lose(Counter.EXPORTER_LOSSES_UNCONFIRMED, id, arrivedMs);
     }
   }
 

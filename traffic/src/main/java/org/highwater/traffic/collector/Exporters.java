@@ -82,12 +82,18 @@ final class Exporters {
   private final Router router;
   private long datagrams;
 
+  /** That count when a stream of traffic was last superseded. */
+  private long lastMoveDatagram;
+
   Exporters(Router router) {
     this.router = router;
     router.declaredLosses.followMoves(this::hasMovedTo);
   }
 
-  /** A stream of options alone has not moved while traffic is awaited from its source port. */
+  /**
+   * A router may send options from a port of their own, so a stream without traffic has moved only
+   * if some traffic has moved since it was heard, and none is awaited from its port.
+   */
   private boolean hasMovedTo(StreamId from, StreamId to) {
     if (!from.differsOnlyInPort(to)) {
       return false;
@@ -99,7 +105,8 @@ final class Exporters {
     }
     return taken.lastDatagram > left.lastDatagram
         && (left.superseded
-            || awaited().noneMatch(each -> Objects.equals(each.sentFrom, left.sentFrom)));
+            || (lastMoveDatagram > left.lastDatagram
+                && awaited().noneMatch(each -> Objects.equals(each.sentFrom, left.sentFrom))));
   }
 
   /** Waits for a stream that carried traffic before the switch started. */
@@ -176,7 +183,7 @@ final class Exporters {
   boolean retireReplaced(long silentSinceMs) {
     List<Exporter> replaced =
         awaited().filter(each -> each.heardMs() < silentSinceMs && isReplaced(each)).toList();
-    replaced.forEach(each -> each.superseded = true);
+    replaced.forEach(this::supersede);
     return !replaced.isEmpty();
   }
 
@@ -240,7 +247,12 @@ final class Exporters {
     others.stream()
         .filter(each -> each.isAwaited() && each.lastDatagram < newest)
         .min(Comparator.comparingLong(each -> each.lastDatagram))
-        .ifPresent(quietest -> quietest.superseded = true);
+        .ifPresent(this::supersede);
+  }
+
+  private void supersede(Exporter stream) {
+    stream.superseded = true;
+    lastMoveDatagram = datagrams;
   }
 
   Stream<Exporter> awaited() {

@@ -38,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  *       exporter declares as lost is in the bound ({@link DeclaredLosses}).
  *   <li><b>The stream holds nothing back.</b> A flow that it still holds leaves no trace, so its
  *       active timeout must be known: from the operator or its options records.
- *   <li><b>Its sampling rate is known:</b> promised, in each record, or stated again after the last
- *       flow that reaches into the epoch.
+ *   <li><b>Its sampling rate is known:</b> in each record, or stated again after the last flow that
+ *       reaches into the epoch. The configured rate holds where no statement can come in time.
  *   <li><b>Its clock and ours are sound,</b> as each header shows.
  * </ul>
  *
@@ -162,8 +162,13 @@ final class FlowIntake extends StreamIntake {
     if (passedMs < closeMs + timeouts.queuedUntilMs() && !hasOnlySamples()) {
       return new Doubt(Counter.EXPORTER_STALLS, id, router.delay.idlePatienceMs());
     }
-    long endMs = Math.max(closeMs, losses.latestEndMs(epoch));
-    if (stream.hasUnconfirmedRate(Epochs.startMs(epoch), endMs, settings.samplingRate())) {
+    if (mayHoldFlows()
+        && !settings.states(StatedFact.CUTS_IDLE_FLOWS)
+        && stalls.hasFallenSilent(drainedMs)) {
+      return new Doubt(Counter.EXPORTER_SILENCES, id, ExportDelay.LONGEST_WAIT_MS);
+    }
+    if (stream.hasUnconfirmedRate(
+        Epochs.startMs(epoch), sampledUntilMs(), settings.samplingRate())) {
       return new Doubt(Counter.EXPORTER_RATE_UNCONFIRMED, id, ExportDelay.LONGEST_WAIT_MS);
     }
     return carriesSamples ? samples.doubt(drainedMs) : null;
@@ -171,19 +176,28 @@ final class FlowIntake extends StreamIntake {
 
   /**
    * A flow may yet come that was held for both timeouts, or options may soon say whether a timeout
-   * still held when the epoch's flows were due.
+   * or the configured rate still held.
    */
   @Override
   boolean expectsMore(long drainedMs) {
     long closeMs = Epochs.closeMs(epochs.first());
-    boolean mayHoldFlows =
-        !hasOnlySamples()
-            && passedMs < closeMs + timeouts.bothTimeoutsMs()
-            && drainedMs < closeMs + ExportDelay.LONGEST_WAIT_MS;
-    return !router.delay.isFixed()
-        && (mayHoldFlows
-            || drainedMs
-                < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs()));
+    long latestMs = closeMs + ExportDelay.LONGEST_WAIT_MS;
+    boolean expected =
+        mayHoldFlows()
+            || stream.expectsRate(Epochs.startMs(epochs.first()), sampledUntilMs(), latestMs)
+            || drainedMs < stream.timeoutRestatedByMs(closeMs, closeMs + router.delay.patienceMs());
+    return expected && drainedMs < latestMs;
+  }
+
+  /** Whether the exporter may still hold traffic of the first open epoch. */
+  private boolean mayHoldFlows() {
+    return !hasOnlySamples()
+        && passedMs < Epochs.closeMs(epochs.first()) + timeouts.bothTimeoutsMs();
+  }
+
+  /** The first open epoch's counts rest on the sampling rate until this time. */
+  private long sampledUntilMs() {
+    return Math.max(Epochs.closeMs(epochs.first()), losses.latestEndMs(epochs.first()));
   }
 
   @Override
@@ -315,9 +329,14 @@ final class FlowIntake extends StreamIntake {
     if (scaledCounts.observe(one.packets[0], rate, () -> ExportedFlow.keyHash(one))) {
       spoil(Counter.RECORDS_SCALED_ALREADY);
     }
-    if (one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]
-        && one.packets[0] * settings.largestPacketBytes() >= 1L << 32) {
-      spoil(Counter.RECORDS_OVERFLOWED);
+    if (flow.mayBeStuck()
+        || one.packets[0] == 0
+        || one.bytes[0] < SHORTEST_PACKET_BYTES * one.packets[0]) {
+      note(Counter.RECORDS_OVERFLOWED);
+      losses.markIncomplete(
+          Math.max(epochs.first(), Epochs.at(startMs)),
+          Epochs.at(endMs + flow.laterMs()),
+          Counter.RECORDS_OVERFLOWED);
     }
     if (startMs < router.rateChangedMs) {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
@@ -476,6 +495,14 @@ final class FlowIntake extends StreamIntake {
     if (rateOf(before) > 0 && rateOf(before) != rateOf(after)) {
       router.rateChangedMs = arrival.latestMs();
       spoil(Counter.EXPORTER_RATE_CHANGES);
+    }
+  }
+
+  /** A pipe of trains is written as a trace is, which holds only what enters. */
+  @Override
+  public void meteredEitherWay() {
+    if (!settings.writesTrains()) {
+      super.meteredEitherWay();
     }
   }
 

@@ -120,6 +120,11 @@ final class FlowStallDetector {
     return isHabit;
   }
 
+  /** Whether the silence that has lasted until now is unusual. */
+  boolean hasFallenSilent(long nowMs) {
+    return nowMs - lastMs > Math.max(SCAN_SILENCE_MS, 2 * gapsMs.get());
+  }
+
   /** Whether the exporter has not once been quiet since this time. */
   boolean wasAudibleSince(long timeMs) {
     return timeMs >= audibleSinceMs;

@@ -5,6 +5,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.export.ExportSink;
 import org.highwater.traffic.export.StreamId;
 import org.highwater.traffic.live.OpenEpochs;
 import org.highwater.traffic.live.RecentMaximum;
@@ -37,6 +38,9 @@ final class FlowTimeouts {
   // The longest of each kind that its options records state at present, or 0.
   private long statedActiveMs;
   private long statedIdleMs;
+
+  /** Whether a record has spanned some time, which refutes options that state no flow cache. */
+  private boolean hasCache;
 
   /** How much longer than its timeouts explain its recent records had waited for export. */
   private final RecentMaximum queuedMs = new RecentMaximum(CollectorSettings.USUAL_TIMEOUT_MS);
@@ -112,7 +116,8 @@ final class FlowTimeouts {
    * that one waits out the idle one too.
    */
   long bothTimeoutsMs() {
-    return activeMs() == 0
+    boolean delayIsEnough = router.delay.isFixed() && settings.states(StatedFact.CUTS_IDLE_FLOWS);
+    return activeMs() == 0 || delayIsEnough
         ? 0
         : Math.min(CollectorSettings.MAX_DELAY_MS, activeMs() + idleHoldMs() + queuedMs.get());
   }
@@ -146,6 +151,7 @@ final class FlowTimeouts {
 
   /** Takes what the record shows of how long its exporter holds traffic. */
   void checkAge(long startMs, long endMs, Arrival arrival) {
+    hasCache |= endMs - startMs > USUAL_SCAN_MS;
     ExportDelay delay = router.delay;
     long ageMs = arrival.earliestMs() - startMs;
     boolean longerThanEver = endMs - startMs > delay.ms() + CollectorSettings.USUAL_TIMEOUT_MS / 2;
@@ -210,8 +216,9 @@ final class FlowTimeouts {
 
   /** Takes the longest timeouts that the options state at present, or 0. */
   void stated(long activeMs, long idleMs, Arrival arrival) {
-    statedActiveMs = activeMs;
-    statedIdleMs = idleMs;
+    boolean refuted = hasCache && activeMs == ExportSink.NO_CACHE_MS;
+    statedActiveMs = refuted ? 0 : activeMs;
+    statedIdleMs = refuted ? 0 : idleMs;
     long timeoutMs = statedHoldMs();
     if (timeoutMs > 0) {
       router.delay.extendForAWhile(longestHoldMs(), arrival.latestMs());

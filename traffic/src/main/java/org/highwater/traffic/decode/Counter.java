@@ -56,6 +56,8 @@ public enum Counter {
    * or sample from egress whose edge port gives none from ingress.
    */
   RECORDS_UNKNOWN_DIRECTION,
+  /** A forwarded flow states no direction, so it may have been metered twice. */
+  RECORDS_WITHOUT_DIRECTION,
   /** Elements 23 and 24 are filled in, and are not known to count what was forwarded. */
   RECORDS_POSSIBLE_REPLIES,
   /** No sampling rate of the form 1 in n is known. */
@@ -84,7 +86,7 @@ public enum Counter {
   RECORDS_OVERSIZED,
   /** Every count of packets in a sampled stream is a multiple of its rate. */
   RECORDS_SCALED_ALREADY,
-  /** A large flow has fewer bytes than its packets' headers, so their count has wrapped. */
+  /** A flow's count is its field's maximum, or is one that no IP packets can have. */
   RECORDS_OVERFLOWED,
   /** No room in the buffer. */
   RECORDS_QUEUE_FULL,

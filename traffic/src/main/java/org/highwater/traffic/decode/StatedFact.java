@@ -8,7 +8,7 @@ import java.util.Locale;
  * missing, and the switch prints the {@link #line}.
  */
 public enum StatedFact {
-  /** An sFlow agent samples no packet both as it enters and as it leaves. */
+  /** The router samples or meters no packet both as it enters and as it leaves. */
   SAMPLES_PACKETS_ONCE,
 
   /** The traffic does not keep step with a sampler that takes every nth packet. */

@@ -21,6 +21,9 @@ public interface ExportSink {
   /** The rate of a record that was sampled, but not simply 1 in n. */
   int UNUSABLE_RATE = -1;
 
+  /** Both timeouts of an exporter that states them as 0, since it has no flow cache. */
+  long NO_CACHE_MS = 1;
+
   /** For a datagram whose records have had their turn. */
   ExportSink NOWHERE =
       new ExportSink() {
@@ -129,6 +132,13 @@ public interface ExportSink {
   default void sampledPeriodically() {
     if (!mayAssume(StatedFact.TRAFFIC_IS_APERIODIC)) {
       lose(Counter.RECORDS_SAMPLED_PERIODICALLY);
+    }
+  }
+
+  /** The next record has an output port and no direction, so it may be a copy from egress. */
+  default void meteredEitherWay() {
+    if (!mayAssume(StatedFact.SAMPLES_PACKETS_ONCE)) {
+      lose(Counter.RECORDS_WITHOUT_DIRECTION);
     }
   }
 

@@ -79,6 +79,11 @@ public interface ExportStream {
     return false;
   }
 
+  /** Whether such a statement, of any rate, may still come by {@code latestMs}. */
+  default boolean expectsRate(long fromMs, long untilMs, long latestMs) {
+    return false;
+  }
+
   /**
    * A timeout that was raised since it was last stated may still hold flows from before this close.
    * Gives the time by which the next statement is expected to show that, if it is no later than

@@ -13,9 +13,11 @@ import org.highwater.core.flow.UnknownFields;
  * @param samplingRate n, if packets were sampled 1 in n
  * @param startStamp the same in any two records that state the same start
  * @param absentFields the {@link UnknownFields} that the record has no place for
- * @param mayBeFragment whether UDP without ports may be a flow of later fragments
- * @param laterMs how much later its start and end may have been, if they are cut to seconds; else 0
+ * @param mayBeFragment whether ports of 0 are believed, as those of later fragments
+ * @param laterMs how much later its start and end may have been, if its or its header's times are
+ *     cut
  * @param hasShortByteCount whether its count of bytes has only 32 bits
+ * @param mayBeStuck whether a count is the largest that its field can hold
  */
 public record ExportedFlow(
     int template,
@@ -25,7 +27,8 @@ public record ExportedFlow(
     int absentFields,
     boolean mayBeFragment,
     int laterMs,
-    boolean hasShortByteCount) {
+    boolean hasShortByteCount,
+    boolean mayBeStuck) {
 
   /**
    * Hashes the key of the batch's first record. TCP flags differ within a flow, and are left out.

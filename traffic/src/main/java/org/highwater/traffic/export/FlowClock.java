@@ -14,6 +14,7 @@ final class FlowClock {
   private static final long NTP_TO_UNIX_SECONDS = 2_208_988_800L;
 
   private static final int HEADER_STEP_MS = 1_000;
+  private static final int CUT_MS = HEADER_STEP_MS - 1;
 
   /** Uptime may gain or lose a millisecond in this long: 100 parts in a million, as quartz can. */
   private static final int MS_PER_DRIFT_MS = 10_000;
@@ -30,6 +31,9 @@ final class FlowClock {
 
   /** Of the present NetFlow header; negative in IPFIX. */
   private long headerUptimeMs = -1;
+
+  /** Whether every header's uptime since the boot or a wrap can have been cut to seconds. */
+  private boolean uptimeMayBeCut;
 
   /** The latest boot that the present NetFlow v9 datagram's arrival allows. */
   private long latestBootMs = Long.MAX_VALUE;
@@ -65,11 +69,18 @@ final class FlowClock {
       secondsInRound = 0;
     }
     exportMs = exportSeconds * 1000;
+    long latestMs = exportMs - uptimeMs + CUT_MS;
+    // The router is new or has restarted, its uptime has wrapped, or its clock has been set.
+    boolean moved =
+        bootMs < latestMs - headerErrorMs() - HEADER_STEP_MS || bootMs > latestMs + HEADER_STEP_MS;
+    // Whole seconds that have wrapped at 32 bits are still multiples of 8 ms.
+    uptimeMayBeCut =
+        moved
+            ? uptimeMs % 8 == 0
+            : uptimeMayBeCut && (uptimeMs - headerUptimeMs) % HEADER_STEP_MS == 0;
     headerUptimeMs = uptimeMs;
-    long earliestMs = exportMs - uptimeMs;
-    long latestMs = earliestMs + HEADER_STEP_MS - 1;
-    if (bootMs < earliestMs - HEADER_STEP_MS || bootMs > latestMs + HEADER_STEP_MS) {
-      // The router is new or has restarted, its uptime has wrapped, or its clock has been set.
+    long earliestMs = latestMs - headerErrorMs();
+    if (moved) {
       earliestBootMs = earliestMs;
       earliestBootInRoundMs = earliestMs;
       bootMs = latestMs;
@@ -81,6 +92,16 @@ final class FlowClock {
     bootMs = Math.max(earliestBootMs, Math.min(likeliestMs, latestMs));
     // Whatever a clock that is or was ahead has said, no datagram arrives before it is sent.
     latestBootMs = arrivalMs - uptimeMs + TimeBudget.CLOCK_ERROR_MS;
+  }
+
+  /** The width of the range in which one header places the boot. */
+  private int headerErrorMs() {
+    return uptimeMayBeCut ? 2 * CUT_MS : CUT_MS;
+  }
+
+  /** Says that the exporter is of a kind whose headers are known to have exact uptimes. */
+  void trustUptime() {
+    uptimeMayBeCut = false;
   }
 
   /** Notes the router's boot time, if this record states it. */
@@ -124,19 +145,23 @@ final class FlowClock {
   }
 
   /**
-   * Moves the end of a flow with times in whole seconds to the earliest that it can have been, and
-   * gives {@link ExportedFlow#laterMs}. A header whose uptime is cut too has placed it too late.
+   * Moves a flow's end to the earliest that it can have been, and gives {@link
+   * ExportedFlow#laterMs}. Headers whose uptimes are cut to seconds, as Juniper's are, may have
+   * placed it too late, unless they have come at many points of the second.
    */
-  int placeWholeSeconds(RecordBatch one, long startStamp, boolean isUptime) {
-    int cutMs = HEADER_STEP_MS - 1;
-    if (isUptime
-        && headerUptimeMs >= 0
-        && (int) (headerUptimeMs - startStamp) % HEADER_STEP_MS == 0
-        && one.timeMs[0] >= cutMs) {
-      one.timeMs[0] -= cutMs;
-      return 2 * cutMs;
+  int placeEarliest(RecordBatch one, long startStamp, boolean isUptime, boolean inWholeSeconds) {
+    long tooLateMs = 0;
+    if (isUptime && uptimeMayBeCut) {
+      long doubtMs = bootStated ? 0 : Math.min(bootMs, latestBootMs) - earliestBootMs;
+      tooLateMs = doubtMs > TimeBudget.CLOCK_ERROR_MS ? doubtMs : 0;
+    } else if (isUptime && inWholeSeconds && headerUptimeMs >= 0) {
+      // A corrected clock ticks at any point of the second, in the header as in the record.
+      tooLateMs = (int) (headerUptimeMs - startStamp) % HEADER_STEP_MS == 0 ? CUT_MS : 0;
     }
-    return cutMs;
+    if (one.timeMs[0] >= tooLateMs) {
+      one.timeMs[0] -= tooLateMs;
+    }
+    return (int) tooLateMs + (inWholeSeconds ? CUT_MS : 0);
   }
 
   /** The exporter has restarted, so its uptimes mean nothing until it states its boot again. */

@@ -36,8 +36,27 @@ final class FlowStream implements ExportStream {
   private static final int MAX_TEMPLATE_BYTES = 128 << 10;
 
   private static final int SHORTEST_PACKET_BYTES = 20;
+  private static final int INGRESS = 0;
   private static final int EGRESS = 1;
   private static final int ARP = 0x0806;
+
+  /** A set is padded to a multiple of 4 bytes, and not always with zeros. */
+  private static final int LONGEST_PADDING = 3;
+
+  /** The pairs of elements that count traffic in a record. */
+  private enum Counts {
+    FORWARD(Element.PACKETS, Element.BYTES),
+    REVERSE(Element.REVERSE_PACKETS, Element.REVERSE_BYTES),
+    OUT(Element.OUT_PACKETS, Element.OUT_BYTES);
+
+    final Element packets;
+    final Element bytes;
+
+    Counts(Element packets, Element bytes) {
+      this.packets = packets;
+      this.bytes = bytes;
+    }
+  }
 
   private final EdgeInterfaces edges;
   private final Counters counters;
@@ -159,6 +178,11 @@ final class FlowStream implements ExportStream {
   }
 
   @Override
+  public boolean expectsRate(long fromMs, long untilMs, long latestMs) {
+    return rates.anyExpected(fromMs, untilMs, latestMs);
+  }
+
+  @Override
   public boolean comesFromProbe() {
     return comesFromProbe;
   }
@@ -220,8 +244,19 @@ final class FlowStream implements ExportStream {
       } else if (!netflow && (id == 2 || id == 3)) {
         definitions += templates.readIpfix(id == 3, datagram, body, setEnd);
         learnTemplates(sink);
+      } else {
+        sink.lose(Counter.SETS_UNUSABLE);
       }
       at = setEnd;
+    }
+    requirePadding(datagram, at, end);
+  }
+
+  private static void requirePadding(byte[] bytes, int start, int end) {
+    for (int at = start; at < end && end - start > LONGEST_PADDING; at++) {
+      if (bytes[at] != 0) {
+        throw new MalformedInputException(at, "some bytes are neither a record nor padding");
+      }
     }
   }
 
@@ -264,6 +299,7 @@ final class FlowStream implements ExportStream {
     if (unusable) {
       sink.lose(Counter.SETS_UNUSABLE);
     }
+    requirePadding(bytes, at, end);
   }
 
   private void readOptions(int id, Template template, byte[] bytes, int at, ExportSink sink) {
@@ -274,6 +310,9 @@ final class FlowStream implements ExportStream {
       sink.samples(rate);
     }
     LossTotals.in(template, bytes, at).forEach(sink::declared);
+    if (LossTotals.mayBeStuckIn(template, bytes, at)) {
+      sink.lose(Counter.EXPORTER_DECLARED_LOSSES);
+    }
     clock.learn(template, bytes, at);
     timeouts.learn(id, template, bytes, at, sink.latestArrivalMs());
     if (template.describesProbeRun()) {
@@ -291,7 +330,12 @@ final class FlowStream implements ExportStream {
     carriedFlows |= template.describesTraffic();
     carriedPackets |= !template.describesTraffic();
     if (template.describesTraffic() && template.isNotIp(bytes, at)) {
-      counters.add(Counter.FRAMES_NOT_IP);
+      long type = template.value(Element.ETHER_TYPE, bytes, at);
+      if (type == 0 || type == ARP || type == 0x88cc || type == 0x8809) {
+        counters.add(Counter.FRAMES_NOT_IP);
+      } else {
+        sink.lose(Counter.SETS_UNUSABLE);
+      }
       return;
     }
     if (isSoftflowd || template.isSoftflowds()) {
@@ -299,6 +343,9 @@ final class FlowStream implements ExportStream {
       comesFromProbe = true;
     }
     comesFromProbe |= template.isPmaccts();
+    if (comesFromProbe) {
+      clock.trustUptime();
+    }
     one.size = 0;
     int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
     if (rates.assumedAllMonitorsSample() && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
@@ -318,6 +365,9 @@ final class FlowStream implements ExportStream {
       return;
     }
     Place place = facts.place(edges, input, leaving, sink);
+    if (place == Place.EDGE && mayHaveBeenLeaving(template, bytes, at)) {
+      sink.meteredEitherWay();
+    }
     if (rate > 1 && place != Place.TRANSIT && rates.mayBePeriodic(template, bytes, at)) {
       sink.sampledPeriodically();
     }
@@ -336,7 +386,7 @@ final class FlowStream implements ExportStream {
               at,
               rate,
               FlowClock.durationMs(template, bytes, at),
-              false,
+              Counts.FORWARD,
               sink),
           place);
       readReverse(id, template, bytes, at, rate, leaving, sink);
@@ -410,7 +460,7 @@ final class FlowStream implements ExportStream {
       long durationMs = FlowClock.durationMs(template, bytes, at);
       sink.flow(
           one,
-          describe(id, template, bytes, at, rate, durationMs, true, sink),
+          describe(id, template, bytes, at, rate, durationMs, Counts.OUT, sink),
           Place.POSSIBLE_REPLIES);
     }
   }
@@ -430,7 +480,8 @@ final class FlowStream implements ExportStream {
     }
     one.size = 0;
     template.appendReverse(bytes, at, endMs, one);
-    sink.flow(one, describe(id, template, bytes, at, rate, durationMs, true, sink), place);
+    sink.flow(
+        one, describe(id, template, bytes, at, rate, durationMs, Counts.REVERSE, sink), place);
   }
 
   /** Completes the flow that was just appended, and gives the rest of what its record says. */
@@ -441,7 +492,7 @@ final class FlowStream implements ExportStream {
       int at,
       int rate,
       long durationMs,
-      boolean reverse,
+      Counts counts,
       ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
     long endMs = one.timeMs[0];
@@ -457,19 +508,30 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
     int laterMs =
-        FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds()
-            ? clock.placeWholeSeconds(one, start, FlowClock.isInUptime(template, bytes, at))
-            : 0;
+        clock.placeEarliest(
+            one,
+            start,
+            FlowClock.isInUptime(template, bytes, at),
+            FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds());
+    // pmacct gives later fragments the first one's ports, and softflowd gives up on long headers.
+    boolean mayBeFragment =
+        !template.isPmaccts() && (!comesFromProbe || isUdpOverIpv4(one.header[0]));
     return new ExportedFlow(
         id,
         durationMs,
         rate,
         start,
-        template.absentFields(reverse),
-        // pmacct gives later fragments the first one's ports.
-        !template.isPmaccts(),
+        template.absentFields(counts != Counts.FORWARD),
+        mayBeFragment,
         laterMs,
-        template.has32Bits(reverse ? Element.REVERSE_BYTES : Element.BYTES));
+        template.has32Bits(counts.bytes),
+        template.isAtMaximum(counts.packets, bytes, at)
+            || template.isAtMaximum(counts.bytes, bytes, at));
+  }
+
+  /** No chain of headers can hide such a packet's ports from a probe. */
+  static boolean isUdpOverIpv4(long header) {
+    return Header.proto(header) == Header.UDP && !Header.isV6(header);
   }
 
   /**
@@ -479,5 +541,13 @@ final class FlowStream implements ExportStream {
   private boolean wasSeenLeaving(Template template, byte[] bytes, int at) {
     return template.value(Element.DIRECTION, bytes, at) == EGRESS
         && !(edges.isAll() && (isSoftflowd || template.isSoftflowds()));
+  }
+
+  /** A monitor on egress always knows the output port. Junos gives every flow the direction 255. */
+  private static boolean mayHaveBeenLeaving(Template template, byte[] bytes, int at) {
+    long direction = template.value(Element.DIRECTION, bytes, at);
+    boolean isStated =
+        template.has(Element.DIRECTION) && (direction == INGRESS || direction == EGRESS);
+    return !isStated && template.value(Element.EGRESS_INTERFACE, bytes, at) != 0;
   }
 }

@@ -84,9 +84,12 @@ final class NetflowV5Stream implements ExportStream {
     long exportMs = u32(datagram, 8) * 1000 + u32(datagram, 12) / 1_000_000;
     statesNanos |= i32(datagram, 12) != 0;
     clock.beginNetflow(u32(datagram, 8), u32(datagram, 4), sink.latestArrivalMs());
-    if (!statesNanos) {
+    if (statesNanos) {
+      clock.trustUptime();
+    } else {
       exportMs = clock.ofUptime(uptimeMs);
-    } else if (exportMs > sink.latestArrivalMs() + TimeBudget.CLOCK_ERROR_MS) {
+    }
+    if (statesNanos && exportMs > sink.latestArrivalMs() + TimeBudget.CLOCK_ERROR_MS) {
       sink.stampedAhead();
     }
     // The two bits above the rate name the sampler's mode, which many exporters leave at 0.
@@ -114,6 +117,9 @@ final class NetflowV5Stream implements ExportStream {
       Place place = facts.place(edges, input, false, sink);
       if (place == null) {
         continue;
+      }
+      if (place == Place.EDGE && routes && u16(datagram, at + 14) != 0) {
+        sink.meteredEitherWay();
       }
       int first = i32(datagram, at + 24);
       int last = i32(datagram, at + 28);
@@ -145,9 +151,7 @@ final class NetflowV5Stream implements ExportStream {
         sink.lose(Counter.RECORDS_COARSE_TIME);
       }
       int laterMs =
-          resolution.isWholeSeconds()
-              ? clock.placeWholeSeconds(one, start, /* isUptime= */ true)
-              : 0;
+          clock.placeEarliest(one, start, /* isUptime= */ true, resolution.isWholeSeconds());
       sink.flow(
           one,
           new ExportedFlow(
@@ -156,9 +160,10 @@ final class NetflowV5Stream implements ExportStream {
               rate,
               first,
               UnknownFields.NONE,
-              /* mayBeFragment= */ true,
+              /* mayBeFragment= */ routes || FlowStream.isUdpOverIpv4(header),
               laterMs,
-              /* hasShortByteCount= */ true),
+              /* hasShortByteCount= */ true,
+              /* mayBeStuck= */ i32(datagram, at + 16) == -1 || i32(datagram, at + 20) == -1),
           place);
     }
     return count > 0;

@@ -312,7 +312,17 @@ final class SamplingRates {
       return rate;
     }
     router.usedUnstatedRate = true;
-    return promisedRate != UNSTATED_RATE && contradicted ? UNUSABLE_RATE : UNSTATED_RATE;
+    if (promisedRate != UNSTATED_RATE && contradicted) {
+      return UNUSABLE_RATE;
+    }
+    for (SamplingRates other : router.rates()) {
+      // Their next options may contradict the promise, so an epoch waits for them.
+      Statement agreeing = other.unanimous.rate == UNSTATED_RATE ? other.ofDomain : other.unanimous;
+      if (agreeing.rate == promisedRate) {
+        fallBackOn(agreeing, nowMs);
+      }
+    }
+    return UNSTATED_RATE;
   }
 
   private boolean mayTake(Statement statement, SamplingRates owner) {
@@ -334,16 +344,25 @@ final class SamplingRates {
   }
 
   boolean anyUnconfirmed(long fromMs, long untilMs, int promisedRate) {
+    return unconfirmed(fromMs, untilMs).anyMatch(each -> each.rate != promisedRate);
+  }
+
+  /** A statement that has come only once may be repeated at any moment. */
+  boolean anyExpected(long fromMs, long untilMs, long latestMs) {
+    return unconfirmed(fromMs, untilMs)
+        .anyMatch(
+            each ->
+                each.intervalMs == StatedTimeouts.LONGEST_INTERVAL_MS
+                    || each.statedMs + each.intervalMs <= latestMs);
+  }
+
+  /** The statements that records have used since the first time, and are older than the second. */
+  private Stream<Statement> unconfirmed(long fromMs, long untilMs) {
     fallbacks.removeIf(each -> each.usedMs < fromMs);
-    return !fixed
-        && Stream.of(bySampler.values(), byInterface.values(), byTemplate.values(), fallbacks)
-            .flatMap(Collection::stream)
-            .anyMatch(
-                each ->
-                    each.usedMs >= fromMs
-                        && each.statedMs < untilMs
-                        && each.rate > 0
-                        && each.rate != promisedRate);
+    return Stream.of(bySampler.values(), byInterface.values(), byTemplate.values(), fallbacks)
+        .flatMap(Collection::stream)
+        .filter(
+            each -> !fixed && each.usedMs >= fromMs && each.statedMs < untilMs && each.rate > 0);
   }
 
   private void put(
@@ -374,13 +393,14 @@ final class SamplingRates {
     } else if (statement.rate != rate) {
       sink.rateChanged(statement.rate, rate);
     }
-    if (agreement != null) {
-      agreement.replace(statement.rate, rate);
-      agreement.statedMs = sink.earliestArrivalMs();
-    }
     long intervalMs = sink.earliestArrivalMs() - statement.statedMs;
     if (statement.rate != UNSTATED_RATE && intervalMs >= StatedTimeouts.SHORTEST_INTERVAL_MS) {
       statement.intervalMs = intervalMs;
+    }
+    if (agreement != null) {
+      agreement.replace(statement.rate, rate);
+      agreement.statedMs = sink.earliestArrivalMs();
+      agreement.intervalMs = statement.intervalMs;
     }
     statement.rate = rate;
     statement.statedMs = sink.earliestArrivalMs();

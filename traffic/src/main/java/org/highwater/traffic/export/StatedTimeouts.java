@@ -36,7 +36,11 @@ final class StatedTimeouts {
     long activeMs = ms(options.value(Element.ACTIVE_TIMEOUT, bytes, at));
     long idleMs = ms(options.value(Element.IDLE_TIMEOUT, bytes, at));
     if (activeMs == 0 && idleMs == 0) {
-      return;
+      if (!options.has(Element.ACTIVE_TIMEOUT) || !options.has(Element.IDLE_TIMEOUT)) {
+        return;
+      }
+      activeMs = ExportSink.NO_CACHE_MS;
+      idleMs = ExportSink.NO_CACHE_MS;
     }
     Scope scope = new Scope(templateId, options.scope(bytes, at));
     if (statements.size() >= MAX_STATEMENTS && !statements.containsKey(scope)) {
@@ -56,7 +60,7 @@ final class StatedTimeouts {
   }
 
   private static long ms(long seconds) {
-    return 1000L * Math.clamp(seconds, 0, Integer.MAX_VALUE);
+    return 1000L * (seconds < 0 ? Integer.MAX_VALUE : Math.min(seconds, Integer.MAX_VALUE));
   }
 
   /** Tells the sink what holds after a datagram. */

@@ -31,12 +31,17 @@ public record LossTotals(
   private static final List<Element> UNSENT =
       List.of(UNSENT_PACKETS, UNSENT_BYTES, UNSENT_FRAME_BYTES, UNSENT_FLOWS);
 
+  private static final List<Element> ALL =
+      Stream.of(IGNORED, UNSENT, List.of(IGNORED_RECORDS)).flatMap(List::stream).toList();
+
   /** Whether a template's records state any. */
   public static boolean areIn(Template template) {
-    return template.isOptions()
-        && Stream.of(IGNORED, UNSENT, List.of(IGNORED_RECORDS))
-            .flatMap(List::stream)
-            .anyMatch(template::has);
+    return template.isOptions() && ALL.stream().anyMatch(template::has);
+  }
+
+  /** Whether a total is the largest that its field can hold, and so may have stopped rising. */
+  public static boolean mayBeStuckIn(Template options, byte[] bytes, int at) {
+    return ALL.stream().anyMatch(each -> options.isAtMaximum(each, bytes, at));
   }
 
   /** The totals that the options record last located states, each with a scope of its own. */

@@ -108,6 +108,11 @@ public final class Template {
     return mask(element) == 0xffff_ffffL;
   }
 
+  /** Whether this element of the record last located has the largest value that it can hold. */
+  public boolean isAtMaximum(Element element, byte[] bytes, int at) {
+    return has(element) && value(element, bytes, at) == mask(element);
+  }
+
   private boolean hasAddresses() {
     return hasV4() || hasV6();
   }

@@ -74,7 +74,7 @@ public final class LossLog {
       case RECORDS_SCALED_ALREADY ->
           "the exporter multiplies its counts by the sampling rate itself; have it send sFlow, or not sample";
       case RECORDS_OVERFLOWED ->
-          "a flow's count of bytes has wrapped; export 64 bits, or shorten the active timeout";
+          "a flow's count has wrapped, is stuck at its maximum or is impossible; export 64 bits, or shorten the active timeout";
       case RECORDS_UNEXPECTEDLY_SAMPLED -> "the exporter samples, despite sampling_rate: 1";
       case RECORDS_OVERSIZED ->
           "packets are longer than the link is known to carry; add 'max_packet_bytes: 9216' or its MTU, or if the probe's card merges"
@@ -91,6 +91,9 @@ public final class LossLog {
           "the probe's card has stacked tags, labels, trailers or fragments that it miscounts. Use 'from: capture://CARD' in its place";
       case FRAMES_UNWATCHED ->
           "softflowd and pmacct drop and miscount packets without saying so, and count only while the switch watches their card. Use 'from: capture://CARD' or 'highwater capture' in their place, or run the switch on their host, with CAP_NET_RAW";
+      case RECORDS_WITHOUT_DIRECTION ->
+          "records do not say whether they were metered on ingress or egress, so traffic may count twice. Export flowDirection, or if the router meters only ingress, "
+              + add(StatedFact.SAMPLES_PACKETS_ONCE);
       case RECORDS_WITHOUT_SAMPLER ->
           "records name no sampler, so their monitor may be unsampled. Export the sampler's id, or if every monitor has one, "
               + add(StatedFact.ALL_MONITORS_SAMPLE);

@@ -75,8 +75,8 @@ public final class UnknownFieldTracker {
     if (Header.isV6(header) && EXTENSION_HEADERS.contains(proto)) {
       return UnknownFields.ALL;
     }
-    // Later fragments of UDP over IPv4 are common, and no chain of headers can hide its ports.
-    boolean isFragment = mayBeFragment && proto == Header.UDP && !Header.isV6(header);
+    // Many routers do not read the ports of SCTP.
+    boolean isFragment = mayBeFragment && proto != Header.SCTP;
     if (noPorts && Header.hasPorts(proto) && !isFragment) {
       return UnknownFields.presentIn(header) & ~UnknownFields.PROTO;
     }
