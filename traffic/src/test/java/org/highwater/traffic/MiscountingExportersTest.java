@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
@@ -361,5 +362,48 @@ class MiscountingExportersTest extends ScriptedRouter {
     run(30, ms -> export(1, FLOWS, flow(VICTIM, 1).with(23, 60_000_001)));
 
     assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
+  }
+
+  /** One stream has two cards. Each exports its flows at once, by its own uptime. */
+  @ParameterizedTest
+  @CsvSource({"0, 5000, records_early", "-7200000, -7195000, records_late"})
+  void cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing(int first, int second, String why) {
+    netflow = true;
+    delayMs = 17_000;
+    run(
+        90,
+        ms -> {
+          for (int offsetMs : new int[] {first, second}) {
+            long stamp = UPTIME_AT_START_MS + ms + offsetMs;
+            export(1, FLOWS, packets(VICTIM, 1).with(22, stamp - 7).with(21, stamp));
+          }
+        });
+
+    assertThat(LongStream.range(1, 13)).noneMatch(collector::isComplete);
+    assertMissing(EPOCH, why);
+  }
+
+  @Test
+  void uptimesOfZeroFiveMinutesAfterABootKeepTheSwitchMissing() {
+    netflow = true;
+    delayMs = 17_000;
+    run(
+        90,
+        ms -> {
+          byte[] datagram = datagram(1, FLOWS, packets(VICTIM, 1).with(22, 0).with(21, 0));
+          send(ms, ByteBuffer.wrap(datagram).putInt(4, (int) (300_000 + ms)).array());
+        });
+
+    assertThat(LongStream.range(1, 13)).noneMatch(collector::isComplete);
+  }
+
+  /** The second of the two packets may be a later fragment, which nothing shows. */
+  @Test
+  void aRoutersPortsAreBelievedForAllOfAFlowsPackets() {
+    run(30, ms -> export(1, FLOWS, flow(VICTIM, 2).with(7, 53).with(11, 53)));
+
+    assertThat(counted(EPOCH, VICTIM)).isEqualTo(100);
+    assertThat(given).allMatch(row -> row.dstPort() == 53);
+    assertThat(collector.countedLoss(EPOCH)).isEqualTo(InputLoss.NONE);
   }
 }
