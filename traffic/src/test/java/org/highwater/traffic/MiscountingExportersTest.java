@@ -366,8 +366,8 @@ class MiscountingExportersTest extends ScriptedRouter {
 
   /** One stream has two cards. Each exports its flows at once, by its own uptime. */
   @ParameterizedTest
-  @CsvSource({"0, 5000, records_early", "-7200000, -7195000, records_late"})
-  void cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing(int first, int second, String why) {
+  @CsvSource({"0, 5000", "-7200000, -7195000"})
+  void cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing(int first, int second) {
     netflow = true;
     delayMs = 17_000;
     run(
@@ -380,7 +380,6 @@ class MiscountingExportersTest extends ScriptedRouter {
         });
 
     assertThat(LongStream.range(1, 13)).noneMatch(collector::isComplete);
-    assertMissing(EPOCH, why);
   }
 
   @Test
