@@ -13,6 +13,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.drive.Churn;
 import org.highwater.lab.bench.drive.CoordinatorLoss;
 import org.highwater.lab.bench.drive.Operators;
+import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.ResourceMonitor;
 import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
@@ -49,6 +50,7 @@ public final class Bench {
   private double admitMs;
   private long firstEpoch;
   private long lastEpoch;
+  private Outage outage = Outage.NONE;
 
   @SuppressWarnings("NullAway.Init")
   private List<Submission> submissions;
@@ -131,12 +133,9 @@ public final class Bench {
         if (settings.fault() != null) {
           long fromEpoch =
               workload.events().stream().mapToLong(Event::epoch).reduce(firstEpoch, Math::max);
-          lastEpoch =
-              Math.max(
-                  lastEpoch,
-                  settings
-                      .fault()
-                      .strike(cluster, operators.client(), fromEpoch, settings.progress()));
+          outage =
+              settings.fault().strike(cluster, operators.client(), fromEpoch, settings.progress());
+          lastEpoch = Math.max(lastEpoch, outage.watchedThroughEpoch());
         }
         watch();
       } finally {
@@ -164,6 +163,7 @@ public final class Bench {
             workload,
             LongUnaryOperator.identity(),
             DeviceSet.parse("0-" + (workload.switches() - 1)).minus(settings.dead()),
+            outage,
             firstEpoch,
             lastEpoch,
             submissions,

@@ -14,6 +14,7 @@ import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.switches.Input;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Workload;
@@ -40,7 +41,8 @@ public record Chaos(
     boolean isolate,
     boolean live,
     boolean attack,
-    boolean windows) {
+    boolean windows,
+    Sites sites) {
 
   /** A storm a minute. With the next constant, a third of the epochs are storms. */
   private static final int STORM_EVERY_EPOCHS = 12;
@@ -67,13 +69,14 @@ public record Chaos(
           "--isolate puts the switches' port out of an attacker's reach");
     }
     for (FaultKind kind : kinds) {
-      if (!kind.isPossible(isolate)) {
-        throw new IllegalArgumentException(kind + " needs --isolate, as root");
+      if (!kind.isPossible(isolate, sites)) {
+        throw new IllegalArgumentException(
+            kind + (kind.needsSites() ? " needs --sites" : " needs --isolate, as root"));
       }
     }
   }
 
-  /** With the standard mix alone. */
+  /** With the standard mix alone, in one site. */
   public Chaos(
       Path directory,
       long seed,
@@ -98,7 +101,8 @@ public record Chaos(
         isolate,
         live,
         attack,
-        false);
+        false,
+        Sites.ONE);
   }
 
   /** Leaves nothing running. The logs stay in the directory, beside the record. */
@@ -110,6 +114,7 @@ public record Chaos(
             .coordinators(coordinators)
             .switchesPerProcess(switchesPerProcess)
             .isolate(isolate)
+            .sites(sites)
             .progress(progress);
     if (traffic.nominalRecords() < LIGHT_RECORDS) {
       spec.lightLoad();

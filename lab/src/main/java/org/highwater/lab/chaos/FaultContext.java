@@ -1,14 +1,10 @@
 package org.highwater.lab.chaos;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
-import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Crash;
 import org.highwater.lab.history.Fault;
@@ -105,7 +101,8 @@ final class FaultContext {
     List<String> names = new ArrayList<>(switchProcesses());
     Collections.shuffle(names, random);
     int count = 1;
-    while (switchesOf(names.subList(0, count)).size() < switchesOf(names).size() / 3) {
+    while (cluster.switchesOf(names.subList(0, count)).size()
+        < cluster.switchesOf(names).size() / 3) {
       count++;
     }
     return names.subList(0, count);
@@ -140,8 +137,8 @@ final class FaultContext {
             startMs,
             System.currentTimeMillis(),
             processes.stream().filter(coordinators()::contains).toList(),
-            switchesOf(processes).toString(),
-            switchesOf(processes).isEmpty() ? Forgetful.NO : forgetful));
+            cluster.switchesOf(processes).toString(),
+            cluster.switchesOf(processes).isEmpty() ? Forgetful.NO : forgetful));
   }
 
   /** Returns false if the cluster does not recover, which the checker then reports. */
@@ -180,12 +177,5 @@ final class FaultContext {
         }
       }
     }
-  }
-
-  private DeviceSet switchesOf(List<String> processes) {
-    BitSet ids = new BitSet();
-    others(processes, coordinators())
-        .forEach(name -> requireNonNull(cluster.process(name).switches()).forEach(ids::set));
-    return DeviceSet.copyOf(ids);
   }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.highwater.lab.sites.Sites;
 
 /** Every fault that one machine can stage. */
 public enum FaultKind {
@@ -57,6 +58,8 @@ public enum FaultKind {
   LOSS(Needs.ISOLATION, s -> NetworkFaults.lose(s, s.anyCoordinator())),
   SWITCH_LOSS(Needs.ISOLATION, s -> NetworkFaults.lose(s, s.thirdOfSwitches())),
   SLOW_LINK(Needs.ISOLATION, NetworkFaults::throttle),
+  LOSE_SITE(Needs.SITES, NetworkFaults::loseSite),
+  CUT_SITES_ONE_WAY(Needs.SITES, NetworkFaults::cutSitesOneWay),
   LIST_FAILOVER(Needs.ASKING, s -> new ChangeFaults(s).listInAFailover()),
   LIST_OUTAGE(Needs.ASKING, s -> new ChangeFaults(s).listBeforeAnOutage()),
   CHANGES_THROUGH_PAUSE(Needs.ASKING, s -> new ChangeFaults(s).changesThroughAPause()),
@@ -71,6 +74,7 @@ public enum FaultKind {
     /** To be asked for by name, so that the seeds of runs without it keep their meaning. */
     ASKING,
     ISOLATION,
+    SITES,
     MOUNTS,
     ASKING_AND_MOUNTS
   }
@@ -106,10 +110,17 @@ public enum FaultKind {
   /**
    * @param isolated whether the lab has network namespaces, and so is run by root
    */
-  public boolean isPossible(boolean isolated) {
-    return needs == Needs.NOTHING
-        || needs == Needs.ASKING
-        || (isolated && (needs == Needs.ISOLATION || Disks.canMount()));
+  public boolean isPossible(boolean isolated, Sites sites) {
+    return switch (needs) {
+      case NOTHING, ASKING -> true;
+      case ISOLATION -> isolated;
+      case SITES -> sites.areSeveral();
+      case MOUNTS, ASKING_AND_MOUNTS -> isolated && Disks.canMount();
+    };
+  }
+
+  boolean needsSites() {
+    return needs == Needs.SITES;
   }
 
   /** Whether a run that names no kinds has it, where it is possible. */

@@ -53,6 +53,24 @@ final class NetworkFaults {
     hold(stage, follower, () -> stage.cluster.cut(order.subList(0, 1), follower, false));
   }
 
+  /** The leader's site half of the time, with its switches. */
+  static void loseSite(FaultContext stage) throws IOException, InterruptedException {
+    isolate(stage, stage.cluster.siteOf(stage.anyCoordinator().getFirst()));
+  }
+
+  /** One site's packets to another are lost, while the rest still reach both. */
+  static void cutSitesOneWay(FaultContext stage) throws IOException, InterruptedException {
+    List<String> order = stage.leaderFirst();
+    List<String> leaders = stage.cluster.siteOf(order.getFirst());
+    List<String> other = stage.cluster.siteOf(stage.others(order, leaders).getFirst());
+    boolean outward = stage.random.nextBoolean();
+    // As with one cut link, the leader's side keeps its majority.
+    hold(
+        stage,
+        other,
+        () -> stage.cluster.cut(outward ? leaders : other, outward ? other : leaders, true));
+  }
+
   static void noMajority(FaultContext stage, long forMs) throws IOException, InterruptedException {
     List<String> all = stage.coordinators();
     FaultContext.Action cuts =

@@ -25,6 +25,9 @@ import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
 import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.recording.SealDelays;
+import org.highwater.lab.sites.SiteOptions;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.switches.Input;
 import org.highwater.lab.traffic.Event;
 import org.highwater.lab.traffic.Profile;
@@ -75,13 +78,33 @@ final class BenchCommand implements Callable<Integer> {
       description = "Play recorded reports to the coordinators. They are recorded on first use.")
   boolean recorded;
 
+  // On, a recorded run shows the report path alone, which is about a third of the rough fleet's
+  // wait. It is off because real fleets are rough. Turn it on to time one change to the merge; see
+  // journal/rough-fleet.md.
+  @Option(
+      names = "--smooth",
+      description = "With --recorded: no switch seals late, and coordinators keep all their time.")
+  boolean smooth;
+
+  @Option(
+      names = "--late-ms",
+      paramLabel = "MS",
+      description =
+          "With --recorded: one switch in a thousand always seals so late. Default: "
+              + SealDelays.USUAL_ALWAYS_LATE_MS
+              + ".")
+  Integer lateMs;
+
+  @Mixin SiteOptions siteOptions;
+
   @Option(names = "--recordings", paramLabel = "DIR", description = "Default: run/recordings.")
   Path recordings = Path.of("run/recordings");
 
   @Option(
       names = "--fault",
       paramLabel = "FAULT",
-      description = "kill-leader, kill-one (a follower) or kill-two (both), just before a close.")
+      description =
+          "kill-leader, kill-one (a follower), kill-two (both) or lose-site (the leader's), just before a close.")
   @Nullable CoordinatorLoss fault;
 
   @Option(names = "--queries", paramLabel = "N", description = "Default: 500, or 2,000 on growth.")
@@ -177,15 +200,24 @@ final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = Scenario.named(scenarioName);
-    if (clusterFile != null && (recorded || fault != null)) {
+    if (clusterFile != null && (recorded || fault != null || sites().areSeveral())) {
       throw new CommandException(
           ExitCode.USAGE,
-          "--recorded and --fault start a cluster of their own, so leave out --cluster");
+          "--recorded, --fault and --sites start a cluster of their own, so leave out --cluster");
+    }
+    if (lateMs != null && (!recorded || smooth || lateMs < 0)) {
+      throw new CommandException(
+          ExitCode.USAGE, "--late-ms is 0 or more, with --recorded and without --smooth");
     }
     coordinators = or(coordinators, fault == null ? 3 : fault.votersNeeded());
     if (fault != null && coordinators < fault.votersNeeded()) {
       throw new CommandException(
           ExitCode.USAGE, fault + " needs at least " + fault.votersNeeded() + " coordinators");
+    }
+    if (fault == CoordinatorLoss.LOSE_SITE
+        && 2 * Math.ceilDiv(coordinators, sites().count()) >= coordinators) {
+      throw new CommandException(
+          ExitCode.USAGE, "lose-site needs so many --sites that none has half of the voters");
     }
     Scorecard report =
         recorded
@@ -241,8 +273,11 @@ final class BenchCommand implements Callable<Integer> {
             calm,
             headroom(scenario, calm),
             Roles.of(coordinators, nonVoters, aggregators),
-            store);
-    run(bench.labSpec(labDirectory()), scenario, calm, bench::drive);
+            store,
+            smooth
+                ? SealDelays.NONE
+                : SealDelays.of(calm, or(lateMs, SealDelays.USUAL_ALWAYS_LATE_MS)));
+    run(bench.labSpec(labDirectory(), sites()), scenario, calm, bench::drive);
     return bench.score();
   }
 
@@ -269,6 +304,7 @@ final class BenchCommand implements Callable<Integer> {
       spec.switchesPerProcess(switchesPerProcess);
     }
     spec.roles(Roles.of(coordinators, nonVoters, aggregators))
+        .sites(sites())
         .dead(dead(workload))
         .headroom(headroom(scenario, workload))
         .retentionSeconds(or(retentionSeconds, scenario.defaults().retentionSeconds()))
@@ -277,6 +313,11 @@ final class BenchCommand implements Callable<Integer> {
         .progress(System.err::println);
     System.err.println("starting " + workload + " in " + labDirectory());
     TemporaryCluster.use(spec, labDirectory(), job);
+  }
+
+  private Sites sites() {
+    Sites sites = siteOptions.sites();
+    return sites.areSeveral() ? sites.withClientsInLast() : Sites.ONE;
   }
 
   private double headroom(Scenario scenario, Workload workload) {

@@ -14,6 +14,8 @@ import org.highwater.lab.chaos.FaultKind;
 import org.highwater.lab.chaos.Target;
 import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.mix.StandardMix;
+import org.highwater.lab.sites.SiteOptions;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -104,6 +106,8 @@ final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--queries", paramLabel = "N", description = "Of the standard mix.")
   int queries = StandardMix.QUERIES;
 
+  @Mixin SiteOptions siteOptions;
+
   @Mixin OracleOption oracle;
 
   @Option(
@@ -126,10 +130,12 @@ final class ChaosCommand implements Callable<Integer> {
     }
     String spec = workload == null ? TRAFFIC : workload;
     Workload traffic = Workload.parse(spec);
+    Sites sites = siteOptions.sites();
+    boolean isolated = isolate || sites.areSeveral();
     List<FaultKind> chosen =
         kinds.isEmpty()
             ? Stream.of(FaultKind.values())
-                .filter(kind -> kind.isUsual() && kind.isPossible(isolate))
+                .filter(kind -> kind.isUsual() && kind.isPossible(isolated, sites))
                 .toList()
             : kinds.stream().map(FaultKind::named).toList();
     Chaos chaos =
@@ -142,10 +148,11 @@ final class ChaosCommand implements Callable<Integer> {
             queries,
             chosen,
             faults == null ? chosen.size() : faults,
-            isolate,
+            isolated,
             live,
             attack,
-            windows);
+            windows,
+            sites);
     return CheckCommand.check(chaos.run(System.err::println), oracle);
   }
 

@@ -15,6 +15,7 @@ import org.highwater.lab.launch.LabProcess;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.Roles;
 import org.highwater.lab.launch.SwitchTraffic;
+import org.highwater.lab.sites.SiteOptions;
 import org.highwater.lab.traffic.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -75,6 +76,8 @@ final class UpCommand implements Callable<Integer> {
       description = "Give each process a network namespace, for 'lab cut'. Needs root.")
   boolean isolate;
 
+  @Mixin SiteOptions siteOptions;
+
   @Mixin CoordinatorOptions options;
 
   @Option(
@@ -102,6 +105,7 @@ final class UpCommand implements Callable<Integer> {
         withTraffic()
             .roles(Roles.of(coordinators, nonVoters, aggregators))
             .isolate(isolate)
+            .sites(siteOptions.sites())
             .headroom(options.headroom)
             .retentionSeconds(options.retentionSeconds)
             .coordinatorJvmOptions(coordinatorJvm)

@@ -11,9 +11,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.traffic.Workload;
 
 /**
@@ -122,6 +124,26 @@ public final class Cluster implements Closeable {
         .filter(process -> process.name().equals(name))
         .findAny()
         .orElseThrow(() -> new IllegalArgumentException(directory() + " has no process " + name));
+  }
+
+  /** The names of all processes in the same site as this one. */
+  public List<String> siteOf(String name) {
+    String site = process(name).site();
+    return processes().stream()
+        .filter(process -> Objects.equals(process.site(), site))
+        .map(LabProcess::name)
+        .toList();
+  }
+
+  /** The switches that run in these processes. */
+  public DeviceSet switchesOf(Collection<String> names) {
+    return JvmCommands.deviceSet(
+        names.stream()
+            .flatMap(
+                name ->
+                    Objects.requireNonNullElse(process(name).switches(), List.<Integer>of())
+                        .stream())
+            .toList());
   }
 
   /** Empty unless it is running or paused. */

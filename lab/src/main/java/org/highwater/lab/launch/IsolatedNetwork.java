@@ -1,5 +1,7 @@
 package org.highwater.lab.launch;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -7,11 +9,15 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.highwater.lab.sites.DelayLine;
+import org.highwater.lab.sites.Sites;
 
 /**
  * A network namespace for each process, all wired to a router in one more, where cuts are firewall
  * rules. A cut drops packets silently and on their way, as a real one does, and never those of the
  * host. Deleting the namespaces undoes everything.
+ *
+ * <p>With sites, the router sends what passes from one to another through a {@link DelayLine}.
  *
  * <p>Addresses come from 127.0.0.0/8. The API is then on a local address, and a client that is
  * still retrying after the lab has gone cannot reach a stranger's machine.
@@ -20,6 +26,9 @@ final class IsolatedNetwork {
   private static final Path NAMESPACES = Path.of("/run/netns");
   private static final String SETTINGS = "/proc/sys/net/ipv4/conf/";
   private static final int HOSTS_PER_BLOCK = 250;
+
+  /** So a site is a /20. */
+  private static final int BLOCKS_PER_SITE = 16;
 
   private final String prefix;
   private final String router;
@@ -36,8 +45,25 @@ final class IsolatedNetwork {
   }
 
   /** The address of the process at this position in the list given to {@link #create}. */
-  String address(int index) {
-    return subnet + "." + (1 + index / HOSTS_PER_BLOCK) + "." + (1 + index % HOSTS_PER_BLOCK);
+  String address(int index, int site) {
+    if (index >= BLOCKS_PER_SITE * HOSTS_PER_BLOCK) {
+      throw new IllegalArgumentException(
+          "an isolated lab has at most " + BLOCKS_PER_SITE * HOSTS_PER_BLOCK + " processes");
+    }
+    return subnet
+        + "."
+        + (firstBlock(site) + index / HOSTS_PER_BLOCK)
+        + "."
+        + (1 + index % HOSTS_PER_BLOCK);
+  }
+
+  private static int firstBlock(int site) {
+    return BLOCKS_PER_SITE * (site + 1);
+  }
+
+  /** The same command inside the router's namespace. */
+  List<String> enterRouter(List<String> command) throws IOException {
+    return enter("router", command);
   }
 
   /** The same command inside a process's namespace. It keeps its pid. */
@@ -51,7 +77,7 @@ final class IsolatedNetwork {
     return Files.exists(NAMESPACES.resolve(router));
   }
 
-  void create(List<String> processes) throws IOException {
+  void create(List<LabProcess> processes, Sites sites) throws IOException {
     nft();
     delete();
     try {
@@ -65,27 +91,57 @@ final class IsolatedNetwork {
     links.append("link add %s type veth peer name host netns %s\n".formatted(hostLink, router));
     routes.append(route("host", host));
     for (int i = 0; i < processes.size(); i++) {
-      String namespace = prefix + processes.get(i);
+      String namespace = prefix + processes.get(i).name();
       links.append("netns add %s\n".formatted(namespace));
       links.append(
           "link add eth0 netns %s type veth peer name p%d netns %s\n"
               .formatted(namespace, i, router));
-      routes.append(route("p" + i, address(i)));
+      routes.append(route("p" + i, requireNonNull(processes.get(i).address())));
     }
     Programs.run(links.toString(), ip(), "-batch", "-");
 
     inside(
         router,
         "echo 1 | tee %1$sall/forwarding %1$sall/route_localnet\n".formatted(SETTINGS)
-            + batch(routes.toString()));
+            + "echo 0 | tee %1$sall/rp_filter %1$sdefault/rp_filter\n".formatted(SETTINGS)
+            + batch(routes + routesBetween(sites, host)));
     Programs.run(attach(hostLink, host), "sh", "-e");
     for (int i = 0; i < processes.size(); i++) {
       inside(
-          prefix + processes.get(i),
+          prefix + processes.get(i).name(),
           batch("link set lo up\naddr del 127.0.0.1/8 dev lo\naddr add 127.0.0.1/32 dev lo\n")
-              + attach("eth0", address(i)));
+              + attach("eth0", requireNonNull(processes.get(i).address())));
     }
     heal();
+  }
+
+  /** Each path has a device and a routing table. What the device hands back is routed as usual. */
+  private String routesBetween(Sites sites, String host) {
+    StringBuilder commands = new StringBuilder();
+    int table = 1_000;
+    for (Sites.Path path : sites.paths()) {
+      commands.append(
+          """
+          tuntap add %1$s mode tun vnet_hdr
+          link set %1$s up txqueuelen 20000
+          route add default dev %1$s table %2$d
+          rule add pref 10 iif %1$s lookup main
+          """
+              .formatted(DelayLine.deviceOf(path), ++table));
+      for (String from : prefixesOf(path.from(), sites, host)) {
+        for (String to : prefixesOf(path.to(), sites, host)) {
+          commands.append("rule add pref 20 from %s to %s lookup %d\n".formatted(from, to, table));
+        }
+      }
+    }
+    return commands.toString();
+  }
+
+  private List<String> prefixesOf(int site, Sites sites, String host) {
+    String processes = subnet + "." + firstBlock(site) + ".0/20";
+    return sites.clientsInLast() && site == sites.count() - 1
+        ? List.of(processes, host)
+        : List.of(processes);
   }
 
   /** Adds to the cuts in force. One way, the side still hears the rest. */

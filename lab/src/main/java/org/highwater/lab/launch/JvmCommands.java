@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 import org.highwater.agent.warmup.WarmUp;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.lab.sites.DelayLine;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.switches.LabSwitch;
 
 /** The command lines of a lab's processes, sized to this machine. */
@@ -126,6 +128,13 @@ final class JvmCommands {
             .map(Member::switchAddress)
             .collect(Collectors.joining(",")));
     command.addAll(traffic.arguments());
+    return command;
+  }
+
+  List<String> delayLine(String name, Sites sites) throws IOException {
+    List<String> command = java(name, "delay-line");
+    command.addAll(List.of("-cp", switchClassPath(false), DelayLine.class.getName()));
+    command.addAll(DelayLine.arguments(sites));
     return command;
   }
 

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param api null for a switch process, like {@code dataDir}
  * @param switches null for a coordinator
  * @param address the IP address that it uses
+ * @param site null unless the lab has sites
  * @param log the file that has its output
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -27,6 +28,7 @@ public record LabProcess(
     @JsonProperty("data_dir") @Nullable String dataDir,
     @Nullable List<Integer> switches,
     @Nullable String address,
+    @Nullable String site,
     @Nullable String log,
     List<String> command) {
   private static final String COORDINATOR = "coordinator";
@@ -36,23 +38,23 @@ public record LabProcess(
       String name, String api, String address, LabDirectory directory, List<String> command) {
     String data = directory.data(name).toString();
     String log = directory.log(name).toString();
-    return new LabProcess(name, COORDINATOR, 0, api, data, null, address, log, command);
+    return new LabProcess(name, COORDINATOR, 0, api, data, null, address, null, log, command);
   }
 
   static LabProcess switches(
       String name, List<Integer> ids, @Nullable String address, Path log, List<String> command) {
-    return new LabProcess(name, SWITCH, 0, null, null, ids, address, log.toString(), command);
+    return new LabProcess(name, SWITCH, 0, null, null, ids, address, null, log.toString(), command);
   }
 
   /** A coordinator of a fleet, which only its own machine can start. */
   static LabProcess elsewhere(Member member) {
     return new LabProcess(
-        member.name(), COORDINATOR, 0, member.api(), null, null, null, null, List.of());
+        member.name(), COORDINATOR, 0, member.api(), null, null, null, null, null, List.of());
   }
 
   /** All the switches of a fleet, however its machines divide them. */
   static LabProcess elsewhere(List<Integer> ids) {
-    return new LabProcess("switches", SWITCH, 0, null, null, ids, null, null, List.of());
+    return new LabProcess("switches", SWITCH, 0, null, null, ids, null, null, null, List.of());
   }
 
   @JsonIgnore
@@ -61,10 +63,14 @@ public record LabProcess(
   }
 
   LabProcess withPid(long pid) {
-    return new LabProcess(name, role, pid, api, dataDir, switches, address, log, command);
+    return new LabProcess(name, role, pid, api, dataDir, switches, address, site, log, command);
+  }
+
+  LabProcess withSite(String site) {
+    return new LabProcess(name, role, pid, api, dataDir, switches, address, site, log, command);
   }
 
   LabProcess withCommand(List<String> command) {
-    return new LabProcess(name, role, pid, api, dataDir, switches, address, log, command);
+    return new LabProcess(name, role, pid, api, dataDir, switches, address, site, log, command);
   }
 }

@@ -6,16 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.sites.Sites;
 
 /** What {@link Cluster#up} should start. Every setter returns this. */
 public final class LabSpec {
+  /** The process that joins the sites. It can be pinned, but {@code cluster.json} omits it. */
+  public static final String DELAY_LINE = "delay-line";
+
   final Path directory;
   final SwitchTraffic traffic;
   final Map<String, Long> clockOffsetsMs = new HashMap<>();
   final Map<String, String> coresByProcess = new HashMap<>();
   Roles roles = new Roles(3, 0, true);
   int switchesPerProcess = 1;
-  boolean isolate;
+  Sites sites = Sites.ONE;
+  private boolean isolate;
   boolean lightLoad;
   DeviceSet dead = DeviceSet.EMPTY;
   double headroom = 2;
@@ -49,6 +54,16 @@ public final class LabSpec {
   public LabSpec isolate(boolean isolate) {
     this.isolate = isolate;
     return this;
+  }
+
+  /** Deals the processes over sites, which isolates them too if there are several. */
+  public LabSpec sites(Sites sites) {
+    this.sites = sites;
+    return this;
+  }
+
+  boolean isIsolated() {
+    return isolate || sites.areSeveral();
   }
 
   /** These switches are enrolled and never started. */

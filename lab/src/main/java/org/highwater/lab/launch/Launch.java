@@ -1,8 +1,12 @@
 package org.highwater.lab.launch;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.highwater.agent.warmup.WarmUp;
 import org.highwater.aggregation.report.MergeWarmUp;
@@ -10,11 +14,14 @@ import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.identity.AdminToken;
+import org.highwater.lab.sites.DelayLine;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.switches.TraceFiles;
 
 /** Turns a {@link LabSpec} into files and running processes. */
 final class Launch {
   private static final int MAX_COORDINATORS = PortBlock.PORTS / ClusterLayout.PORTS_PER_COORDINATOR;
+  private static final String DELAY_LINE_NICE = "-15";
 
   private final LabSpec spec;
   private final LabDirectory directory;
@@ -50,8 +57,11 @@ final class Launch {
         throw new IllegalArgumentException("a clock offset for " + name + ": no such process");
       }
     }
-    if (spec.isolate) {
-      network.create(names);
+    if (spec.isIsolated()) {
+      network.create(processes, spec.sites);
+    }
+    if (spec.sites.areSeveral()) {
+      startDelayLine();
     }
 
     Startup startup = new Startup(blueprint.probes(), spec.progress);
@@ -76,7 +86,7 @@ final class Launch {
     List<Member> members = new ArrayList<>();
     for (int i = 0; i < coordinators; i++) {
       int firstPort = slot.firstPort() + i * ClusterLayout.PORTS_PER_COORDINATOR;
-      members.add(ClusterLayout.member(i, address(i), firstPort, spec.roles));
+      members.add(ClusterLayout.member(i, address(i, i), firstPort, spec.roles));
     }
     return new ClusterLayout(
         members,
@@ -84,7 +94,30 @@ final class Launch {
         AdminToken.generate(),
         spec.headroom,
         spec.retentionSeconds,
-        TimeBudget.DEFAULT.roundTripMs());
+        Math.clamp(
+            spec.sites.longestRoundTripMs(),
+            TimeBudget.DEFAULT.roundTripMs(),
+            TimeBudget.MAX_ROUND_TRIP_MS));
+  }
+
+  /** It runs ahead of all else, since a packet that it hands back late would look like distance. */
+  private void startDelayLine() throws IOException {
+    List<String> command = new ArrayList<>(List.of("nice", "-n", DELAY_LINE_NICE));
+    command.addAll(commands.delayLine(LabSpec.DELAY_LINE, spec.sites));
+    Path log = directory.log(LabSpec.DELAY_LINE);
+    Process line =
+        ProcessTable.start(network.enterRouter(pinned(LabSpec.DELAY_LINE, command)), log);
+    while (!Files.readString(log).contains(DelayLine.READY)) {
+      if (!line.isAlive()) {
+        throw new IOException("the delay line did not start: " + Files.readString(log).strip());
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
+    }
+    // Where the kernel groups processes by session, a priority counts only inside its group.
+    Path group = Path.of("/proc", Long.toString(line.pid()), "autogroup");
+    if (Files.exists(group)) {
+      Files.writeString(group, DELAY_LINE_NICE);
+    }
   }
 
   private List<LabProcess> planCoordinators(ClusterLayout blueprint, int switches)
@@ -104,7 +137,9 @@ final class Launch {
               switches,
               withCompiler(spec.coordinatorJvmOptions));
       planned.add(
-          LabProcess.coordinator(name, member.api(), host, directory, place(name, command)));
+          inSite(
+              LabProcess.coordinator(name, member.api(), host, directory, place(name, command)),
+              planned.size()));
     }
     return planned;
   }
@@ -125,9 +160,11 @@ final class Launch {
               directory.tls(),
               spec.traffic,
               withCompiler(spec.switchJvmOptions));
-      String address = address(coordinators + planned.size());
+      String address = address(coordinators + planned.size(), planned.size());
       planned.add(
-          LabProcess.switches(name, group, address, directory.log(name), place(name, command)));
+          inSite(
+              LabProcess.switches(name, group, address, directory.log(name), place(name, command)),
+              planned.size()));
     }
     return planned;
   }
@@ -148,17 +185,31 @@ final class Launch {
     return options;
   }
 
-  private String address(int index) {
-    return spec.isolate ? network.address(index) : "127.0.0.1";
+  /**
+   * @param index among all processes
+   * @param position among those of its role
+   */
+  private String address(int index, int position) {
+    return spec.isIsolated() ? network.address(index, spec.sites.dealtTo(position)) : "127.0.0.1";
+  }
+
+  private LabProcess inSite(LabProcess process, int position) {
+    return spec.sites.equals(Sites.ONE)
+        ? process
+        : process.withSite(Sites.name(spec.sites.dealtTo(position)));
   }
 
   /** Gives a command its clock and its network. */
   private List<String> place(String name, List<String> command) throws IOException {
     List<String> timed =
         JvmCommands.withClockOffset(command, spec.clockOffsetsMs.getOrDefault(name, 0L));
-    if (spec.coresByProcess.containsKey(name)) {
-      timed.addAll(0, List.of("taskset", "--cpu-list", spec.coresByProcess.get(name)));
-    }
-    return spec.isolate ? network.enter(name, timed) : timed;
+    return spec.isIsolated() ? network.enter(name, pinned(name, timed)) : pinned(name, timed);
+  }
+
+  private List<String> pinned(String name, List<String> command) {
+    String cores = spec.coresByProcess.get(name);
+    return cores == null
+        ? command
+        : Stream.concat(Stream.of("taskset", "--cpu-list", cores), command.stream()).toList();
   }
 }

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.highwater.lab.recording.SealDelays;
 import org.highwater.lab.switches.Input;
 import org.highwater.lab.switches.LabSwitch;
 import org.highwater.lab.switches.TraceFiles;
@@ -64,7 +65,8 @@ public sealed interface SwitchTraffic {
    *
    * @param playlist the file that will say when to play what
    */
-  record Recorded(Path recording, Path playlist, int switches) implements SwitchTraffic {
+  record Recorded(Path recording, Path playlist, int switches, SealDelays seals)
+      implements SwitchTraffic {
     @Override
     public List<Integer> switchIds() {
       return IntStream.range(0, switches).boxed().toList();
@@ -76,7 +78,9 @@ public sealed interface SwitchTraffic {
           "--recording",
           recording.toAbsolutePath().toString(),
           "--playlist",
-          playlist.toAbsolutePath().toString());
+          playlist.toAbsolutePath().toString(),
+          "--seal-delays",
+          seals.text());
     }
   }
 

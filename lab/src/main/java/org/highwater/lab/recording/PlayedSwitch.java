@@ -40,6 +40,7 @@ final class PlayedSwitch implements Uplink.Owner {
   private final Switch.SocketMeter sockets;
   private final PlanCompiler plans;
   private final FleetRecording recording;
+  private final SealDelays seals;
   private final Supplier<Playlist> playlist;
   private final long incarnation;
   private final int jitterMs;
@@ -51,7 +52,7 @@ final class PlayedSwitch implements Uplink.Owner {
   private long lastBegunEpoch;
   private int countersPeak;
 
-  private record Playing(long epoch, Deque<Tape.Entry> unsent) {}
+  private record Playing(long epoch, int lateMs, Deque<Tape.Entry> unsent) {}
 
   PlayedSwitch(
       int id,
@@ -60,11 +61,13 @@ final class PlayedSwitch implements Uplink.Owner {
       Switch.SocketMeter sockets,
       PlanCompiler plans,
       FleetRecording recording,
+      SealDelays seals,
       Supplier<Playlist> playlist) {
     this.id = id;
     this.sockets = sockets;
     this.plans = plans;
     this.recording = recording;
+    this.seals = seals;
     this.playlist = playlist;
     SplittableRandom random = new SplittableRandom();
     incarnation = random.nextLong();
@@ -80,6 +83,7 @@ final class PlayedSwitch implements Uplink.Owner {
     for (Playing each : playing) {
       for (Tape.Entry entry; (entry = each.unsent().peek()) != null; each.unsent().remove()) {
         long dueMs = Epochs.startMs(each.epoch()) + withJitter(entry.madeMs());
+        dueMs += entry.madeMs() >= Epochs.LENGTH_MS ? each.lateMs() : 0;
         if (dueMs > nowMs) {
           nextMs = Math.min(nextMs, dueMs);
           break;
@@ -98,7 +102,7 @@ final class PlayedSwitch implements Uplink.Owner {
         requireTheRecordedMeasurements();
       }
       Tape tape = recording.tape(list.recordedEpoch(epoch));
-      playing.add(new Playing(epoch, new ArrayDeque<>(tape.entriesOf(id))));
+      playing.add(new Playing(epoch, seals.ms(id, epoch), new ArrayDeque<>(tape.entriesOf(id))));
       lastBegunEpoch = epoch;
     }
   }

@@ -31,13 +31,16 @@ public final class Player {
   private static final int START_GAP_MS = 2;
 
   private final FleetRecording recording;
+  private final SealDelays seals;
   private final List<String> coordinators;
   private final EventLoopGroup threads;
   private final PlanCompiler plans = new PlanCompiler();
   private volatile Playlist playlist = Playlist.SILENCE;
 
-  public Player(Path recording, List<String> coordinators, int threadCount) throws IOException {
+  public Player(Path recording, SealDelays seals, List<String> coordinators, int threadCount)
+      throws IOException {
     this.recording = new FleetRecording(recording);
+    this.seals = seals;
     this.coordinators = coordinators;
     threads = new MultiThreadIoEventLoopGroup(threadCount, KernelSockets.handlers());
     // Thousands of switches share a thread, which each of their timers and messages would wake.
@@ -54,7 +57,8 @@ public final class Player {
             new TlsConnection(listener, thread)
                 .dial(address, tls, thread, pipeline -> pipeline.addLast(sockets));
     var played =
-        new PlayedSwitch(id, coordinators, dialer, sockets, plans, recording, () -> playlist);
+        new PlayedSwitch(
+            id, coordinators, dialer, sockets, plans, recording, seals, () -> playlist);
     thread.execute(() -> poll(played, thread));
     Thread.sleep(START_GAP_MS);
   }

@@ -16,6 +16,7 @@ import org.highwater.core.time.Clock;
 import org.highwater.lab.live.LiveFeed;
 import org.highwater.lab.live.SflowFleet;
 import org.highwater.lab.recording.Player;
+import org.highwater.lab.recording.SealDelays;
 import org.highwater.lab.traffic.Workload;
 import org.highwater.traffic.RecordSource;
 import org.highwater.traffic.SourceOptions;
@@ -42,7 +43,11 @@ public final class LabSwitch {
     int threads = Integer.parseInt(options.get("--threads"));
     if (options.containsKey("--recording")) {
       Player player =
-          new Player(Path.of(options.get("--recording")), coordinators(options), threads);
+          new Player(
+              Path.of(options.get("--recording")),
+              SealDelays.parse(requireNonNull(options.get("--seal-delays"))),
+              coordinators(options),
+              threads);
       for (int id : ids(options)) {
         player.add(id, credentials(options, id));
       }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.lab.simulation.cluster.Scenario;
+import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.junit.jupiter.api.Tag;
@@ -46,6 +47,26 @@ class SimulationTest {
   void editsListsAndRevocationsLoseNoReportThroughSeededFaults() {
     assertThat(Sweep.run(1, 60, Scenario.CHANGES, KINDS, THREADS, failure -> {}).failures())
         .isEmpty();
+  }
+
+  /** Across sites a healthy switch can still miss revision 0 (K-16), and nothing else may fail. */
+  @Test
+  @Tag("slow")
+  void answersAcrossSitesAreTrueAndOnTimeThroughSeededFaults() {
+    List<Simulation.Result> runs =
+        LongStream.rangeClosed(1, 40)
+            .parallel()
+            .mapToObj(
+                seed -> Simulation.run(seed, Scenario.SITES, FaultKind.of(Scenario.SITES), null))
+            .toList();
+
+    assertThat(runs)
+        .flatMap(Simulation.Result::faults)
+        .map(Fault::kind)
+        .contains(FaultKind.CUT_SITE, FaultKind.CUT_SITES_ONE_WAY);
+    assertThat(runs)
+        .flatMap(Simulation.Result::violations)
+        .allMatch(violation -> violation.startsWith("HealthySwitchesContribute"));
   }
 
   @Test

@@ -98,14 +98,18 @@ class LabIT {
     assertThat(Shell.processesOf(lab)).isEmpty();
   }
 
-  @Test
-  void aCutOffCoordinatorStaysReachableAndCatchesUp() throws Exception {
+  static void assumeIsolation() throws Exception {
     boolean possible =
         Shell.start("sh", "-c", "[ $(id -u) = 0 ] && command -v ip && command -v nft")
                 .process()
                 .waitFor()
             == 0;
     assumeTrue(possible || "true".equals(System.getenv("CI")), "needs root, iproute2 and nftables");
+  }
+
+  @Test
+  void aCutOffCoordinatorStaysReachableAndCatchesUp() throws Exception {
+    assumeIsolation();
     up("--isolate").succeeds();
     Cluster cluster = Cluster.open(lab);
     String namespace = cluster.process("switch-7").command().get(3);

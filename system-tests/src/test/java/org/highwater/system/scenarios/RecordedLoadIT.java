@@ -39,7 +39,7 @@ class RecordedLoadIT {
   private String bench(Object... arguments) throws Exception {
     List<Object> command = new ArrayList<>(List.of("lab", "bench"));
     command.addAll(List.of(arguments));
-    command.addAll(List.of("--recorded", "--queries", "25", "--warm-up", "1"));
+    command.addAll(List.of("--recorded", "--smooth", "--queries", "25", "--warm-up", "1"));
     command.addAll(
         List.of(
             "--dir", directory.resolve("lab"), "--recordings", directory.resolve("recordings")));

@@ -14,7 +14,8 @@ import org.highwater.lab.launch.LabProcess;
 
 /**
  * A benchmark's fault: coordinators are killed just before a close, and return 6 s later. Each kill
- * strikes an aggregator, so a leader that takes no reports is lost together with one.
+ * strikes an aggregator, so a leader that takes no reports is lost together with one. Or a whole
+ * site is cut off at that moment, for 25 s.
  */
 public enum CoordinatorLoss {
   /** The log's leader. */
@@ -22,12 +23,15 @@ public enum CoordinatorLoss {
   /** One that does not lead. */
   KILL_ONE(false, 1),
   /** The leader and one more. */
-  KILL_TWO(true, 1);
+  KILL_TWO(true, 1),
+  /** The leader's site, with its switches. */
+  LOSE_SITE(true, 0);
 
   /** The victims then hold nearly a whole epoch's reports, and the close finds them unsuspected. */
   private static final int BEFORE_CLOSE_MS = 50;
 
   private static final int AWAY_MS = 6_000;
+  private static final int SITE_AWAY_EPOCHS = 5;
   private static final int EPOCHS_BEFORE = 3;
 
   /** Long enough for the victims to start, and for their switches to move back to them. */
@@ -47,12 +51,11 @@ public enum CoordinatorLoss {
   }
 
   /**
-   * Waits for its moment, and returns when the victims have been started again.
+   * Waits for its moment, and returns when the victims are back.
    *
    * @param fromEpoch the first of the storm, or else of the measurement
-   * @return the last epoch in which its effects must be watched
    */
-  public long strike(
+  public Outage strike(
       Cluster cluster, HighwaterClient client, long fromEpoch, Consumer<String> progress)
       throws IOException, InterruptedException {
     long epoch = Math.max(fromEpoch + EPOCHS_BEFORE, WallClock.epoch() + 1);
@@ -71,6 +74,16 @@ public enum CoordinatorLoss {
     if (!names.contains(leader)) {
       throw new IOException("the log had no leader when " + this + " was due");
     }
+    if (this == LOSE_SITE) {
+      List<String> site = cluster.siteOf(leader);
+      WallClock.until(killMs);
+      cluster.cut(site, false);
+      progress.accept("cut off %s in epoch %d, while %s led".formatted(site, epoch, leader));
+      long backEpoch = epoch + SITE_AWAY_EPOCHS;
+      WallClock.until(Epochs.closeMs(backEpoch) - BEFORE_CLOSE_MS);
+      cluster.heal();
+      return new Outage(cluster.switchesOf(site), epoch, backEpoch, backEpoch + EPOCHS_AFTER);
+    }
     String[] victims =
         Stream.concat(
                 Stream.of(leader).filter(_ -> killsLeader),
@@ -84,7 +97,7 @@ public enum CoordinatorLoss {
         "killed %s in epoch %d, while %s led".formatted(List.of(victims), epoch, leader));
     WallClock.until(killMs + AWAY_MS);
     cluster.restart(victims);
-    return epoch + EPOCHS_AFTER;
+    return Outage.ofCoordinators(epoch + EPOCHS_AFTER);
   }
 
   @Override

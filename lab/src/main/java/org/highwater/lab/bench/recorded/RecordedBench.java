@@ -18,6 +18,8 @@ import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.bench.Bench;
 import org.highwater.lab.bench.drive.Operators;
+import org.highwater.lab.bench.drive.Outage;
+import org.highwater.lab.bench.drive.ProcessorTheft;
 import org.highwater.lab.bench.drive.ResourceMonitor;
 import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
@@ -40,6 +42,8 @@ import org.highwater.lab.mix.StandardMix;
 import org.highwater.lab.mix.WindowMix;
 import org.highwater.lab.recording.FleetRecording;
 import org.highwater.lab.recording.Playlist;
+import org.highwater.lab.recording.SealDelays;
+import org.highwater.lab.sites.Sites;
 import org.highwater.lab.traffic.Workload;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +70,9 @@ public final class RecordedBench {
   private final FleetRecording recording;
   private final CoreAssignment cores;
   private final Transcript transcript = new Transcript();
+  private final SealDelays seals;
   private @Nullable Played played;
+  private Outage outage = Outage.NONE;
 
   private record Played(
       Playlist playlist,
@@ -77,9 +83,18 @@ public final class RecordedBench {
       List<ResourceUsage> readings,
       Operators operators) {}
 
-  /** Makes the recording, unless the store has it. */
+  /**
+   * Makes the recording, unless the store has it.
+   *
+   * @param seals if they are rough, the coordinators also suffer a {@link ProcessorTheft}
+   */
   public RecordedBench(
-      Bench.Settings settings, Workload calm, double headroom, Roles roles, Recordings store)
+      Bench.Settings settings,
+      Workload calm,
+      double headroom,
+      Roles roles,
+      Recordings store,
+      SealDelays seals)
       throws IOException {
     if (!(Scenario.named(settings.scenario()) instanceof RecordableScenario recordable)) {
       throw new IllegalArgumentException(
@@ -87,6 +102,7 @@ public final class RecordedBench {
     }
     this.settings = settings;
     this.store = store;
+    this.seals = seals;
     scenario = recordable;
     List<Query> offered = new ArrayList<>(scenario.watchedQueries(calm));
     watches = offered.size();
@@ -101,19 +117,21 @@ public final class RecordedBench {
     System.gc();
   }
 
-  public LabSpec labSpec(Path directory) {
+  public LabSpec labSpec(Path directory, Sites sites) {
     int switches = load.workload().switches();
     LabSpec spec =
         new LabSpec(
             directory,
-            new SwitchTraffic.Recorded(recording.directory(), playlistFile(directory), switches));
+            new SwitchTraffic.Recorded(
+                recording.directory(), playlistFile(directory), switches, seals));
     for (int index = 0; index < cores.roles().count(); index++) {
       spec.pin("coordinator-" + index, cores.ofCoordinator(index));
     }
     String ofPlayers = cores.ofPlayers();
     IntStream.range(0, switches).forEach(id -> spec.pin("switch-" + id, ofPlayers));
-    return spec.switchesPerProcess(
-        Math.ceilDiv(switches, Math.ceilDiv(switches, SWITCHES_PER_PLAYER)));
+    spec.pin(LabSpec.DELAY_LINE, ofPlayers);
+    int players = sites.count() * Math.ceilDiv(switches, sites.count() * SWITCHES_PER_PLAYER);
+    return spec.switchesPerProcess(Math.ceilDiv(switches, players));
   }
 
   public void drive(Cluster cluster) throws IOException, InterruptedException {
@@ -126,7 +144,12 @@ public final class RecordedBench {
       double admitMs = (System.nanoTime() - startNanos) / 1e6;
       Playlist playlist = startPlayers(cluster, submissions);
       operators.follow(submissions);
-      long lastEpoch = playThrough(cluster, operators, playlist);
+      long lastEpoch;
+      try (var _ =
+          new ProcessorTheft(
+              cluster, seals.isRough() ? cluster.coordinators() : List.of(), seals.seed())) {
+        lastEpoch = playThrough(cluster, operators, playlist);
+      }
       List<ResourceUsage> readings = gauges.stop();
       List<ExpectedAnswer> dues =
           transcript.awaitDues(operators.audience(), submissions, lastEpoch).stream()
@@ -146,6 +169,7 @@ public final class RecordedBench {
             load.workload(),
             run.playlist()::recordedEpoch,
             load.enrolled().minus(settings.dead()),
+            outage,
             run.playlist().firstEpoch() + settings.warmUpEpochs(),
             run.lastEpoch(),
             run.submissions(),
@@ -159,7 +183,7 @@ public final class RecordedBench {
     Figures figures = Figures.of(outcome);
     return new Scorecard(
         Scorecard.FORMAT,
-        settings.title(),
+        settings.title() + (seals.isRough() ? ", rough fleet" : ", smooth fleet"),
         true,
         cores.cores().size() + " cores, Java " + Runtime.version().feature(),
         cores.roles().count(),
@@ -253,12 +277,9 @@ public final class RecordedBench {
               firstEpoch + scenario.lastEpochNeeded(load.workload()) - FleetRecording.EVENT_EPOCH);
     }
     if (settings.fault() != null) {
-      lastEpoch =
-          Math.max(
-              lastEpoch,
-              settings
-                  .fault()
-                  .strike(cluster, operators.client(), firstEpoch, settings.progress()));
+      outage =
+          settings.fault().strike(cluster, operators.client(), firstEpoch, settings.progress());
+      lastEpoch = Math.max(lastEpoch, outage.watchedThroughEpoch());
     }
     WallClock.until(Epochs.closeMs(lastEpoch) + ResourceMonitor.AFTER_CLOSE_MS + 200);
     return lastEpoch;

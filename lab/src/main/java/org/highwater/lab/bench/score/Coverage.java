@@ -36,11 +36,12 @@ public record Coverage(double switches, double traffic, double busiest) {
   }
 
   private static Coverage of(Outcome outcome, long epoch, DeviceSet contributors) {
-    if (contributors.containsAll(outcome.healthy())) {
+    DeviceSet expected = outcome.expectedIn(epoch);
+    if (contributors.containsAll(expected)) {
       return new Coverage(1, 1, 1);
     }
-    long[] all = records(outcome, epoch, outcome.healthy());
-    long[] present = records(outcome, epoch, outcome.healthy().intersect(contributors));
+    long[] all = records(outcome, epoch, expected);
+    long[] present = records(outcome, epoch, expected.intersect(contributors));
     long busyFrom = all[all.length - Math.max(1, all.length / 100)];
     return new Coverage(
         (double) present.length / all.length,

@@ -3,6 +3,7 @@ package org.highwater.lab.bench.score;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.ResourceUsage;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.traffic.Workload;
@@ -11,7 +12,7 @@ import org.highwater.lab.traffic.Workload;
  * All that a run saw.
  *
  * @param trafficEpoch from an epoch of the run to the workload's, which differ if it is recorded
- * @param healthy the switches that are expected to contribute
+ * @param healthy the switches that are expected to contribute, unless the outage cut them off
  * @param firstEpoch the first that is measured. Earlier answers must be there and right too
  * @param admitMs how long the mix took to submit
  * @param failures requests that were neither granted nor refused, and streams that ended
@@ -20,6 +21,7 @@ public record Outcome(
     Workload workload,
     LongUnaryOperator trafficEpoch,
     DeviceSet healthy,
+    Outage outage,
     long firstEpoch,
     long lastEpoch,
     List<Submission> submissions,
@@ -30,6 +32,10 @@ public record Outcome(
     int clients,
     int streamMoves,
     List<String> failures) {
+
+  public DeviceSet expectedIn(long epoch) {
+    return healthy.minus(outage.unreachableIn(epoch));
+  }
 
   public List<ExpectedAnswer> measured() {
     return between(firstEpoch, lastEpoch);

@@ -49,6 +49,9 @@ public final class CoordinatorProcess {
   /** If it is set, its ticks say that the disk is filling. */
   public long keysOnDisk;
 
+  /** As its configuration gives it at its next start. */
+  TimeBudget timeBudget = TimeBudget.DEFAULT;
+
   /** An earlier release's ticks named no switches. */
   boolean namesSwitches = true;
 
@@ -116,7 +119,7 @@ public final class CoordinatorProcess {
                 random.split(),
                 new ChunkPool(HELD_BYTES),
                 disk,
-                TimeBudget.DEFAULT),
+                timeBudget),
             metrics);
     node.fleet().onEarlyNotice(notice -> seen.noticed(host, notice));
     confirmer = new DeliveryConfirmer(fresh.state, fresh, node.fleet());

@@ -29,7 +29,13 @@ public enum Scenario {
   FLOODS(1),
 
   /** The same at 3,000 switches. */
-  FLOODED_FLEET(1);
+  FLOODED_FLEET(1),
+
+  /**
+   * The standard load in three sites. Each pair of them has a round trip of its own, up to the
+   * longest that a cluster can be configured for.
+   */
+  SITES(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
@@ -39,7 +45,7 @@ public enum Scenario {
   }
 
   public boolean hasStandardLoad() {
-    return this == STANDARD || this == WINDOWS || this == CHANGES;
+    return this == STANDARD || this == WINDOWS || this == CHANGES || this == SITES;
   }
 
   public boolean hasFloods() {

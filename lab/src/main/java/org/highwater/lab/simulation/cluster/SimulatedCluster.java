@@ -6,9 +6,11 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.time.TimeBudget;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Link;
 import org.highwater.lab.simulation.world.Network;
@@ -24,6 +26,8 @@ import org.highwater.wire.tls.Identity;
 /** Coordinators, switches, their network and their traffic, in sizes that the seed chooses. */
 public final class SimulatedCluster {
   static final String TOKEN_SHA256 = "ab".repeat(32);
+
+  private static final int SITES = 3;
 
   /**
    * Another number gives every seed other delays, and leaves its cluster, traffic and faults alone.
@@ -69,6 +73,10 @@ public final class SimulatedCluster {
     consensus = new ConsensusModel(timeline, network, forDelays(random), voters, seen);
     for (Host host : voters) {
       coordinators.add(new CoordinatorProcess(host, network, consensus, seen, forDelays(random)));
+      if (scenario == Scenario.SITES) {
+        coordinators.getLast().timeBudget =
+            new TimeBudget(TimeBudget.MAX_ROUND_TRIP_MS, TimeBudget.DEFAULT.linkBitsPerSecond());
+      }
       timeline.after(random.nextInt(300), host::start);
     }
     for (int id = 0; id < traffic.switches(); id++) {
@@ -79,9 +87,44 @@ public final class SimulatedCluster {
       timeline.after(random.nextInt(1_500), host::start);
     }
     form(random.nextLong());
+    if (scenario == Scenario.SITES) {
+      spreadOverSites(random);
+    }
     if (scenario == Scenario.FULL_LINKS) {
       narrowLinks(random.nextDouble(0.4, 1.2), host -> host.outbound);
     }
+  }
+
+  private void spreadOverSites(SplittableRandom random) {
+    // A healthy way adds a latency of its own.
+    int mostOneWayMs = TimeBudget.MAX_ROUND_TRIP_MS / 2 - network.latencyMs();
+    for (int one = 0; one < SITES; one++) {
+      for (int other = one + 1; other < SITES; other++) {
+        int oneWayMs = random.nextInt(mostOneWayMs / 4, mostOneWayMs + 1);
+        for (Host from : site(one)) {
+          for (Host to : site(other)) {
+            network.way(from, to).delayMs += oneWayMs;
+            network.way(to, from).delayMs += oneWayMs;
+          }
+        }
+      }
+    }
+  }
+
+  /** The coordinators and the switches of a site. Each kind is dealt over the sites in turn. */
+  private List<Host> site(int number) {
+    return Stream.of(coordinatorHosts(), switches)
+        .flatMap(
+            hosts ->
+                IntStream.range(0, hosts.size())
+                    .filter(i -> i % SITES == number)
+                    .mapToObj(hosts::get))
+        .toList();
+  }
+
+  /** All hosts in this coordinator's site. */
+  public List<Host> siteOf(Host coordinator) {
+    return site(coordinatorHosts().indexOf(coordinator) % SITES);
   }
 
   /**

@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.fault;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import org.highwater.lab.simulation.cluster.Scenario;
@@ -65,13 +67,24 @@ public enum FaultKind {
   DRAIN_TWO_COORDINATORS(false),
   SHORT_DISKS(false),
   /** The cluster is sealed, and its coordinators then restart as its successor. */
-  SEAL(false);
+  SEAL(false),
+
+  /** These two are only in the scenario with sites. A site is cut off, with its switches. */
+  CUT_SITE(false),
+  /** One site's messages to another are lost, while the third still reaches both. */
+  CUT_SITES_ONE_WAY(false);
 
   /** The kinds that a scenario draws from, unless others are asked for. */
   public static List<FaultKind> of(Scenario scenario) {
     // Adding a kind to the standard scenario would make each of its seeds a different run.
     FaultKind last = scenario.hasStandardLoad() ? KILL_ALL_AND_START_COLD : STARVE_SWITCH;
-    return List.copyOf(EnumSet.range(KILL_COORDINATOR, last));
+    List<FaultKind> kinds = new ArrayList<>(EnumSet.range(KILL_COORDINATOR, last));
+    if (scenario == Scenario.SITES) {
+      // Each is listed so often that a quarter of the faults are of a whole site.
+      kinds.addAll(Collections.nCopies(5, CUT_SITE));
+      kinds.addAll(Collections.nCopies(5, CUT_SITES_ONE_WAY));
+    }
+    return List.copyOf(kinds);
   }
 
   private final boolean single;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.lab.simulation.cluster.CoordinatorProcess;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
@@ -77,6 +78,22 @@ final class Injection {
         boolean outward = random.nextBoolean();
         cut(outward ? one : everyone, outward ? everyone : one, lastingMs);
         yield impairing(one);
+      }
+      case CUT_SITE -> isolate(cluster.siteOf(coordinator), everyone);
+      case CUT_SITES_ONE_WAY -> {
+        List<Host> here = cluster.siteOf(coordinator);
+        List<Host> there = cluster.siteOf(neighbour);
+        boolean outward = random.nextBoolean();
+        cut(outward ? here : there, outward ? there : here, lastingMs);
+        // As with one cut link, either side may be the one that the rest goes on without.
+        long failures =
+            Stream.of(here, there)
+                .mapToLong(site -> site.stream().filter(coordinators::contains).count())
+                .max()
+                .orElseThrow();
+        List<Host> both =
+            Stream.concat(here.stream(), there.stream()).filter(coordinators::contains).toList();
+        yield fault((int) failures, both);
       }
       case CUT_FROM_PEERS -> isolate(one, coordinators);
       case CUT_FROM_HOME -> cutFromHome();

@@ -46,6 +46,10 @@ public final class Network {
     this.tap = tap;
   }
 
+  public int latencyMs() {
+    return latencyMs;
+  }
+
   public NetworkPath way(Host from, Host to) {
     return ways.computeIfAbsent(new Ends(from, to), unused -> new NetworkPath());
   }

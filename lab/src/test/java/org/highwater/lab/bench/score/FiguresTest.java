@@ -12,6 +12,7 @@ import org.highwater.core.answer.Answer.Status;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.bench.drive.Outage;
 import org.highwater.lab.bench.drive.Submission;
 import org.highwater.lab.mix.Examples;
 import org.highwater.lab.traffic.Workload;
@@ -75,6 +76,7 @@ class FiguresTest {
             WORKLOAD,
             epoch -> epoch,
             BOTH,
+            Outage.NONE,
             10,
             11,
             submissions,
