@@ -44,9 +44,6 @@ final class ClusterClock {
   private Bounds earlier = Bounds.NONE;
   private Bounds latest = Bounds.NONE;
 
-  /** The least that cluster time was ahead of the monotonic clock, while it was undisputed. */
-  private long carriedMs = Long.MIN_VALUE;
-
   ClusterClock(Clock clock) {
     this.clock = clock;
     windowStartMs = clock.monotonicMs();
@@ -72,17 +69,6 @@ final class ClusterClock {
       earlier = Bounds.NONE;
       present = latest;
     }
-    if (!news.getTimeDisputed()) {
-      // Recent messages limit it, so it follows a time that is set back, but no single delay.
-      carriedMs = Math.clamp(carriedMs, latest.leastMs, present.and(earlier).leastMs);
-    }
-  }
-
-  /**
-   * A Unix time that has surely come, whatever any wall clock has done since; 0 if none is known.
-   */
-  long carriedUnixMs() {
-    return carriedMs == Long.MIN_VALUE ? 0 : clock.monotonicMs() + carriedMs;
   }
 
   /** Whether the switch's clock is surely too far behind. A slow message can only hide that. */

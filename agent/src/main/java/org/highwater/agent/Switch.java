@@ -576,11 +576,6 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   @Override
-  public long carriedUnixMs() {
-    return clusterClock.carriedUnixMs();
-  }
-
-  @Override
   public List<Receipt> receipts() {
     return receipts;
   }

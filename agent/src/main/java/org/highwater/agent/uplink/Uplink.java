@@ -65,11 +65,6 @@ public final class Uplink implements Connection.Listener {
     /** From a coordinator of any cluster, since the authority is the same. */
     default void hearRevocations(Identity witness, List<BigInteger> serials) {}
 
-    /** The cluster's time, carried on by the switch's monotonic clock; 0 if it has none. */
-    default long carriedUnixMs() {
-      return 0;
-    }
-
     /** The last one that the switch was given. */
     default List<Receipt> receipts() {
       return List.of();
@@ -433,8 +428,6 @@ public final class Uplink implements Connection.Listener {
     }
     if (!route.heard) {
       draft.setRunningMs(now - beganMs).setHasRival(hasRival);
-      // While a coordinator serves, the others can ask it.
-      draft.setCarriedUnixMs(home != null && home.isWorking(now) ? 0 : owner.carriedUnixMs());
     }
     SwitchStatus status = draft.build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());

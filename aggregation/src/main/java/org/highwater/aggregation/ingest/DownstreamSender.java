@@ -158,7 +158,6 @@ final class DownstreamSender {
   private void tellTime(SwitchSession session, Downstream.Builder news) {
     SwitchStatus status = requireNonNull(session.status);
     news.setClusterTimeMs(mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0);
-    news.setTimeDisputed(mesh.time().isWitnessed() && !mesh.time().isKnown());
     if (status.hasMonotonicMs() && session.statusVotersMs != 0) {
       news.setClusterAheadMs(session.statusVotersMs - status.getMonotonicMs());
     }

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.highwater.aggregation.cluster.PeerMesh;
@@ -60,6 +61,7 @@ public final class Ingest implements Connection.Listener {
   private static final int LOGGED_STRAGGLERS = 10;
   private static final int WITNESSES_PER_TICK = 3;
   private static final int DROP_SILENT_MS = 20_000;
+  private static final String NOT_ENROLLED = "not_enrolled";
 
   /** A switch sends on until half of its window is unacknowledged. This is that, less headers. */
   private static final int ACKNOWLEDGE_BYTES = Budgets.UNACKNOWLEDGED_BYTES * 15 / 32;
@@ -274,8 +276,8 @@ public final class Ingest implements Connection.Listener {
   }
 
   /**
-   * Refuses the switches that know of a commit which this log lacks, and takes the time that the
-   * others have carried.
+   * Refuses the switches that know of a commit which this log lacks, so that they go on to tell the
+   * other coordinators.
    */
   public void refuseThoseAheadOfTheLog() {
     for (SwitchSession session : List.copyOf(table.sessions())) {
@@ -287,23 +289,12 @@ public final class Ingest implements Connection.Listener {
         refusals(metrics, "old_log").increment();
         session.connection.close();
         closed(session.connection);
-      } else {
-        mesh.time().hearCarried(session.carriedOffsetMs);
-        session.carriedOffsetMs = Long.MIN_VALUE;
       }
     }
   }
 
-  /**
-   * Whether so many outnumber the other switches here. A few may have met an old log themselves.
-   */
-  public boolean areMostAgainstTheLog(int witnesses) {
-    return witnesses
-        > table.sessions().stream().filter(one -> !laterReceipts.isConfirmed(one.device)).count();
-  }
-
-  /** Call it often. Returns how many switches have shown that this log is an old one. */
-  public int witnessesAgainstTheLog() {
+  /** Call it often. Returns a switch that has shown this log to be an old one, if there is one. */
+  public OptionalInt witnessAgainstTheLog() {
     return laterReceipts.check();
   }
 
@@ -419,7 +410,7 @@ public final class Ingest implements Connection.Listener {
 
   @Override
   public void opened(Connection connection, Identity identity) {
-    if (!refuse(connection, identity)) {
+    if (isUnenrolled(identity) || !refuse(connection, identity)) {
       SwitchSession session = new SwitchSession(connection, identity, clock.monotonicMs());
       sessions.put(connection, session);
       table.add(session);
@@ -446,9 +437,34 @@ public final class Ingest implements Connection.Listener {
     } else if (catalog.revokedSerials().contains(identity.serial())) {
       return "revoked";
     } else if (catalog != Catalog.EMPTY && !catalog.enrolled().contains(identity.switchId())) {
-      return "not_enrolled";
+      return NOT_ENROLLED;
     }
     return null;
+  }
+
+  private boolean isUnenrolled(Identity identity) {
+    return NOT_ENROLLED.equals(reasonToRefuse(identity));
+  }
+
+  /** An old log may not know a switch that was enrolled later, so it reads the receipts first. */
+  private void turnAway(SwitchSession session, byte[] firstMessage) {
+    if (!Messages.isFrame(firstMessage)) {
+      takeReceipts(session, Messages.parseControl(firstMessage, Upstream.parser()).getStatus());
+    }
+    refuse(session.connection, session.identity);
+    closed(session.connection);
+  }
+
+  private void takeReceipts(SwitchSession session, SwitchStatus status) {
+    session.shownReceipts =
+        status.getReceiptsList().stream()
+            .limit(Receipt.MAX_CLUSTERS)
+            .map(ReceiptCodec::read)
+            .toList();
+    receipts.onShown(session.device, session.identity.serial(), session.shownReceipts);
+    receipts
+        .lackedAmong(session.shownReceipts)
+        .ifPresent(lacked -> laterReceipts.suspect(session.device, lacked));
   }
 
   @Override
@@ -461,6 +477,10 @@ public final class Ingest implements Connection.Listener {
     session.heardMs = clock.monotonicMs();
     mesh.link().onReceived(message.length, message.length > SMALL_MESSAGE_BYTES, session.heardMs);
     try {
+      if (session.status == null && isUnenrolled(session.identity)) {
+        turnAway(session, message);
+        return;
+      }
       byte[] whole = session.fragments.reassemble(message);
       if (whole != null && Messages.isFrame(whole)) {
         takeFrame(session, whole);
@@ -628,15 +648,7 @@ public final class Ingest implements Connection.Listener {
     mayHaveDeliveredMore |= status.getHome();
     incarnations.hear(session.identity, status, session.status == null, session.heardMs);
     if (session.status == null || status.getReceiptsCount() > 0) {
-      session.shownReceipts =
-          status.getReceiptsList().stream()
-              .limit(Receipt.MAX_CLUSTERS)
-              .map(ReceiptCodec::read)
-              .toList();
-      receipts.onShown(session.device, session.identity.serial(), session.shownReceipts);
-      receipts
-          .lackedAmong(session.shownReceipts)
-          .ifPresent(lacked -> laterReceipts.suspect(session.device, lacked));
+      takeReceipts(session, status);
     }
     session.status = status;
     session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
@@ -651,9 +663,6 @@ public final class Ingest implements Connection.Listener {
     session.noteLag(status.getBehindMs() - session.clockOffsetMs, budget.cutoffMs());
     session.statusVotersMs = mesh.time().isWitnessed() ? mesh.time().votersNowMs() : 0;
     session.unixLessMonotonicMs = status.getUnixMs() - session.heardMs;
-    if (status.getCarriedUnixMs() > 0) {
-      session.carriedOffsetMs = status.getCarriedUnixMs() - session.heardMs;
-    }
     if (status.getHome()) {
       tellWrongClock(session);
       // A live switch whose clock is near the limit needs the promptest readings that it can get.

@@ -2,6 +2,7 @@ package org.highwater.aggregation.ingest;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
@@ -29,8 +30,10 @@ final class LaterReceipts {
     unchecked.put(device, shown);
   }
 
-  /** Call it often. Returns how many switches show the log to be old. */
-  int check() {
+  /**
+   * Call it often. Returns a switch whose genuine receipt shows the log to be old, if there is one.
+   */
+  OptionalInt check() {
     if (read.isDone()) {
       if (!read.isCompletedExceptionally()) {
         confirmed.putAll(beingChecked);
@@ -42,7 +45,10 @@ final class LaterReceipts {
       }
     }
     confirmed.values().removeIf(shown -> !log.lacks(shown));
-    return confirmed.size();
+    return confirmed.entrySet().stream()
+        .filter(one -> log.isGenuine(one.getValue()))
+        .mapToInt(Map.Entry::getKey)
+        .findAny();
   }
 
   boolean isConfirmed(int device) {

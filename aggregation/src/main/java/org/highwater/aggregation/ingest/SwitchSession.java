@@ -47,9 +47,6 @@ final class SwitchSession {
   /** Its clock less this node's monotonic one, which holds though the cluster's time steps. */
   long unixLessMonotonicMs;
 
-  /** The proven time that it brought, less this node's monotonic time, until that is used. */
-  long carriedOffsetMs = Long.MIN_VALUE;
-
   /** The offset that the other coordinators were last told, and when. */
   long toldClockOffsetMs;
 

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.BitSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import org.highwater.aggregation.cluster.PeerMesh;
@@ -349,17 +350,15 @@ public final class ReportNode {
   }
 
   /**
-   * Switches may boot after a roll call has passed without them. Until the time is proven, an old
-   * log has given out no id and published nothing.
+   * Stops this node if a switch that came after the roll call shows the log to be an old one. Until
+   * most switches have proven the time, such a log has given out no id and published nothing.
    */
   private void checkReceipts() {
-    int witnesses = ingest.witnessesAgainstTheLog();
-    if (!time.hasPassed() || (witnesses > 0 && ingest.areMostAgainstTheLog(witnesses))) {
-      // They then go on to tell the other coordinators.
+    OptionalInt witness = ingest.witnessAgainstTheLog();
+    witness.ifPresent(log.receipts()::onOutrun);
+    if (!time.hasPassed() || witness.isPresent()) {
+      // A receipt that is not genuine stops nothing, but its switch does not vouch for the time.
       ingest.refuseThoseAheadOfTheLog();
-    }
-    if (witnesses > installedSwitches() / 2) {
-      log.receipts().onOutrun();
     }
   }
 

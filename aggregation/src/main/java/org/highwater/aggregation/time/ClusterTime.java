@@ -163,7 +163,7 @@ public final class ClusterTime {
     isInTouch = inTouch;
   }
 
-  /** Takes a proven time that another's monotonic clock has carried, as an offset. */
+  /** Takes a proven time that a coordinator's monotonic clock has carried, as an offset. */
   public void hearCarried(long offsetMs) {
     proven.hearCarried(offsetMs);
     noteProof();
@@ -176,8 +176,8 @@ public final class ClusterTime {
   }
 
   /**
-   * False from a power cut until most switches, or a process that kept running, have been heard.
-   * Safe for any thread.
+   * False from a power cut until most switches, or a coordinator that kept running, have been
+   * heard. Safe for any thread.
    */
   public boolean hasHadProof() {
     return hasHadProof;

@@ -3,9 +3,10 @@ package org.highwater.aggregation.time;
 import java.util.OptionalLong;
 
 /**
- * The time that most switches have vouched for, as Unix time less this node's monotonic time. Any
- * monotonic clock carries it on: a peer's, a switch's, or this machine's across a restart of the
- * process. It is therefore unknown only after all of those have stopped.
+ * The time that most switches have vouched for, as Unix time less this node's monotonic time. A
+ * peer's monotonic clock carries it on, and so does this machine's across a restart of the process.
+ * After every coordinator has rebooted it is unknown, so that an old log has to hear most switches,
+ * and their receipts, before it publishes.
  */
 final class ProvenTime {
   private static final long UNKNOWN = Long.MIN_VALUE;

@@ -20,8 +20,8 @@ class LaterReceiptsTest implements Receipts {
   void aLogIsOldOnlyIfItStillLacksTheEntryAfterARead(boolean succeeds, long end, int witnesses) {
     LaterReceipts later = new LaterReceipts(this);
     later.suspect(0, new Receipt(7, 1, 10, List.of()));
-    assertThat(later.check()).isZero();
-    assertThat(later.check()).isZero();
+    assertThat(later.check()).isEmpty();
+    assertThat(later.check()).isEmpty();
 
     later.suspect(1, new Receipt(7, 1, 11, List.of()));
     applied = end;
@@ -30,7 +30,12 @@ class LaterReceiptsTest implements Receipts {
     } else {
       read.completeExceptionally(new TimeoutException());
     }
-    assertThat(later.check()).isEqualTo(witnesses);
+    assertThat(later.check().stream()).hasSize(witnesses);
+  }
+
+  @Override
+  public boolean isGenuine(Receipt shown) {
+    return true;
   }
 
   @Override

@@ -2,7 +2,11 @@ package org.highwater.aggregation.report;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigInteger;
 import java.util.List;
+import java.util.Set;
+import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.wire.codec.Messages;
@@ -10,42 +14,79 @@ import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OtherLogsReceiptsTest implements Receipts {
+  private static final Receipt GENUINE = new Receipt(7, 1, 10, List.of(1L));
+  private static final Receipt FORGED = new Receipt(7, 1, 10, List.of(2L));
+
   private final ReportNodeFixture cluster = new ReportNodeFixture(List.of("a"), this);
   private boolean isStopped;
 
-  /** L-913 and O-812. */
+  /** O-812 and L-25. */
   @Test
-  void aMinorityWithThemIsServedAndAMajorityStopsTheLog() {
+  void oneGenuineReceiptStopsTheLogThoughMostSwitchesHaveNone() {
     cluster.run(400);
     cluster.installedSwitches = 2;
-
-    show(cluster.hostile);
-    assertThat(cluster.hostile.closed).isFalse();
-    assertThat(isStopped).isFalse();
-
-    show(cluster.honest);
+    show(cluster.hostile, GENUINE);
     assertThat(cluster.hostile.closed).isTrue();
     assertThat(isStopped).isTrue();
   }
 
+  /** L-913. */
   @Test
-  @ExpectedToFail(
-      value = "O-951: a log that knows of no switch waits for none",
-      withExceptions = AssertionError.class)
-  void aLogThatKnowsOfNoSwitchWaitsForOneAfterAPowerCut() {
-    cluster.restart("a");
-    cluster.run(10_000);
-    assertThat(cluster.nodes.get("a").fleet().mayKnowOfMore()).isTrue();
+  void switchesWithOtherReceiptsAreServedOnceTheTimeIsProven() {
+    cluster.run(400);
+    cluster.installedSwitches = 2;
+    show(cluster.hostile, FORGED);
+    show(cluster.honest, FORGED);
+    assertThat(List.of(cluster.hostile, cluster.honest)).noneMatch(link -> link.closed);
+    assertThat(isStopped).isFalse();
   }
 
-  private void show(ReportNodeFixture.Link link) {
+  /** A copy from before an upgrade draws another key than the log that it replaces. */
+  @Test
+  void aSwitchWithAnotherKeysReceiptProvesNoTimeAfterAPowerCut() {
+    cluster.catalog = withOnlySwitch(1);
+    cluster.installedSwitches = 1;
+    cluster.restart("a");
+    cluster.run(6_000);
+    show(cluster.connectHostile(BigInteger.ONE, 1), FORGED);
+    assertThat(cluster.nodes.get("a").fleet().mayKnowOfMore()).isTrue();
+
+    cluster.connectHostile(BigInteger.ONE, 1);
+    cluster.run(300);
+    assertThat(cluster.nodes.get("a").fleet().mayKnowOfMore()).isFalse();
+  }
+
+  /** O-951. */
+  @ParameterizedTest(name = "it is genuine: {0}")
+  @ValueSource(booleans = {false, true})
+  void theReceiptOfASwitchThatIsNotEnrolledIsReadBeforeItIsRefused(boolean isGenuine) {
+    cluster.catalog = withOnlySwitch(0);
+    cluster.run(400);
+    ReportNodeFixture.Link stranger = cluster.openHostile();
+    show(stranger, isGenuine ? GENUINE : FORGED);
+    assertThat(stranger.closed).isTrue();
+    assertThat(isStopped).isEqualTo(isGenuine);
+  }
+
+  private Catalog withOnlySwitch(int id) {
+    Catalog both = cluster.catalog;
+    return new Catalog(both.plan(), DeviceSet.parse("" + id), both.members(), Set.of());
+  }
+
+  private void show(ReportNodeFixture.Link link, Receipt receipt) {
     SwitchStatus.Builder status =
-        cluster.statusOf(true, 1).addReceipts(ReceiptCodec.write(new Receipt(7, 1, 10, List.of())));
+        cluster.statusOf(true, 1).addReceipts(ReceiptCodec.write(receipt));
     link.receive(Messages.control(Upstream.newBuilder().setStatus(status).build()));
     cluster.run(300);
+  }
+
+  @Override
+  public boolean isGenuine(Receipt shown) {
+    return shown.equals(GENUINE);
   }
 
   @Override
@@ -54,7 +95,7 @@ class OtherLogsReceiptsTest implements Receipts {
   }
 
   @Override
-  public void onOutrun() {
+  public void onOutrun(int device) {
     isStopped = true;
   }
 }

@@ -182,6 +182,11 @@ final class ReportNodeFixture implements AnswerLog {
     return link;
   }
 
+  /** Connects as the hostile switch again, and sends nothing yet. */
+  Link openHostile() {
+    return new Link(nodes.get("a").switches(), Identity.Role.SWITCH, "switch-1", toHostile::add);
+  }
+
   private AnswerLog logOfSecond() {
     InvocationHandler calls =
         (proxy, method, arguments) -> {

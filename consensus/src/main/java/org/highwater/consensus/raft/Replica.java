@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.LogDigest;
 
@@ -34,6 +36,7 @@ public final class Replica {
   private volatile Trail earlier = new Trail();
   private volatile boolean used;
   private volatile int nonce;
+  private volatile Optional<ReceiptKey> receiptKey = Optional.empty();
 
   public Replica(ReplicatedState state) {
     this.state = state;
@@ -104,6 +107,7 @@ public final class Replica {
     applied = -1;
     furthest = -1;
     nonce = 0;
+    receiptKey = Optional.empty();
     digest = new LogDigest();
     earlier = new Trail();
   }
@@ -121,6 +125,11 @@ public final class Replica {
   /** The log's {@link LogDigest#nonce}. It stays known while the state is built again. */
   public int nonce() {
     return nonce;
+  }
+
+  /** The log's {@link LogDigest#receiptKey}. It too stays known. */
+  public Optional<ReceiptKey> receiptKey() {
+    return receiptKey;
   }
 
   /** Of the commands that this node has ever applied from its log, before a restart too. */
@@ -164,6 +173,9 @@ public final class Replica {
     digest.trail().pass(index);
     if (nonce == 0) {
       nonce = digest.nonce();
+    }
+    if (receiptKey.isEmpty()) {
+      receiptKey = digest.receiptKey();
     }
     applied = index;
     furthest = Math.max(furthest, index);

@@ -131,7 +131,7 @@ final class RollCall {
             witness ->
                 "a disk with %s, which %s knows to be saved (the newest log here is on %s)"
                     .formatted(knownSaved(witness), witness.name(), newestOfAll()))
-        .or(() -> objectionOfSwitches(newest, !blank.isEmpty()));
+        .or(() -> objectionOfSwitches(newest));
   }
 
   /**
@@ -146,29 +146,32 @@ final class RollCall {
   }
 
   /** Old disks and replaced machines agree with each other, and only the switches know better. */
-  private Optional<String> objectionOfSwitches(NodeStatus newest, boolean isADiskLost) {
+  private Optional<String> objectionOfSwitches(NodeStatus newest) {
     if (isVouchedFor || isNew()) {
       return Optional.empty();
     }
-    Testimony best = Testimony.SILENCE;
-    for (NodeStatus one : answers.stream().filter(this::isMember).toList()) {
+    LogPosition last = newest.log().last();
+    boolean isASwitchHeard = false;
+    // An empty disk has no key with which to check a receipt.
+    for (NodeStatus one :
+        answers.stream().filter(any -> isMember(any) && any.log().holdsLog()).toList()) {
       Testimony told = one.testimony();
-      if (told == null && one.log().holdsLog() && voters.contains(one)) {
-        return Optional.of("a few seconds, in which switches may show that more was saved");
-      } else if (told != null && told.hearsASwitch() && told.receipts() >= best.receipts()) {
-        best = told;
+      if (told == null) {
+        if (voters.contains(one)) {
+          return Optional.of("a few seconds, in which switches may show that more was saved");
+        }
+      } else if (!last.reaches(told.saved()) || last.index() < told.saved().index()) {
+        // The indexes are compared too, since an old log may have gone on in a later term.
+        return Optional.of(
+            "a disk with %s, which switch %d knows to be saved (the newest log here is on %s)"
+                .formatted(told.saved(), told.device(), newestOfAll()));
+      } else {
+        isASwitchHeard |= told.hearsASwitch();
       }
     }
-    // An old log that has run without switches has a later term, and still lacks the entry.
-    LogPosition last = newest.log().last();
-    if (!last.reaches(best.saved()) || last.index() < best.saved().index()) {
+    if (!isASwitchHeard && voters.stream().noneMatch(NodeStatus::remembers)) {
       return Optional.of(
-          "a disk with %s, which switch %d knows to be saved (the newest log here is on %s)"
-              .formatted(best.saved(), best.device(), newestOfAll()));
-    }
-    if (!best.hearsASwitch() && isADiskLost && voters.stream().noneMatch(NodeStatus::remembers)) {
-      return Optional.of(
-          "a switch to connect: every voter has rebooted and one has lost its disk, so only a switch can tell whether the newest log left (on %s) is old"
+          "a switch to connect, whether enrolled or not: every voter has rebooted, so only a switch can tell whether the newest log here (on %s) is old"
               .formatted(newestOfAll()));
     }
     return Optional.empty();

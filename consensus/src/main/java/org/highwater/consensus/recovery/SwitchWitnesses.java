@@ -1,7 +1,6 @@
 package org.highwater.consensus.recovery;
 
 import java.math.BigInteger;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
@@ -16,31 +16,37 @@ import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeBudget;
 
 /**
- * Keeps the receipt that each switch last showed. It goes by their median, so one stolen key among
- * three switches neither stops a start nor hides an old log. No I/O. Safe for any thread.
+ * Keeps the receipts that each switch last showed, for roll calls. Only the cluster can make a
+ * genuine one, so the furthest genuine receipt counts, whichever switch shows it. No I/O. Safe for
+ * any thread.
  */
 public final class SwitchWitnesses implements Witnesses, Receipts {
   private record Shown(int device, BigInteger serial, List<Receipt> held) {}
 
-  private record Saved(int device, LogPosition entry) {}
-
   private final Receipts log;
   private final IntSupplier nonce;
+  private final Supplier<Optional<ReceiptKey>> key;
   private final Predicate<BigInteger> revoked;
   private final Clock clock;
   private final Map<Integer, Shown> byDevice = new HashMap<>();
-  private volatile boolean isOutrun;
+  private volatile Optional<Integer> outrunBy = Optional.empty();
   private long listenedMs;
   private long listenedAtMs;
 
   /**
    * @param log answers the questions about this node's log
    * @param nonce completes a {@linkplain ClusterIdentity#derived derived} id, or is 0
+   * @param key gives the key of the log on this disk, if that has one
    */
   public SwitchWitnesses(
-      Receipts log, IntSupplier nonce, Predicate<BigInteger> revoked, Clock clock) {
+      Receipts log,
+      IntSupplier nonce,
+      Supplier<Optional<ReceiptKey>> key,
+      Predicate<BigInteger> revoked,
+      Clock clock) {
     this.log = log;
     this.nonce = nonce;
+    this.key = key;
     this.revoked = revoked;
     this.clock = clock;
     listenedAtMs = clock.monotonicMs();
@@ -54,6 +60,11 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   @Override
   public boolean lacks(Receipt shown) {
     return log.lacks(shown);
+  }
+
+  @Override
+  public boolean isGenuine(Receipt shown) {
+    return key.get().filter(own -> own.hasSealed(shown)).isPresent();
   }
 
   @Override
@@ -75,12 +86,13 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
   }
 
   @Override
-  public void onOutrun() {
-    isOutrun = true;
+  public void onOutrun(int device) {
+    outrunBy = Optional.of(device);
   }
 
-  public boolean isOutrun() {
-    return isOutrun;
+  /** A switch that has shown the running log to be an old one. */
+  public Optional<Integer> outrunBy() {
+    return outrunBy;
   }
 
   @Override
@@ -94,24 +106,20 @@ public final class SwitchWitnesses implements Witnesses, Receipts {
       return Optional.empty();
     }
     List<Shown> believed = shown().stream().filter(one -> !revoked.test(one.serial())).toList();
-    List<Saved> receipts =
-        believed.stream()
-            .flatMap(
-                one ->
-                    one.held().stream()
-                        .filter(held -> held.cluster() == id)
-                        .limit(1)
-                        .map(
-                            held ->
-                                new Saved(
-                                    one.device(), new LogPosition(held.term(), held.index()))))
-            .sorted(Comparator.comparing(Saved::entry))
-            .toList();
-    if (receipts.isEmpty()) {
-      return Optional.of(believed.isEmpty() ? Testimony.SILENCE : Testimony.NO_OBJECTION);
+    // A log that has no key yet heeds every receipt, since a needless wait is better than a loss.
+    boolean isBeingUpgraded = key.get().isEmpty();
+    Testimony furthest = believed.isEmpty() ? Testimony.SILENCE : Testimony.NO_OBJECTION;
+    for (Shown one : believed) {
+      for (Receipt held : one.held()) {
+        LogPosition entry = new LogPosition(held.term(), held.index());
+        if (held.cluster() == id
+            && !furthest.saved().reaches(entry)
+            && (isBeingUpgraded || isGenuine(held))) {
+          furthest = new Testimony(true, entry, one.device());
+        }
+      }
     }
-    Saved median = receipts.get((receipts.size() - 1) / 2);
-    return Optional.of(new Testimony(true, receipts.size(), median.entry(), median.device()));
+    return Optional.of(furthest);
   }
 
   private synchronized boolean hasListened() {

@@ -65,9 +65,10 @@ public final class Trail {
           .toList();
     }
 
+    /** A number that follows the last whole step is the receipt's tag. */
     static Optional<Claim> ofNumbers(List<Long> numbers) {
-      ByteBuffer bytes = ByteBuffer.allocate(numbers.size() * Long.BYTES);
-      numbers.forEach(bytes::putLong);
+      ByteBuffer bytes = ByteBuffer.allocate(numbers.size() * Long.BYTES / Step.BYTES * Step.BYTES);
+      numbers.stream().limit(bytes.capacity() / Long.BYTES).forEach(bytes::putLong);
       return decode(bytes.array());
     }
 

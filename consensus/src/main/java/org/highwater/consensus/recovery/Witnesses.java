@@ -11,13 +11,12 @@ public interface Witnesses {
   /**
    * What the switches that one node hears know of one cluster.
    *
-   * @param receipts how many of them hold a receipt of that cluster
-   * @param saved the last entry that most of those receipts reach
+   * @param saved the furthest entry that a genuine receipt names
    * @param device a switch whose receipt names that entry
    */
-  record Testimony(boolean hearsASwitch, int receipts, LogPosition saved, int device) {
-    public static final Testimony NO_OBJECTION = new Testimony(true, 0, LogPosition.NONE, 0);
-    static final Testimony SILENCE = new Testimony(false, 0, LogPosition.NONE, 0);
+  record Testimony(boolean hearsASwitch, LogPosition saved, int device) {
+    public static final Testimony NO_OBJECTION = new Testimony(true, LogPosition.NONE, 0);
+    static final Testimony SILENCE = new Testimony(false, LogPosition.NONE, 0);
   }
 
   /** Empty until the switches have had time to connect. */

@@ -11,9 +11,12 @@ import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.consensus.recovery.LogPosition;
+import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.wire.disk.DurableFiles;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shows whether a state was built from the same commands as another node's. It is a hash chain over
@@ -22,10 +25,14 @@ import org.highwater.wire.disk.DurableFiles;
  */
 public final class LogDigest {
   /** A zero byte, with which no command begins, and a nonce. */
-  private static final int FIRST_BARRIER_BYTES = 1 + Integer.BYTES;
+  private static final int NONCE_BARRIER_BYTES = 1 + Integer.BYTES;
+
+  /** The same, and then a key for receipts. */
+  private static final int KEY_BARRIER_BYTES = NONCE_BARRIER_BYTES + ReceiptKey.BYTES;
 
   private static final String NONCE = "nonce ";
 
+  private static final String KEY = "key ";
   private static final String FILE = "digest";
   private static final String TRAIL_FILE = "trail";
   private static final HexFormat HEX = HexFormat.of();
@@ -34,6 +41,7 @@ public final class LogDigest {
   private byte[] hash = new byte[32];
   private long since;
   private volatile int nonce;
+  private volatile @Nullable ReceiptKey receiptKey;
 
   /**
    * It began at a snapshot of an earlier release, which other nodes took at other entries. It then
@@ -41,9 +49,10 @@ public final class LogDigest {
    */
   private volatile boolean startsAlone;
 
-  /** Of a state that a cluster begins with. */
+  /** Of a state that a cluster begins with. It draws that cluster's key for receipts. */
   public LogDigest() {
     this(Trail.ofANewCluster());
+    receiptKey = ReceiptKey.draw();
   }
 
   private LogDigest(Trail trail) {
@@ -67,8 +76,12 @@ public final class LogDigest {
       digest.since = Long.parseLong(lines.get(0));
       digest.startsAlone = Boolean.parseBoolean(lines.get(1));
       digest.hash = HEX.parseHex(lines.get(2));
-      if (lines.getLast().startsWith(NONCE)) {
-        digest.nonce = Integer.parseInt(lines.getLast().substring(NONCE.length()));
+      for (String line : lines) {
+        if (line.startsWith(NONCE)) {
+          digest.nonce = Integer.parseInt(line.substring(NONCE.length()));
+        } else if (line.startsWith(KEY)) {
+          digest.receiptKey = ReceiptKey.of(HEX.parseHex(line.substring(KEY.length())));
+        }
       }
       return digest;
     } catch (RuntimeException e) {
@@ -78,25 +91,43 @@ public final class LogDigest {
 
   public void saveTo(Path state) throws IOException {
     String lines =
-        since + "\n" + startsAlone + "\n" + HEX.formatHex(hash) + "\n" + NONCE + nonce + "\n";
+        since
+            + "\n"
+            + startsAlone
+            + "\n"
+            + HEX.formatHex(hash)
+            + "\n"
+            + receiptKey().map(key -> KEY + key.hex() + "\n").orElse("")
+            + NONCE
+            + nonce
+            + "\n";
     DurableFiles.write(state.resolve(FILE), lines.getBytes(UTF_8));
     if (trail.claim().isPresent()) {
       DurableFiles.write(state.resolve(TRAIL_FILE), trail.encodeInFull());
     }
   }
 
-  /** An entry that leaves the state as it is. Until the log has a {@link #nonce}, it offers one. */
+  /**
+   * An entry that leaves the state as it is. While the log lacks a {@link #nonce} or a {@link
+   * #receiptKey}, it offers both.
+   */
   public byte[] barrier() {
-    return nonce != 0
+    return nonce != 0 && receiptKey != null
         ? new byte[0]
-        : ByteBuffer.allocate(FIRST_BARRIER_BYTES)
+        : ByteBuffer.allocate(KEY_BARRIER_BYTES)
             .putInt(1, new SecureRandom().nextInt() | 1)
+            .put(NONCE_BARRIER_BYTES, ReceiptKey.draw().bytes())
             .array();
   }
 
   public static boolean isBarrier(byte[] entry) {
     return entry.length == 0
-        || (entry[0] == 0 && (entry.length == 1 || entry.length == FIRST_BARRIER_BYTES));
+        || (entry[0] == 0 && (entry.length == 1 || isOffer(ByteBuffer.wrap(entry))));
+  }
+
+  private static boolean isOffer(ByteBuffer entry) {
+    return (entry.remaining() == NONCE_BARRIER_BYTES || entry.remaining() == KEY_BARRIER_BYTES)
+        && entry.get(entry.position()) == 0;
   }
 
   /**
@@ -110,18 +141,32 @@ public final class LogDigest {
       since = position.index();
       startsAlone = false;
     }
-    if (drawNonce(ByteBuffer.wrap(entry)) || startsAgain) {
+    if (takeOffer(ByteBuffer.wrap(entry)) || startsAgain) {
       add(position, entry, new byte[0]);
     }
   }
 
-  /** Takes the nonce from that entry, if it is the first to offer one. Returns whether it was. */
-  boolean drawNonce(ByteBuffer entry) {
-    boolean draws = nonce == 0 && entry.remaining() == FIRST_BARRIER_BYTES && entry.get() == 0;
-    if (draws) {
-      nonce = entry.getInt();
+  /** Takes from that entry the nonce or the key, if the log lacks it. Returns whether it did. */
+  boolean takeOffer(ByteBuffer entry) {
+    if (!isOffer(entry)) {
+      return false;
     }
-    return draws;
+    boolean takesNonce = nonce == 0;
+    boolean takesKey = receiptKey == null && entry.remaining() == KEY_BARRIER_BYTES;
+    if (takesKey) {
+      byte[] key = new byte[ReceiptKey.BYTES];
+      entry.get(entry.position() + NONCE_BARRIER_BYTES, key);
+      receiptKey = ReceiptKey.of(key);
+    }
+    if (takesNonce) {
+      nonce = entry.getInt(entry.position() + 1);
+    }
+    return takesNonce || takesKey;
+  }
+
+  /** A log that an earlier release founded has none until its first barrier that offers one. */
+  public Optional<ReceiptKey> receiptKey() {
+    return Optional.ofNullable(receiptKey);
   }
 
   /** The random number in the first barrier that has one, or 0 before that. */

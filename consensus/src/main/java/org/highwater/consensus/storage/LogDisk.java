@@ -34,6 +34,7 @@ import org.highwater.consensus.recovery.DiskContents;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.NodeStatus;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.Recovery;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.seats.ClusterIdentity;
@@ -100,6 +101,7 @@ public final class LogDisk implements Recovery.Disk {
   private boolean endsInTornWrite;
   private volatile long termWriteMs;
   private volatile int nonce;
+  private volatile Optional<ReceiptKey> receiptKey = Optional.empty();
 
   /** For a state whose files have no checksums of their own. */
   public LogDisk(Path dataDir, Clock clock) {
@@ -293,7 +295,7 @@ public final class LogDisk implements Recovery.Disk {
             entry -> {
               if (entry.getIndex() > snapshot.position().index()) {
                 last.set(new LogPosition(entry.getTerm(), entry.getIndex()));
-                digest.drawNonce(
+                digest.takeOffer(
                     entry.getStateMachineLogEntry().getLogData().asReadOnlyByteBuffer());
               }
               if (entry.hasConfigurationEntry()) {
@@ -319,6 +321,7 @@ public final class LogDisk implements Recovery.Disk {
     }
     endsInTornWrite = reading.end() == Segments.End.TORN;
     nonce = digest.nonce();
+    receiptKey = digest.receiptKey();
     return new DiskContents(
         Math.max(Long.parseLong(meta.getProperty("term")), requireNonNull(last.get()).term()),
         last.get(),
@@ -328,6 +331,11 @@ public final class LogDisk implements Recovery.Disk {
   /** The {@link LogDigest#nonce} that the last inspection found, committed or not. */
   public int nonce() {
     return nonce;
+  }
+
+  /** The {@link LogDigest#receiptKey} that the last inspection found, committed or not. */
+  public Optional<ReceiptKey> receiptKey() {
+    return receiptKey;
   }
 
   private static RaftMembers membersIn(LogEntryProto configuration) {

@@ -37,6 +37,7 @@ import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.MachineGeneration;
 import org.highwater.consensus.recovery.RaftMembers;
+import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.SwitchWitnesses;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.recovery.Witnesses;
@@ -159,6 +160,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
         new SwitchWitnesses(
             new OwnReceipts(),
             () -> replica.nonce() != 0 ? replica.nonce() : disk.nonce(),
+            () -> replica.receiptKey().or(disk::receiptKey),
             isRevoked,
             clock);
     lock = disk.lock();
@@ -264,15 +266,28 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
   }
 
   private final class OwnReceipts implements Receipts {
+    private record Sealed(Receipt plain, Receipt withTag) {}
+
+    /** Thousands of switches are given the same receipt, which is sealed once. */
+    private volatile Sealed last = new Sealed(Receipt.NONE, Receipt.NONE);
+
     @Override
     public Receipt latest() {
-      if (!supervisor.recovered()) {
+      Optional<ReceiptKey> key = context.replica().receiptKey();
+      if (!supervisor.recovered() || key.isEmpty()) {
         return Receipt.NONE;
       }
       LogPosition committed = context.mark().committed();
       List<Long> trail =
           context.replica().trail().claim().map(Trail.Claim::numbers).orElse(List.of());
-      return new Receipt(supervisor.clusterId(), committed.term(), committed.index(), trail);
+      Receipt plain =
+          new Receipt(supervisor.clusterId(), committed.term(), committed.index(), trail);
+      Sealed sealed = last;
+      if (!sealed.plain().equals(plain)) {
+        sealed = new Sealed(plain, key.get().seal(plain));
+        last = sealed;
+      }
+      return sealed.withTag();
     }
 
     @Override
@@ -295,12 +310,12 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public boolean recovered() {
-    return supervisor.recovered() && !switches.isOutrun();
+    return supervisor.recovered() && switches.outrunBy().isEmpty();
   }
 
   @Override
   public boolean inTouch() {
-    return supervisor.inTouch() && !switches.isOutrun();
+    return supervisor.inTouch() && switches.outrunBy().isEmpty();
   }
 
   @Override
@@ -320,10 +335,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
   @Override
   public Optional<String> waitingFor() {
-    return switches.isOutrun()
-        ? Optional.of(
-            "waiting for an operator: most switches know of saved entries that this log lacks. See \"highwater coordinator recover\" in the runbook")
-        : supervisor.waitingFor();
+    return switches
+        .outrunBy()
+        .map(
+            device ->
+                "waiting for an operator: switch %d knows of saved entries that this log lacks. See \"A switch knows more than the log\" in the runbook"
+                    .formatted(device))
+        .or(supervisor::waitingFor);
   }
 
   /** Transfers the lead first, which spares the others an election timeout. */

@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Chosen faults against the real recovery code, in virtual time. */
 class ScriptedFaultsTest {
@@ -336,20 +335,31 @@ class ScriptedFaultsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "L-25: three old disks that hear no switch go on, though a fourth disk has more",
-      withExceptions = AssertionError.class)
-  void norThreeThatHearNone() {
+  void threeOldDisksThatHearNoSwitchSaveNothing() {
     replaceBAndRebootTheFirstThree(a.disk, true);
     assertThat(cluster.saves()).isFalse();
   }
 
-  @ParameterizedTest(name = "a disk is lost: {0}, the switch is away: {1}")
-  @CsvSource({"false, false", "false, true", "true, false"})
-  void aPowerCutNeedsNoOperator(boolean isADiskLost, boolean isSwitchAway) {
+  @ParameterizedTest(name = "a disk is lost: {0}, the switch is late: {1}")
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void aPowerCutNeedsNoOperator(boolean isADiskLost, boolean isSwitchLate) {
     cluster.hasSwitch = true;
-    cluster.isSwitchAway = isSwitchAway;
+    cluster.isSwitchAway = isSwitchLate;
     cluster.machines.forEach(one -> one.rebootWith(isADiskLost && one == a ? EMPTY : one.disk));
+    if (isSwitchLate) {
+      assertWaits(c, "a switch to connect");
+      cluster.isSwitchAway = false;
+    }
+    cluster.assertAllServe();
+  }
+
+  @Test
+  void oneVoterThatKeptItsMarkSparesTheOthersTheWaitForASwitch() {
+    cluster.hasSwitch = true;
+    cluster.isSwitchAway = true;
+    cluster.machines.forEach(SimulatedMachine::kill);
+    a.start();
+    List.of(b, c).forEach(one -> one.rebootWith(one.disk));
     cluster.assertAllServe();
   }
 

@@ -13,6 +13,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 import org.highwater.consensus.seats.SeatTable;
@@ -25,6 +26,8 @@ import org.highwater.core.catalog.Receipt;
 final class SimulatedCluster {
   /** Far longer than any recovery takes. */
   static final int PATIENCE_MS = 20_000;
+
+  static final ReceiptKey RECEIPT_KEY = ReceiptKey.of(new byte[ReceiptKey.BYTES]);
 
   private static final int PROPOSAL_GAP_MS = 200;
 
@@ -141,8 +144,11 @@ final class SimulatedCluster {
         PATIENCE_MS);
   }
 
-  Receipt receipt() {
-    return new Receipt(identity.id(), saved.getLast().term(), saved.size(), List.of());
+  /** What the switch holds. */
+  List<Receipt> receipts() {
+    return List.of(
+        RECEIPT_KEY.seal(
+            new Receipt(identity.id(), saved.getLast().term(), saved.size(), List.of())));
   }
 
   void onElected(long term) {

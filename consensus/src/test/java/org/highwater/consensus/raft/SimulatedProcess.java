@@ -73,7 +73,13 @@ final class SimulatedProcess {
     this.cluster = machine.cluster;
     this.seats = new Seats(machine.name, machine.clock);
     this.mark = new DurabilityMark(machine);
-    this.switches = new SwitchWitnesses(Receipts.NONE, () -> 0, serial -> false, machine.clock);
+    this.switches =
+        new SwitchWitnesses(
+            Receipts.NONE,
+            () -> 0,
+            () -> Optional.of(SimulatedCluster.RECEIPT_KEY),
+            serial -> false,
+            machine.clock);
     this.recovery =
         new Recovery(
             "",
@@ -130,7 +136,7 @@ final class SimulatedProcess {
     }
     switches.onListening();
     if (!cluster.isSwitchAway) {
-      switches.onShown(0, BigInteger.ONE, List.of(cluster.receipt()));
+      switches.onShown(0, BigInteger.ONE, cluster.receipts());
     }
     poll();
     if (votes == null && recovery.isAdmitted()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigInteger;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.consensus.recovery.Witnesses.Testimony;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.core.catalog.Receipt;
@@ -15,25 +16,52 @@ import org.junit.jupiter.api.Test;
 class SwitchWitnessesTest {
   private static final long CLUSTER = 7;
   private static final int REVOKED = 9;
+  private static final ReceiptKey KEY = ReceiptKey.of(new byte[ReceiptKey.BYTES]);
 
   private long nowMs;
   private int nonce;
+  private Optional<ReceiptKey> key = Optional.of(KEY);
   private final SwitchWitnesses switches =
       new SwitchWitnesses(
           Receipts.NONE,
           () -> nonce,
+          () -> key,
           serial -> serial.intValue() == REVOKED,
           Clock.of(() -> nowMs));
 
   @Test
-  void oneFalseReceiptIsOutvotedEitherWay() {
+  void theFurthestGenuineReceiptCountsThoughMostAreEarlier() {
     listen();
-    show(0, CLUSTER, 100);
-    show(1, CLUSTER, Long.MAX_VALUE);
-    assertThat(testimony().saved().index()).isEqualTo(100);
+    show(0, CLUSTER, 0);
+    show(1, CLUSTER, 100);
+    show(2, CLUSTER, 5);
+    assertThat(testimony()).isEqualTo(new Testimony(true, new LogPosition(1, 100), 1));
+  }
 
-    show(1, CLUSTER, 0);
-    show(2, CLUSTER, 100);
+  @Test
+  void noChangeToAReceiptIsBelievedEvenFromEverySwitch() {
+    listen();
+    List<Long> trail = KEY.seal(new Receipt(CLUSTER, 1, 5, List.of(1L, 5L, 9L))).trail();
+    List<Receipt> forged =
+        List.of(
+            new Receipt(CLUSTER, 1, 6, trail),
+            new Receipt(CLUSTER, 2, 5, trail),
+            new Receipt(CLUSTER, 1, 5, List.of(1L, 6L, 9L, trail.getLast())),
+            new Receipt(CLUSTER, 1, 5, trail.subList(0, 3)),
+            new Receipt(CLUSTER, 1, 5, List.of()),
+            new Receipt(CLUSTER, 1, 5, KEY.seal(new Receipt(8, 1, 5, List.of())).trail()),
+            ReceiptKey.of(new byte[] {1}).seal(new Receipt(CLUSTER, 1, 5, List.of())));
+    for (int device = 0; device < forged.size(); device++) {
+      switches.onShown(device, BigInteger.ONE, List.of(forged.get(device)));
+    }
+    assertThat(testimony()).isEqualTo(Testimony.NO_OBJECTION);
+  }
+
+  @Test
+  void aLogThatHasNoKeyYetHeedsTheReceiptsOfTheReleaseBefore() {
+    key = Optional.empty();
+    listen();
+    switches.onShown(0, BigInteger.ONE, List.of(new Receipt(CLUSTER, 1, 100, List.of())));
     assertThat(testimony().saved().index()).isEqualTo(100);
   }
 
@@ -81,7 +109,7 @@ class SwitchWitnessesTest {
         device,
         BigInteger.valueOf(device),
         new Receipt(CLUSTER + 2, 1, 1, List.of())
-            .keptWith(List.of(new Receipt(cluster, 1, index, List.of()))));
+            .keptWith(List.of(KEY.seal(new Receipt(cluster, 1, index, List.of())))));
   }
 
   private Testimony testimony() {

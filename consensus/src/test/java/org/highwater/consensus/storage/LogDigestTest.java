@@ -112,6 +112,38 @@ class LogDigestTest {
     assertThat(one.trail().contradicts(loaded.trail())).isTrue();
   }
 
+  @Test
+  void aLogWithANonceAndNoKeyKeepsItsNonceAndTakesTheFirstKeyOffered() throws IOException {
+    Files.writeString(directory.resolve("digest"), "0\nfalse\n" + "ab".repeat(32) + "\nnonce 7\n");
+    LogDigest upgraded = LogDigest.load(directory, 1);
+    byte[] first = upgraded.barrier();
+    byte[] second = upgraded.barrier();
+    upgraded.passBarrier(new LogPosition(1, 2), new byte[] {0, 0, 0, 0, 9});
+    assertThat(upgraded.receiptKey()).isEmpty();
+
+    upgraded.passBarrier(new LogPosition(1, 3), first);
+    upgraded.passBarrier(new LogPosition(1, 4), second);
+    upgraded.saveTo(directory);
+
+    LogDigest loaded = LogDigest.load(directory, 4);
+    assertThat(loaded.nonce()).isEqualTo(7);
+    assertThat(first).endsWith(loaded.receiptKey().orElseThrow().bytes());
+    assertThat(loaded.barrier()).isEmpty();
+  }
+
+  /** O-951. A copy of the founder's disk must know the receipts of all that follows it. */
+  @Test
+  void aClustersFirstSnapshotHasItsKeyForGood() throws IOException {
+    LogDigest founder = new LogDigest();
+    founder.saveTo(directory);
+    LogDigest loaded = LogDigest.load(directory, 1);
+    loaded.passBarrier(new LogPosition(1, 2), loaded.barrier());
+    assertThat(loaded.receiptKey())
+        .isPresent()
+        .isEqualTo(founder.receiptKey())
+        .isNotEqualTo(new LogDigest().receiptKey());
+  }
+
   private static Trail log(int last, int other) {
     LogDigest digest = new LogDigest();
     for (int index = 1; index <= last; index++) {

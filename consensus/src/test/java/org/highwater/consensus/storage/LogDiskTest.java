@@ -412,6 +412,7 @@ class LogDiskTest {
     LogDisk restarted = new LogDisk(directory, Clock.SYSTEM);
     restarted.inspect();
     assertThat(restarted.nonce()).isEqualTo(applied.nonce());
+    assertThat(restarted.receiptKey()).isPresent().isEqualTo(applied.receiptKey());
   }
 
   /** With entries of term 1, from the first to this one. */

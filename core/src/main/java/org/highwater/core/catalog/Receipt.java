@@ -7,8 +7,8 @@ import java.util.stream.Stream;
  * Says that an entry of a cluster's log is committed. Switches keep the latest of each cluster, and
  * show it to coordinators that start, whose disks may all be older.
  *
- * @param trail hashes of the commands up to there, which only the log reads. An old log that goes
- *     on fills the same terms and indexes with other entries
+ * @param trail numbers that only the log reads: hashes of the commands up to there, since an old
+ *     log that goes on fills the same indexes with other entries, and a tag against forgery
  */
 public record Receipt(long cluster, long term, long index, List<Long> trail) {
   /** Of no cluster. */

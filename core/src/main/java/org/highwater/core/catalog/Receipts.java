@@ -20,6 +20,11 @@ public interface Receipts {
     return shown.isBeyond(latest());
   }
 
+  /** Whether this log's key made that receipt. A switch may have made up any other. */
+  default boolean isGenuine(Receipt shown) {
+    return false;
+  }
+
   default Optional<Receipt> lackedAmong(List<Receipt> shown) {
     return shown.stream().filter(this::lacks).findFirst();
   }
@@ -35,8 +40,6 @@ public interface Receipts {
   /** That switch, with that certificate, holds these receipts, which may be none. */
   default void onShown(int device, BigInteger serial, List<Receipt> held) {}
 
-  /**
-   * Most switches hold receipts for what this log lacks, so this process must serve nothing more.
-   */
-  default void onOutrun() {}
+  /** That switch holds a receipt for what this log lacks, so this process must serve no more. */
+  default void onOutrun(int device) {}
 }

@@ -134,7 +134,7 @@ class HistoriesIT {
     cluster.kill(switches());
     cluster.powerOff(A, B, C);
     putDisksBack(A, B, C);
-    operator.start(A, B, C);
+    operator.startBesideASpareSwitch(A, B, C);
     for (int i = 0; i < changes; i++) {
       assertThat(operator.send(A, "PUT", "/v1/devices/0", cluster.token()).status()).isEqualTo(200);
     }
@@ -142,6 +142,30 @@ class HistoriesIT {
     for (String name : List.of(A, B, C)) {
       operator.awaitWords(name, "entries that this log lacks");
       assertThat(operator.get(name, answerPath(standing, lost)).status()).isEqualTo(503);
+    }
+  }
+
+  /**
+   * O-951. The copies know of no switch, and the only one that is there is not enrolled in them.
+   */
+  @Test
+  void aCopyThatKnowsOfNoSwitchWaitsForOneAndIsStoppedByIt() throws Exception {
+    Run.on(cluster, "devices retire 0-1").ok();
+    cluster.kill(A, B, C);
+    copyDisks(A, B, C);
+    operator.start(A, B, C);
+    Run.on(cluster, "devices enrol 0-1").ok();
+    operator.nextEpochWithSwitches(A);
+    JsonNode later = operator.add(A, "later");
+    operator.read(A, answerPath(later, later.path("first_epoch").asLong()));
+
+    cluster.kill(switches());
+    cluster.powerOff(A, B, C);
+    putDisksBack(A, B, C);
+    operator.startBesideASpareSwitch(A, B, C);
+    cluster.restart(switches());
+    for (String name : List.of(A, B, C)) {
+      operator.awaitWords(name, "entries that this log lacks");
     }
   }
 

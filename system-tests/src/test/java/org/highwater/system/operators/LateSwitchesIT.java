@@ -16,9 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(240)
 class LateSwitchesIT {
-  /** O-812. */
+  /** O-812 and L-25. */
   @Test
-  void mostSwitchesStopAnOldLogThatAStaleOneHasGivenTheTime(@TempDir Path directory)
+  void aStaleSwitchGivesAnOldLogNoTimeAndOneLaterReceiptStopsIt(@TempDir Path directory)
       throws Exception {
     Files.createFile(Files.createDirectory(directory.resolve("traces")).resolve("switch-2.ipfix"));
     try (Operator operator = new Operator(RotatingPortTraffic.up(directory, 1, 2))) {
@@ -38,12 +38,15 @@ class LateSwitchesIT {
       cluster.powerOff(A);
       cluster.wipe(A);
       Files.move(copy, Path.of(disk), StandardCopyOption.REPLACE_EXISTING);
-      operator.start(A);
+      cluster.restart(A);
+      operator.awaitWords(A, "a switch to connect");
       cluster.resume("switch-2");
-      operator.awaitWords(A, "/v1/status", "\"awaits_switch_clocks\":false");
+      operator.awaitWords(A, "/v1/status", "\"awaits_switch_clocks\":true");
+      Thread.sleep(Epochs.LENGTH_MS);
+      assertThat(operator.get(A, "/v1/queries").status()).isEqualTo(503);
 
-      cluster.resume("switch-0", "switch-1");
-      operator.awaitWords(A, "entries that this log lacks");
+      cluster.resume("switch-0");
+      operator.awaitWords(A, "switch 0 knows of saved entries that this log lacks");
     }
   }
 }

@@ -19,8 +19,11 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.storage.LogDisk;
+import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.identity.Authority;
+import org.highwater.lab.attack.HostileSwitch;
 import org.highwater.lab.launch.Cluster;
 
 /** Someone who follows the runbook on a lab with {@link RotatingPortTraffic}. */
@@ -28,6 +31,9 @@ final class Operator implements AutoCloseable {
   static final String A = "coordinator-0";
   static final String B = "coordinator-1";
   static final String C = "coordinator-2";
+
+  /** No lab enrols it. */
+  private static final int SPARE_ID = 77;
 
   /** The status is 0 if the coordinator does not listen. */
   record Reply(int status, String body) {
@@ -106,6 +112,25 @@ final class Operator implements AutoCloseable {
   /** Starts them, and waits until each is ready. */
   void start(String... names) throws Exception {
     cluster.restart(names);
+    for (String name : names) {
+      read(name, "/readyz");
+    }
+  }
+
+  /** Starts them after a power cut, with only a new switch, which has no receipt, to ask. */
+  void startBesideASpareSwitch(String... names) throws Exception {
+    cluster.restart(names);
+    for (String name : names) {
+      awaitWords(name, "a switch to connect");
+    }
+    Path tls = cluster.directory().resolve("tls");
+    CoordinatorConfig first = CoordinatorConfig.load(cluster.configuration(names[0]));
+    try (HostileSwitch spare =
+        new HostileSwitch(
+            Authority.load(tls).issueSwitch(SPARE_ID, tls),
+            first.bindAddress(first.self().switchAddress()))) {
+      spare.isServed();
+    }
     for (String name : names) {
       read(name, "/readyz");
     }

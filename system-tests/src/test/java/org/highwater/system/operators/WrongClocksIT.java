@@ -74,7 +74,7 @@ class WrongClocksIT {
       cluster.powerOff(Operator.A);
       long unpublished = presentEpoch();
       cluster.setClockOffset(Operator.A, 30_000);
-      operator.start(Operator.A);
+      operator.startBesideASpareSwitch(Operator.A);
       operator.awaitWords(Operator.A, "/v1/status", "\"awaits_switch_clocks\":true");
       Thread.sleep(Epochs.LENGTH_MS);
       assertThat(operator.get(Operator.A, Operator.answerPath(query, unpublished)))

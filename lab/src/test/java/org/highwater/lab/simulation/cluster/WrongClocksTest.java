@@ -188,11 +188,21 @@ class WrongClocksTest {
     assertPublishesThePresent();
   }
 
-  @ParameterizedTest(name = "the voters' power was cut: {0}")
-  @ValueSource(booleans = {false, true})
-  void afterALongStopOneSwitchIsEnoughToPublishEveryEpoch(boolean powerCut) {
-    stopAllAndStartTheVoters(powerCut ? 1 : 0, 200_000, 0, powerCut);
+  @Test
+  void afterALongStopOneSwitchIsEnoughToPublishEveryEpoch() {
+    stopAllAndStartTheVoters(0, 200_000, 0, false);
     cluster.switches.getFirst().start();
+    timeline.runUntil(timeline.nowMs() + 20_000);
+    assertPublishesThePresent();
+  }
+
+  /** L-25. That switch may have been cut off since before the voters' disks were copied. */
+  @Test
+  void afterAPowerCutASwitchThatKeptRunningDoesNotEndTheWaitForMost() {
+    stopAllAndStartTheVoters(1, 200_000, 0, true);
+    assertThat(lastPublishedEpoch()).isLessThan(Epochs.at(timeline.nowMs() - 200_000));
+
+    cluster.switches.subList(0, cluster.switches.size() / 2 + 1).forEach(Host::start);
     timeline.runUntil(timeline.nowMs() + 20_000);
     assertPublishesThePresent();
   }
