@@ -117,7 +117,8 @@ class SourceCheckTest {
     assertThatThrownBy(() -> load(REMOTE.formatted("")))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("add 'streams: 1, edge_interfaces: all'");
-    assertThatThrownBy(() -> load(REMOTE.formatted(", edge_interfaces: [7]")))
+    assertThatThrownBy(
+            () -> load(REMOTE.formatted(", edge_interfaces: [7], core_interfaces: none")))
         .hasMessageContaining("add 'streams: 1'");
     assertThat(
             load(REMOTE.formatted(", streams: 2, edge_interfaces: all"))
@@ -136,5 +137,15 @@ class SourceCheckTest {
     assertThat(load(source.formatted("ipv4, ipv6")).options().exports().ipv4Only()).isFalse();
     assertThatThrownBy(() -> load(source.formatted("inet")))
         .hasMessageContaining("families: must list");
+  }
+
+  @Test
+  void aRemoteRoutersListOfEdgePortsNeedsItsCorePorts() throws IOException {
+    String listed = ", streams: 1, edge_interfaces: [7]";
+    assertThatThrownBy(() -> load(REMOTE.formatted(listed)))
+        .hasMessageContaining("add 'core_interfaces: none'");
+    for (String core : new String[] {"none", "[]", "[9]"}) {
+      assertThat(load(REMOTE.formatted(listed + ", core_interfaces: " + core))).isNotNull();
+    }
   }
 }

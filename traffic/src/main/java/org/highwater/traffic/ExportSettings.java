@@ -71,6 +71,9 @@ public final class ExportSettings {
     if (options.edgeInterfaces().isEmpty()) {
       keys.add("edge_interfaces: all");
       meanings.add("a list of the edge's ifIndexes if it also monitors core links");
+    } else if (!options.edges().isAll() && options.coreInterfaces() == null) {
+      keys.add("core_interfaces: none");
+      meanings.add("a list of its other ifIndexes if it exports any traffic that enters by those");
     }
     require(
         keys.isEmpty(),

@@ -1,5 +1,6 @@
 package org.highwater.traffic;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.highwater.traffic.Sources.require;
 
 import java.util.List;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param shiftMs added to the times in a file or pipe
  * @param edgeInterfaces the ifIndexes, or pcapng interface numbers or names, by which traffic
  *     enters the network; none, or {@link #ALL_INTERFACES}, means all
- * @param coreInterfaces ifIndexes of an exporter that are known not to be at the edge
+ * @param coreInterfaces ifIndexes of an exporter that are known not to be at the edge; null if that
+ *     is not stated
  * @param exportDelayMs how long after an epoch's close its records may still come; null for the
  *     source's default
  * @param queueRecords the input buffer of a pipe, at 68 bytes a record
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record SourceOptions(
     long shiftMs,
     List<String> edgeInterfaces,
-    List<Long> coreInterfaces,
+    @Nullable List<Long> coreInterfaces,
     @Nullable Integer exportDelayMs,
     int queueRecords,
     Exports exports) {
@@ -118,9 +120,10 @@ public record SourceOptions(
 
   public SourceOptions {
     edgeInterfaces = List.copyOf(edgeInterfaces);
-    coreInterfaces = List.copyOf(coreInterfaces);
+    coreInterfaces = coreInterfaces == null ? null : List.copyOf(coreInterfaces);
     require(
-        coreInterfaces.stream().noneMatch(edges(edgeInterfaces, List.of())::contains),
+        coreInterfaces == null
+            || coreInterfaces.stream().noneMatch(edges(edgeInterfaces, List.of())::contains),
         "core_interfaces needs a list of other ifIndexes as edge_interfaces");
     require(
         exportDelayMs == null
@@ -138,11 +141,11 @@ public record SourceOptions(
       @Nullable Integer exportDelayMs,
       int queueRecords,
       Exports exports) {
-    this(shiftMs, edgeInterfaces, List.of(), exportDelayMs, queueRecords, exports);
+    this(shiftMs, edgeInterfaces, null, exportDelayMs, queueRecords, exports);
   }
 
   EdgeInterfaces edges() {
-    return edges(edgeInterfaces, coreInterfaces);
+    return edges(edgeInterfaces, requireNonNullElse(coreInterfaces, List.of()));
   }
 
   private static EdgeInterfaces edges(List<String> edge, List<Long> core) {

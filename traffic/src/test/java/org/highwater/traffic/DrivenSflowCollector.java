@@ -17,6 +17,7 @@ abstract class DrivenSflowCollector extends DrivenCollector {
   /** While a script sets this, the agent sends nothing. */
   boolean holding;
 
+  List<Long> core = List.of(9L);
   long pathMs;
   long bootedMs;
 
@@ -27,7 +28,8 @@ abstract class DrivenSflowCollector extends DrivenCollector {
    */
   List<String> run(String edgePorts, int rate, int epochs, LongConsumer script) {
     expectSflow();
-    edges = new EdgeInterfaces(edgePorts.isEmpty() ? List.of() : List.of(edgePorts.split(" ")));
+    edges =
+        new EdgeInterfaces(edgePorts.isEmpty() ? List.of() : List.of(edgePorts.split(" ")), core);
     agent = new ScriptedSflowAgent(rate);
     holding = false;
     start();

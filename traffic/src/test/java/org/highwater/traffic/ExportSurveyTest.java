@@ -142,8 +142,6 @@ class ExportSurveyTest extends ScriptedRouter {
     ScriptedSflowAgent agent = new ScriptedSflowAgent(1);
     agent.sample(1, 1_000, 2_000, 1);
     send(1_000, agent.flush(1_000).getFirst());
-    assertThat(advice().yaml()).doesNotContain("samples_packets_once");
-
     agent.sample(2, 1_000, 2_000, 1);
     send(1_100, agent.flush(1_100).getFirst());
     assertThat(advice().yaml())
@@ -244,5 +242,19 @@ class ExportSurveyTest extends ScriptedRouter {
                 () -> flow(VICTIM, 1).with(10, nowMs < 100_000 ? 1 : 2)))
         .contains("\n  all_monitors_sample: FILL_IN")
         .doesNotContain("TO FIX");
+  }
+
+  @Test
+  void anAgentThatSamplesEgressIsNotAskedToStateThatItDoesNot() {
+    survey = new ExportSurvey("sflow://0.0.0.0:6343");
+    ScriptedSflowAgent agent = new ScriptedSflowAgent(1);
+    for (int ms = 1_000; ms < 5_000; ms += 100) {
+      agent.count(1, 1);
+      agent.sample(1, 101, 9, 1);
+      agent.sample(9, 101, 9, 1);
+      agent.poll(1, 9);
+      send(ms, agent.flush(ms).getFirst());
+    }
+    assertThat(advice().yaml()).doesNotContain("samples_packets_once", "TO FIX");
   }
 }

@@ -13,7 +13,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.collector.CollectorSettings;
-import org.highwater.traffic.decode.EdgeInterfaces;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -104,16 +103,6 @@ class FlowExportLimitsTest extends ScriptedRouter {
   void aLossBeforeTheFirstStatementLooksLikeLessTraffic() {
     assertIndistinguishable(
         new History(List.of(PLAIN, PLAIN), all -> all.limit(1)), History.healthy(PLAIN));
-  }
-
-  /** No record says whether port 8 is at the edge. */
-  @Test
-  void anEdgePortThatWasNeverListedLooksLikeTheCore() {
-    edges = new EdgeInterfaces(List.of("7"));
-    run(40, ms -> export(1, FLOWS, flow(VICTIM, 1).with(10, 7), flow(OTHER, 1).with(10, 8)));
-
-    assertThat(counted(EPOCH, VICTIM)).isEqualTo(50);
-    assertThat(counted(EPOCH, OTHER)).isZero();
   }
 
   @Test

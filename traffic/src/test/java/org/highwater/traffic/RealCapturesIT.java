@@ -132,7 +132,7 @@ class RealCapturesIT {
   private static Map<String, Long> replaySflow(String... edgePorts) throws Exception {
     DrivenCollector driven = new DrivenCollector() {};
     driven.expectSflow();
-    driven.edges = new EdgeInterfaces(List.of(edgePorts));
+    driven.edges = new EdgeInterfaces(List.of(edgePorts), List.of(48L));
     driven.start();
     Object[] arguments =
         ("-T fields -E occurrence=f -e frame.time_relative -e udp.payload -r "

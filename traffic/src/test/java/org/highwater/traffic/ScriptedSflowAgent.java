@@ -15,6 +15,9 @@ import java.util.SplittableRandom;
 final class ScriptedSflowAgent {
   static final int NO_INTERFACE = 0x3FFF_FFFF;
 
+  /** Lower numbers are those of Ethernet ports. */
+  private static final int FIRST_BUNDLE = 100;
+
   private static final class Port {
     long received;
     long jumbos;
@@ -88,7 +91,7 @@ final class ScriptedSflowAgent {
     long packets = port(port).received;
     Octets generic =
         big()
-            .ints(4, port, 6, 0, 0, 1, 3)
+            .ints(4, port, port < FIRST_BUNDLE ? 6 : 161, 0, 0, 1, 3)
             .ints(8, 64 * packets + 9_000 * port(port).jumbos)
             .ints(4, packets)
             .add(new byte[52]);

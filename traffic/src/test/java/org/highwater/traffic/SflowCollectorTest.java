@@ -48,7 +48,7 @@ class SflowCollectorTest extends DrivenCollector {
 
   @Test
   void sflowCountsAPacketOnlyWhereItEnters() {
-    edges = new EdgeInterfaces(List.of("7"));
+    edges = new EdgeInterfaces(List.of("7"), List.of(8L));
     startSflow();
     Octets fields = big().ints(4, 99, 17).address("::1").address("::2").ints(4, 53, 54, 0, 0);
     send(
@@ -96,12 +96,13 @@ class SflowCollectorTest extends DrivenCollector {
   /** pmacct sends this value unless it is given an index. */
   @Test
   void theValueForNoInputInterfaceIsNotAnIndex() {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     startSflow();
     send(
         6_000,
         Sflow.datagram(
             2,
-            Sflow.sample(9, 513, 100, 0, RAW_TCP_V4),
+            Sflow.sample(513, 513, 100, 0, RAW_TCP_V4),
             Sflow.sample(8, 0x3FFF_FFFF, 100, 0, RAW_TCP_V4)));
     assertThat(givenInterfaces).endsWith(513, 0);
   }
@@ -172,7 +173,7 @@ class SflowCollectorTest extends DrivenCollector {
     "9, 0, false",
     "9, 9, true",
     "8, 6, true",
-    "8, 7, false",
+    "8, 7, true",
     "9, 0x3FFFFFFF, true"
   })
   void aSampleFromEgressSpoilsItsEpochUnlessItsInputIsKnownToBeSampled(
@@ -213,46 +214,47 @@ class SflowCollectorTest extends DrivenCollector {
     return Sflow.tagged(1, big().ints(4, 0, at[0], 100, 0, 0, at[1], at[2], 1).add(frame));
   }
 
-  /** 1000 and 2000 are bundles, and the output 0x80000002 means two ports. */
+  /** 1000 and 2000 are bundles, and the output 0x80000002 means two ports. No port is polled. */
   @ParameterizedTest
   @CsvSource({
-    "1/1/2000, 1",
-    "1/1/0x80000002, 1",
-    "1/1000/2, 1",
-    "1/1000/0, 1",
-    "1/1/2000 2/1/2000, -1",
-    "1/1/0x80000002 2/1/0x80000002, -1",
-    "1/1/0 2/1/0, -1"
+    "'', 1/1/2000, 1, 0",
+    "'', 1/1/0x80000002, 1, 0",
+    "'', 1/1000/2, 0, 1",
+    "'', 1/1000/0, 0, 1",
+    "'', 0/1/2, 0, 1",
+    "'', 1/1/2000 2/1/2000, 1, 1",
+    "'', 1/1/0x80000002 2/1/0x80000002, 1, 1",
+    "'', 1/1/0 2/1/0, 1, 1",
+    "1 1000, 1/1000/2, 0, 1",
+    "1 1000, 1/1000/0x3FFFFFFF, 1, 0",
+    "1, 1/1/2000 2/1/2000, 1, 1",
+    "1 2, 1/1/2000 2/1/2000, 1, 1",
+    "1 2, 1/1/0x80000002 2/1/0x80000002, 1, 1",
+    "1 1000, 3/3000/2, 0, 0",
+    "1000, 1/1000/2, 0, 1",
+    "1 1000, 1/1000/0x80000002, 0, 1",
+    "1 2 1000 2000, 1/1000/2000 2/1000/2000, 0, 2"
   })
-  void aSampleOfWhatItsInputPortSamplesTooSpoilsItsEpoch(String samples, int times) {
-    assertThat(timesCounted("", samples)).isEqualTo(times);
+  void aSampleThatNeitherItsInputNorItsOutputTookIsInTheBound(
+      String edgePorts, String samples, int counted, int inBound) {
+    assertThat(timesCounted(edgePorts, samples)).isEqualTo(counted);
+    assertThat(collector.sampling(1).lostPackets()).isEqualTo(100L * inBound);
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "1 1000, 1/1000/2, 1",
-    "1 1000, 1/1000/0x3FFFFFFF, 1",
-    "1 1000, 1/1000/2 2/1000/2, 1",
-    "1, 1/1/2000 2/1/2000, 1",
-    "1 2, 1/1/2000 2/1/2000, 1",
-    "1 2, 1/1/0x80000002 2/1/0x80000002, 1",
-    "1 1000, 3/3000/2, 0",
-    "1000, 1/1000/2, -1",
-    "1 1000, 1/1000/0, -1",
-    "1 1000, 1/1000/0x80000002, -1",
-    "1 2 1000 2000, 1/1000/2000 2/1000/2000, -1"
-  })
-  void aBundleAtTheEdgeIsCountedOnceOrSpoilsItsEpoch(String edgePorts, String samples, int times) {
-    assertThat(timesCounted(edgePorts, samples)).isEqualTo(times);
+  @ValueSource(
+      strings = {"1/1000/2", "1/1000/0", "1/1000/0x80000002", "1/1000/2000", "0/1/2", "1/1/1"})
+  void everySampleFromTheEdgeCountsIfOnlyIngressIsSampled(String sample) {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
+    assertThat(timesCounted("1 1000", sample)).isEqualTo(1);
   }
 
   /** Sub-agent 0 of agent 1 sends the first sample, and sub-agent 1 of this agent the second. */
   @ParameterizedTest
   @CsvSource({
-    "1 2, 1/1/2000, 1, 2/1/2000, 1",
+    "1 2, 1/1/2, 1, 2/1/2, 1",
     "1, 1/1/2, 1, 2/1/2, 1",
     "1, 1/1/2, 2, 2/1/2, -1",
-    "'', 1/1/0x80000002, 1, 2/1/0x80000002, -1",
     "'', 1/1/2, 1, 2/2/1, 2",
     "'', 1/1000/3, 1, 2/1000/3, 2",
     "'', 1/1/3, 2, 2/1/3, 2"
@@ -328,7 +330,7 @@ class SflowCollectorTest extends DrivenCollector {
 
   /** Each packet of port 1 is flooded to 48 ports, and all ports sample both ways at random. */
   @Test
-  void aRouterThatSamplesBothWaysIsInEveryEpochOnceItsEdgeHasGivenASample() {
+  void aRouterThatSamplesFloodedPacketsOnEgressCountsNoneTwiceAndSaysWhyItIsMissing() {
     startSflow("1");
     SplittableRandom random = new SplittableRandom(1);
     int entered = 0;
@@ -341,12 +343,14 @@ class SflowCollectorTest extends DrivenCollector {
       }
       send(4_980 + 10 * sequence, Sflow.datagram(sequence, samples));
     }
-    assertThat(timesCounted()).isEqualTo(entered);
+    assertThat(given).hasSize(entered);
+    assertThat(timesCounted()).isEqualTo(-1);
   }
 
   @ParameterizedTest
   @CsvSource({"1/1000/2 arp:1/1000/0x80000002, 1", "1/1000/2 arp:1/1000/0, 1"})
   void aFloodedFrameWithoutIpFromABundleCostsNoEpoch(String samples, int times) {
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     assertThat(timesCounted("1 1000", samples)).isEqualTo(times);
   }
 

@@ -79,7 +79,7 @@ class SflowPortCountersTest extends DrivenSflowCollector {
             agent.count(1_000, 500);
             agent.sample(member, 1_000, 9, 500);
           }
-          pollEverySecond(ms, 1, 2, 1_000);
+          pollEverySecond(ms, 1, 2, 9, 1_000);
         });
 
     assertThat(missing(12)).isEmpty();

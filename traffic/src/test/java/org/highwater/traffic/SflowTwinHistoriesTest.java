@@ -280,7 +280,7 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   void aPacketBetweenTwoBundlesIsNotCountedTwice() {
     Route across = new Route(1, 2, 1_000, 2_000);
     assertCountedOnceOrMissing("", across, across);
-    assertThat(collector.problem(4)).contains(StatedFact.SAMPLES_PACKETS_ONCE.line());
+    assertThat(counters.snapshot()).containsKey("records_unknown_direction");
   }
 
   @Test
@@ -290,7 +290,7 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
   }
 
   @Test
-  void membersThatSampleBothWaysShowItOnceTrafficFlowsBothWays() {
+  void membersThatSampleBothWaysAreNotCountedTwice() {
     run(
         "",
         1,
@@ -303,13 +303,13 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           }
         });
 
-    assertThat(missing(8)).hasSize(8);
-    assertThat(collector.problem(4)).startsWith("records_unknown_direction");
+    assertBoundHolds(4, 200);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, true"})
-  void aHostsOwnPacketsCountBothWaysIfItHasOnePortOrThatIsStated(int out, boolean stated) {
+  @CsvSource({"1, false", "1, true", "2, true"})
+  void aHostsOwnPacketsCountBothWaysIfThatIsStatedAndAreOtherwiseInTheBound(
+      int out, boolean stated) {
     if (stated) {
       facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     }
@@ -322,7 +322,8 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           sampleLeaving(new Route(NO_INTERFACE, out, NO_INTERFACE, out));
         });
     assertThat(missing(8)).isEmpty();
-    assertThat(packetsIn(4)).isEqualTo(200);
+    assertThat(packetsIn(4)).isEqualTo(stated ? 200 : 100);
+    assertBoundHolds(4, 200);
   }
 
   @ParameterizedTest
@@ -336,32 +337,16 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
         1,
         8,
         ms -> {
-          sampleEntering(new Route(1, 9, 1_000, 2_000));
-          sampleEntering(new Route(2, 9, 1_000, 2_000));
+          sampleEntering(new Route(1, 9, 1_000, polled ? 9 : 2_000));
+          sampleEntering(new Route(2, 9, 1_000, polled ? 9 : 2_000));
           if (polled) {
             agent.count(1, 1);
             agent.count(2, 1);
-            pollEverySecond(ms, 1, 2);
+            pollEverySecond(ms, 1, 2, 9);
           }
         });
     assertThat(missing(8)).isEmpty();
     assertThat(packetsIn(4)).isEqualTo(200);
-  }
-
-  /** Port 1 is a member of the input's bundle in the first, and of the output's in the second. */
-  @Test
-  void samplingThatHasJustMovedToAMemberOrAPacketThatIsCopied() {
-    Route toMember = new Route(1_000, 1, 1_000, 2);
-    assertTwins(
-        "1 1000",
-        ms -> sampleEntering(ms / 500 == 44 ? new Route(1, 2, 1_000, 2) : toMember),
-        ms -> {
-          if (ms / 500 == 44) {
-            sampleLeaving(toMember);
-          } else {
-            sampleEntering(toMember);
-          }
-        });
   }
 
   @Test
@@ -388,7 +373,13 @@ class SflowTwinHistoriesTest extends DrivenSflowCollector {
           sampleEntering(new Route(100, 9, 100, 9));
           sampleEntering(new Route(1, 9, ms < 17_000 ? 1 : 100, 9));
         });
-    assertThat(missing(5)).containsExactly(3L, 4L, 5L);
+    for (int epoch = 1; epoch <= 5; epoch++) {
+      if (edgePorts.contains("100")) {
+        assertBoundHolds(epoch, 200);
+      } else {
+        assertThat(collector.problem(epoch)).startsWith("edge_interfaces_unmatched");
+      }
+    }
   }
 
   private void sampleEntering(Route route) {

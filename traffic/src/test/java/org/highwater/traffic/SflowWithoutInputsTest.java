@@ -7,6 +7,7 @@ import java.util.List;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.decode.EdgeInterfaces;
+import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.export.Protocol;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,7 @@ class SflowWithoutInputsTest extends DrivenCollector {
   SflowWithoutInputsTest() {
     protocol = Protocol.SFLOW;
     delayMs = 0;
+    facts.add(StatedFact.SAMPLES_PACKETS_ONCE);
     edges = new EdgeInterfaces(List.of("" + EDGE), List.of((long) CORE));
   }
 

@@ -456,13 +456,13 @@ class VendorRecordsTest extends ScriptedRouter {
   void physicalPortsStandInForInterfacesOnceTheListIsSeenToNameThem() {
     LongConsumer twoPorts =
         ms -> export(1, FLOWS, flow(VICTIM, 1).with(252, 7), flow(OTHER, 1).with(252, 8));
-    edges = new EdgeInterfaces(List.of("7"));
+    edges = new EdgeInterfaces(List.of("7"), List.of(8L));
     run(30, twoPorts);
     assertThat(counted(3, VICTIM)).isEqualTo(50);
     assertThat(counted(3, OTHER)).isZero();
     assertThat(givenInterfaces).containsOnly(7);
 
-    edges = new EdgeInterfaces(List.of("1007"));
+    edges = new EdgeInterfaces(List.of("1007"), List.of(8L, 1008L));
     run(30, twoPorts);
     assertMissing(3, "records_unknown_interface");
   }

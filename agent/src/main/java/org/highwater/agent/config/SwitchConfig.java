@@ -165,7 +165,7 @@ public record SwitchConfig(
     return new SourceOptions(
         source.apply("shift_ms").or(0L, shift -> shift.parsed("a whole number", Long::parseLong)),
         source.apply("edge_interfaces").or(List.of(), SwitchConfig::edgeInterfaces),
-        source.apply("core_interfaces").or(List.of(), SwitchConfig::ifIndexes),
+        source.apply("core_interfaces").or(null, SwitchConfig::coreInterfaces),
         source.apply("export_delay_ms").or(null, delay -> delay.integer(0, 0)),
         source.apply("queue_records").integer(SourceOptions.DEFAULT_QUEUE_RECORDS, 0),
         new SourceOptions.Exports(
@@ -213,7 +213,10 @@ public record SwitchConfig(
     return edges.isList() ? texts(edges) : SourceOptions.ALL_INTERFACES;
   }
 
-  private static List<Long> ifIndexes(Setting list) {
+  private static List<Long> coreInterfaces(Setting list) {
+    if (!list.isList() && list.text().equals("none")) {
+      return List.of();
+    }
     return list.items().stream().map(each -> each.parsed("an ifIndex", Long::valueOf)).toList();
   }
 }

@@ -193,7 +193,7 @@ final class CollectorFolders {
     if (cell.matches("(?i)true|false")) {
       return Boolean.parseBoolean(cell);
     }
-    return LISTS.contains(key) && !cell.equals("all") ? items(cell) : cell;
+    return LISTS.contains(key) && !cell.matches("all|none") ? items(cell) : cell;
   }
 
   private static List<String> items(String cell) {

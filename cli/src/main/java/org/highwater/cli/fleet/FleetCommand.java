@@ -39,8 +39,8 @@ public final class FleetCommand {
       description = "Enrol and name the file's routers, and retire all others.",
       footerHeading = "%nExample of a file:%n",
       footer = {
-        "  id,name,collector,from,exporters,streams,edge_interfaces,max_sampling_rate",
-        "  7,fra-edge-1,fra,sflow://0.0.0.0:6343,192.0.2.1,1,501 502,4096"
+        "  id,name,collector,from,exporters,streams,edge_interfaces,core_interfaces,max_sampling_rate",
+        "  7,fra-edge-1,fra,sflow://0.0.0.0:6343,192.0.2.1,1,501 502,9,4096"
       })
   static final class Apply extends RemoteCommand {
     @Parameters(

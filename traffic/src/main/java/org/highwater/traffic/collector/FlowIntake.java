@@ -8,7 +8,6 @@ import org.highwater.core.flow.InputLoss;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.UnknownFields;
-import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.traffic.decode.Counter;
@@ -266,7 +265,7 @@ final class FlowIntake extends StreamIntake {
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
 
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
-    sawPorts(one, place, startMs, endMs);
+    noteTransit(one, place, startMs, endMs);
     if (edgeTemplates.get(flow.template())
         && timed
         && clockIsSound()
@@ -279,15 +278,9 @@ final class FlowIntake extends StreamIntake {
     }
   }
 
-  private void sawPorts(RecordBatch one, Place place, long startMs, long endMs) {
-    long input = Integer.toUnsignedLong(one.inIf[0]);
+  private void noteTransit(RecordBatch one, Place place, long startMs, long endMs) {
     if (place == Place.TRANSIT) {
-      router.edgePorts.leftOut(input, startMs, endMs);
-    } else {
-      router.edgePorts.entered(input, startMs, endMs);
-    }
-    if (one.shows(Field.OUT_IF, 0)) {
-      router.edgePorts.saw(Integer.toUnsignedLong(one.column(Field.OUT_IF)[0]), endMs);
+      router.edgePorts.leftOut(Integer.toUnsignedLong(one.inIf[0]), startMs, endMs);
     }
   }
 
@@ -342,7 +335,6 @@ final class FlowIntake extends StreamIntake {
       losses.markIncomplete(epochs.first(), Epochs.at(endMs), Counter.EXPORTER_RATE_CHANGES);
     }
     timeouts.checkAge(startMs, endMs, arrival);
-    sawPorts(one, place, startMs, endMs);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
     long lateMs = flow.laterMs();
@@ -537,7 +529,7 @@ final class FlowIntake extends StreamIntake {
     long nowMs = arrival.latestMs();
     int rate = rateOf(statedRate);
     Counter fault = scalingFault(one, rate);
-    sawPorts(one, place, nowMs, nowMs);
+    noteTransit(one, place, nowMs, nowMs);
     if (place == Place.TRANSIT || place == Place.LEAVING) {
       router.counters.add(Counter.RECORDS_NOT_EDGE);
       if (place == Place.LEAVING) {

@@ -137,10 +137,6 @@ final class SampleIntake extends StreamIntake implements SampleBatches.Sink {
 
   @Override
   @Nullable Doubt doubt(long drainedMs) {
-    String suspected = stream.suspectedPort(Epochs.closeMs(epochs.first()));
-    if (suspected != null) {
-      return new Doubt(Counter.EDGE_INTERFACES_UNMATCHED, suspected, router.delay.patienceMs());
-    }
     PortBalances ports = stream.portBalances();
     if (ports == null) {
       return null;

@@ -125,11 +125,6 @@ abstract class StreamIntake implements ExportSink {
   }
 
   @Override
-  public void hasPort(long port) {
-    router.edgePorts.saw(port, arrival.latestMs());
-  }
-
-  @Override
   public void inTransit(long input) {
     router.edgePorts.leftOut(input, arrival.latestMs(), arrival.latestMs());
   }

@@ -3,7 +3,6 @@ package org.highwater.traffic.decode;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Set;
-import java.util.stream.LongStream;
 
 /** The interfaces by which traffic enters the network. What comes in by another is in transit. */
 public final class EdgeInterfaces {
@@ -36,10 +35,6 @@ public final class EdgeInterfaces {
     return names.isEmpty();
   }
 
-  public boolean listsCore() {
-    return !core.isEmpty();
-  }
-
   public boolean hasNames() {
     return numbers.length < names.size();
   }
@@ -50,10 +45,6 @@ public final class EdgeInterfaces {
 
   public boolean containsName(String name) {
     return isAll() || names.contains(name);
-  }
-
-  public LongStream numbers() {
-    return Arrays.stream(numbers);
   }
 
   /**

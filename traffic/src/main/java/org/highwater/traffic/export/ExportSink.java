@@ -95,9 +95,6 @@ public interface ExportSink {
   /** An agent names its first port, so any samples before were of its own packets. */
   default void fromRouter() {}
 
-  /** The router has shown, by a sample or by counters, that it has a port with this ifIndex. */
-  default void hasPort(long port) {}
-
   /** A sample is left out because it entered by this port, which is not listed as an edge's. */
   default void inTransit(long input) {}
 
@@ -155,5 +152,10 @@ public interface ExportSink {
   /** The datagram arrived no later than this. */
   default long latestArrivalMs() {
     return 0;
+  }
+
+  /** The last record contradicts a fact that earlier counts rested on. */
+  default void refuted(StatedFact fact, Counter why) {
+    lose(why);
   }
 }

@@ -34,11 +34,6 @@ public interface ExportStream {
     return Long.MAX_VALUE;
   }
 
-  /** Describes a port whose earlier samples may yet prove to have been wrongly left out, if any. */
-  default @Nullable String suspectedPort(long beforeMs) {
-    return null;
-  }
-
   /** Null unless the exporter sends its ports' counters. */
   default @Nullable PortBalances portBalances() {
     return null;

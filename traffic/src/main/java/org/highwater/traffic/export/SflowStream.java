@@ -1,7 +1,6 @@
 package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
-import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
@@ -13,7 +12,6 @@ import org.highwater.traffic.decode.StatedFact;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.sflow.FlowSample;
 import org.highwater.traffic.sflow.GatewayRecord;
-import org.highwater.traffic.sflow.JoinedPorts;
 import org.highwater.traffic.sflow.PacketRecords;
 import org.highwater.traffic.sflow.PortBalances;
 import org.highwater.traffic.sflow.PortCounters;
@@ -58,7 +56,6 @@ final class SflowStream implements ExportStream {
   private long declaredSamples;
 
   private long declaredEpoch;
-  private long subAgent;
   private long sequenceBreaks;
   private boolean heard;
 
@@ -104,11 +101,6 @@ final class SflowStream implements ExportStream {
   }
 
   @Override
-  public @Nullable String suspectedPort(long beforeMs) {
-    return directions.joinedPorts().suspectedBefore(beforeMs);
-  }
-
-  @Override
   public long stampedMs() {
     return lag.stampedMs();
   }
@@ -117,14 +109,9 @@ final class SflowStream implements ExportStream {
   public boolean read(byte[] datagram, int length, ExportSink sink) {
     Xdr xdr = new Xdr(datagram, length);
     readAgent(xdr);
-    subAgent = xdr.u32();
+    xdr.skip(4); // sub-agent
     largestDatagramBytes = Math.max(largestDatagramBytes, length);
     balances.arrived(sink.earliestArrivalMs(), sink.latestArrivalMs());
-    String joined =
-        directions.joinedPorts().arrived(sink.earliestArrivalMs(), sink.latestArrivalMs());
-    if (joined != null) {
-      sink.lose(Counter.EDGE_INTERFACES_UNMATCHED, joined);
-    }
     if (!checkSequence((int) xdr.u32(), sink)) {
       return false;
     }
@@ -142,7 +129,7 @@ final class SflowStream implements ExportStream {
         PortCounters port = PortCounters.read(xdr, type == EXPANDED_COUNTER_SAMPLE);
         if (port != null) {
           balances.counted(port);
-          sink.hasPort(port.port());
+          directions.counted(port);
         }
       }
       xdr.leave(outer);
@@ -165,7 +152,7 @@ final class SflowStream implements ExportStream {
       return false;
     }
     if (missing < 0) {
-      directions.restarted(subAgent);
+      directions.restart();
       balances.restart();
       sink.lose(Counter.SEQUENCE_GAPS);
     } else if (missing > 0) {
@@ -199,22 +186,13 @@ final class SflowStream implements ExportStream {
       }
     }
     one.inIf[0] = (int) sample.inputPort();
-    sink.hasPort(sample.sampler());
-    sink.hasPort(sample.input());
-    sink.hasPort(sample.output());
     Direction direction =
         directions.of(
             sample,
-            subAgent,
-            packets.wasUnicast(),
+            packets,
+            sink.latestArrivalMs(),
             () -> sink.mayAssume(StatedFact.SAMPLES_PACKETS_ONCE));
-    if (direction == Direction.TURNING) {
-      balances.lost(1);
-    } else if (!directions.wasSeenLeaving(sample)) {
-      balances.sampled(
-          sample, outcome.hasRecord() ? one.bytes[0] : InputSampling.JUMBO_PACKET_BYTES);
-    }
-    if (outcome == Outcome.NOT_IP) {
+    if (outcome == Outcome.NOT_IP && direction != Direction.REFUTING) {
       // It is counted in neither direction.
       pass(outcome, one, rate, counters, sink);
       return;
@@ -232,15 +210,13 @@ final class SflowStream implements ExportStream {
         sink.inTransit(sample.inputPort());
         sink.skipped(rate);
       }
-      case PERHAPS_ENTERING, ONLY_LEAVING -> {
+      case ONLY_LEAVING -> {
         sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
         pass(outcome, one, rate, counters, sink);
       }
-      case RENAMED ->
-          sink.lose(
-              Counter.EDGE_INTERFACES_UNMATCHED,
-              JoinedPorts.describe(sample.sampler(), sample.input()));
-      case TURNING -> doubt(Counter.RECORDS_UNKNOWN_DIRECTION, outcome, rate, sink);
+      case REFUTING ->
+          sink.refuted(StatedFact.SAMPLES_PACKETS_ONCE, Counter.RECORDS_UNKNOWN_DIRECTION);
+      case UNKNOWN -> doubt(Counter.RECORDS_UNKNOWN_DIRECTION, outcome, rate, sink);
       case NO_INPUT -> doubt(Counter.RECORDS_UNKNOWN_INTERFACE, outcome, rate, sink);
       case UNUSABLE_INPUT -> sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
     }

@@ -135,7 +135,7 @@ public final class LossLog {
               + " its options every 60 s or sooner, or promise the rate as sampling_rate";
       case RECORDS_UNKNOWN_DIRECTION ->
           "traffic may have been seen leaving, and would count twice; sample or export one-way flows on"
-              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. If sFlow samples the members of a bundle, list them too, or sample only the edge and leave that setting out. An sFlow agent should also poll its counters. If it samples only ingress, or forwards nothing, add 'samples_packets_once: true' to its source";
+              + " ingress only, or set edge_interfaces to leave out those from egress, and sample or monitor every port that it lists on ingress. An sFlow agent should poll every port's counters. If it samples only ingress, or forwards nothing, add 'samples_packets_once: true' to its source";
       case LISTENER_CLOCK_STEPS -> "this host's clock was stepped; have it slewed instead";
       case EXPORTER_ARRIVALS -> "the input has just begun; epochs count from its first whole one";
       case EXPORTER_DECLARED_LOSSES ->
@@ -156,7 +156,7 @@ public final class LossLog {
       case EXPORTER_STREAMS_EXCEEDED ->
           "more streams carry traffic than are stated, so it may count twice. Stop the second export, or correct streams if each has traffic of its own";
       case EDGE_INTERFACES_UNMATCHED ->
-          "edge_interfaces may have a typo, or a port may have been renumbered or put in a bundle";
+          "add each to edge_interfaces or core_interfaces. A port may have been mistyped, renumbered or put in a bundle";
       default -> "traffic may have been missed, so this switch sits out the epochs affected";
     };
   }

@@ -54,8 +54,4 @@ public record FlowSample(
   boolean wasTakenAtItsOutput() {
     return isIndex(sampler) && sampler == output;
   }
-
-  boolean leftBySeveralPorts() {
-    return output >>> 32 == 2;
-  }
 }

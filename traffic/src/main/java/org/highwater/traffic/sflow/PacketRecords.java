@@ -1,6 +1,7 @@
 package org.highwater.traffic.sflow;
 
 import org.highwater.core.flow.Header;
+import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.packet.FrameParser;
@@ -30,11 +31,16 @@ public final class PacketRecords {
   }
 
   /** Whether the last packet was for one IP address, and not multicast or broadcast. */
-  public boolean wasUnicast() {
+  boolean wasUnicast() {
     return one.size > 0
         && (Header.isV6(one.header[0])
             ? one.dstHigh[0] >>> 56 != 0xff
             : one.dstLow[0] >>> 28 < 0xe);
+  }
+
+  /** The most bytes that the last packet can have had. */
+  long mostBytes() {
+    return one.size > 0 ? one.bytes[0] : InputSampling.JUMBO_PACKET_BYTES;
   }
 
   /**

@@ -33,9 +33,6 @@ final class PortBalance {
   private static final int FEWEST_READINGS = 3;
   private static final int MOST_READINGS = 128;
 
-  /** Fewer samples may agree with the counters by chance. */
-  private static final int FEWEST_SAMPLES = 30;
-
   /** Chosen, not measured: a port that has been idle for so long since its fault is out of use. */
   private static final int IDLE_FAULT_MS = 60_000;
 
@@ -100,7 +97,6 @@ final class PortBalance {
   private @Nullable Reading lastChange;
 
   private boolean slowCache;
-  private boolean hasBalanced;
 
   /**
    * @param watchedFromMs no sample that arrived since then has been missed
@@ -125,11 +121,6 @@ final class PortBalance {
 
   boolean hasSamples() {
     return rate > 0;
-  }
-
-  /** Whether its counters have confirmed its samples, and do not contradict them now. */
-  boolean isConfirmed() {
-    return hasBalanced && fault == null;
   }
 
   /** The figures of the last window that failed; null if one has balanced since. */
@@ -248,14 +239,13 @@ final class PortBalance {
         readings.removeIf(each -> each.arrivalMs < end.arrivalMs);
         return;
       }
-      if ((fault != null || !hasBalanced) && end.arrivalMs - start.arrivalMs >= Epochs.LENGTH_MS) {
+      if (fault != null && end.arrivalMs - start.arrivalMs >= Epochs.LENGTH_MS) {
         double due = (end.accepted - start.accepted) / unit;
         boolean agrees =
             Math.abs((end.sampled - start.sampled) / unit - due) <= TOLERANCE * due + 1;
         // An idle port, or one whose counters are cached, shows nothing of its sampler.
         boolean shown = end.sampled > start.sampled || end.arrivalMs - faultMs >= IDLE_FAULT_MS;
         fault = agrees && shown ? null : fault;
-        hasBalanced |= agrees && end.sampled > start.sampled && due >= FEWEST_SAMPLES;
       }
     }
   }

@@ -55,7 +55,7 @@ public final class PortBalances {
   /**
    * Takes a sample from ingress. One from a bundle's member counts for the member and the bundle.
    */
-  public void sampled(FlowSample sample, long packetBytes) {
+  void sampled(FlowSample sample, long packetBytes) {
     coarsestRate = Math.max(coarsestRate, sample.rate());
     credit(sample.inputPort(), sample.rate(), packetBytes);
     if (sample.sampler() != sample.input() && !sample.wasTakenAtItsOutput()) {
@@ -75,10 +75,18 @@ public final class PortBalances {
     lostSamples += samples;
   }
 
-  /** Whether this port's counters show that its input is sampled, once. */
-  public boolean confirm(long index) {
-    PortBalance port = ports.get(index);
-    return port != null && port.isConfirmed();
+  /** Takes a sample that may or may not be from ingress. */
+  void mayHaveSampled(FlowSample sample) {
+    if (port(sample.sampler()) != null || port(sample.inputPort()) != null) {
+      lostSamples++;
+    }
+  }
+
+  /** Follows a port beneath an edge interface, whether or not it is listed itself. */
+  void isBeneath(long index, long upper) {
+    if (edges.contains(upper) && ports.size() < Samplers.MAX_SAMPLERS) {
+      ports.putIfAbsent(index, new PortBalance(nowMs));
+    }
   }
 
   /** Whether the agent has sent any port's counters. */

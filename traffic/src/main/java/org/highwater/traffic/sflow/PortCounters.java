@@ -9,9 +9,13 @@ import org.jspecify.annotations.Nullable;
  * @param packets those that it accepted, modulo 2³²
  * @param rejected those that it discarded, modulo 2³². A sampler may or may not see them
  */
-public record PortCounters(long port, long octets, int packets, int rejected) {
+public record PortCounters(long port, boolean isEthernet, long octets, int packets, int rejected) {
   private static final int GENERIC_INTERFACE = 1;
   private static final int GENERIC_INTERFACE_BYTES = 88;
+
+  /** IANA's ifType of a physical Ethernet port. */
+  private static final int ETHERNET = 6;
+
   private static final long UNKNOWN = 0xFFFF_FFFFL;
 
   /** Null if the sample counts no port's packets. */
@@ -31,13 +35,15 @@ public record PortCounters(long port, long octets, int packets, int rejected) {
 
   private static @Nullable PortCounters readGeneric(Xdr xdr) {
     long port = xdr.u32();
-    xdr.skip(20); // type, speed, duplex, status
+    boolean isEthernet = xdr.u32() == ETHERNET;
+    xdr.skip(16); // speed, duplex, status
     long octets = xdr.i64();
     long unicast = xdr.u32();
     long multicastAndBroadcast = xdr.u32() + xdr.u32();
     long rejected = xdr.u32() + xdr.u32() + xdr.u32(); // discards, errors, unknown protocols
     return unicast == UNKNOWN
         ? null
-        : new PortCounters(port, octets, (int) (unicast + multicastAndBroadcast), (int) rejected);
+        : new PortCounters(
+            port, isEthernet, octets, (int) (unicast + multicastAndBroadcast), (int) rejected);
   }
 }

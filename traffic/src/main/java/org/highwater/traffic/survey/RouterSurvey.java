@@ -232,6 +232,11 @@ final class RouterSurvey {
     }
 
     @Override
+    public void refuted(StatedFact fact, Counter why) {
+      assumed.remove(fact);
+    }
+
+    @Override
     public void stampedAhead() {
       note(Counter.EXPORTER_CLOCK_WRONG);
     }
