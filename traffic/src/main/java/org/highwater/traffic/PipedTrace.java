@@ -264,7 +264,9 @@ final class PipedTrace implements RecordSource {
   }
 
   private synchronized void judge(CapturedFrame frame, long timeMs) {
-    losses.judge(frame, notEarly(timeMs), 1);
+    if (live || frame.outcome() != Outcome.UNKNOWN_TYPE) {
+      losses.judge(frame, notEarly(timeMs), 1);
+    }
   }
 
   private synchronized void declare(Counter why, long frames, Drops drops) {

@@ -138,7 +138,7 @@ class CookedFramesTest extends DrivenCollector {
     sample(shorts(3, 1, 6, 0x0200, 0, 1, 0, IPV4), TCP_V4);
     assertThat(given).isEmpty();
     assertThat(collector.isComplete(EPOCH)).isFalse();
-    assertThat(collector.problem(EPOCH)).startsWith("frames_unknown_link");
+    assertThat(collector.problem(EPOCH)).startsWith("frames_unknown_type");
   }
 
   @Test

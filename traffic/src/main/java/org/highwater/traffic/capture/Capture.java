@@ -158,6 +158,8 @@ public final class Capture implements AutoCloseable {
           "the card or its driver dropped packets; see 'ip -s link', and enlarge its ring with 'ethtool -G'";
       case CARD_DOWN ->
           "a card is down, has no carrier or has gone; the capture goes on when it is back";
+      case FRAMES_UNKNOWN_TYPE ->
+          "frames of no known type may hold IP, so bounds widen by those; have the mirror port strip its own tags";
       case CARDS_STACKED ->
           "one of the cards is now beneath another, so its packets would count twice; name only one of them";
       case CARD_MERGES ->

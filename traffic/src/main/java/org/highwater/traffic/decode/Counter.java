@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Counter {
   /** ARP and the like. */
   FRAMES_NOT_IP,
+  /** Frames and samples of no known type, which may hold IP. */
+  FRAMES_UNKNOWN_TYPE,
   /** Cut short or broken before the addresses. */
   FRAMES_DAMAGED,
   /** Can be read as two different packets. */

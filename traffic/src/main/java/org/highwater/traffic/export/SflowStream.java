@@ -1,6 +1,7 @@
 package org.highwater.traffic.export;
 
 import java.net.InetSocketAddress;
+import java.util.Set;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.query.Field;
 import org.highwater.core.time.Epochs;
@@ -28,6 +29,10 @@ final class SflowStream implements ExportStream {
   private static final int COUNTER_SAMPLE = 2;
   private static final int EXPANDED_FLOW_SAMPLE = 3;
   private static final int EXPANDED_COUNTER_SAMPLE = 4;
+
+  /** The types of notices of discarded packets, and of InMon's custom metrics and flows. */
+  private static final Set<Long> WITHOUT_TRAFFIC =
+      Set.of(5L, 4300L << 12 | 1002, 4300L << 12 | 1003);
 
   /** Agents keep to 1,400 bytes by default, and a sample with an IP packet takes at least 80. */
   private static final int USUAL_DATAGRAM_BYTES = 1_500;
@@ -131,8 +136,15 @@ final class SflowStream implements ExportStream {
           balances.counted(port);
           directions.counted(port);
         }
+      } else if (!WITHOUT_TRAFFIC.contains(type)) {
+        sink.loseSamples(Counter.FRAMES_UNKNOWN_TYPE, 1);
+        balances.lost(1);
       }
       xdr.leave(outer);
+    }
+    if (xdr.remaining() >= SHORTEST_SAMPLE_BYTES) {
+      // The datagram holds more than the samples that it has counted.
+      sink.loseSamples(Counter.DATAGRAMS_DAMAGED, xdr.remaining() / SHORTEST_SAMPLE_BYTES);
     }
     String fault = balances.fault();
     if (fault != null) {
@@ -256,6 +268,7 @@ final class SflowStream implements ExportStream {
       case CUT_SHORT, DAMAGED -> sink.loseSamples(Counter.FRAMES_DAMAGED, 1);
       case AMBIGUOUS -> sink.loseSamples(Counter.FRAMES_AMBIGUOUS, 1);
       case OFFLOADED -> sink.lose(Counter.RECORDS_OVERSIZED);
+      case UNKNOWN_TYPE -> sink.loseSamples(Counter.FRAMES_UNKNOWN_TYPE, 1);
       case UNKNOWN_LINK -> sink.loseSamples(Counter.FRAMES_UNKNOWN_LINK, 1);
     }
   }

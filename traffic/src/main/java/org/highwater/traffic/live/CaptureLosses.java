@@ -104,6 +104,8 @@ public final class CaptureLosses {
       gap(Counter.FRAMES_UNKNOWN_LINK, timeMs, timeMs);
     } else if (outcome == Outcome.AMBIGUOUS) {
       widen(Counter.FRAMES_AMBIGUOUS, timeMs, timeMs, InputLoss.dropped(count, bytes));
+    } else if (outcome == Outcome.UNKNOWN_TYPE) {
+      widen(Counter.FRAMES_UNKNOWN_TYPE, timeMs, timeMs, InputLoss.dropped(count, bytes));
     } else if (lacksHeaders && frame.isCut()) {
       if (frame.capturedBytes() < ENOUGH_BYTES) {
         gap(Counter.FRAMES_DAMAGED, timeMs, timeMs);

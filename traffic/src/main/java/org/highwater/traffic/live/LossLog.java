@@ -69,6 +69,8 @@ public final class LossLog {
           "no sampling rate of the form 1 in n is known; export it, or set sampling_rate"
               + " (1 if unsampled), which must agree with any rate that is exported."
               + " Selection by flow, time or hash cannot be used";
+      case FRAMES_UNKNOWN_TYPE ->
+          "samples of no known type may hold IP, so they count as lost; have the agent send plain Ethernet or IP headers, and pmacct name one card";
       case FRAMES_FIELDS_CUT ->
           "samples end before their ports or flags, which widens the bounds of the queries that use those; have the agent send more bytes of each packet";
       case RECORDS_SCALED_ALREADY ->

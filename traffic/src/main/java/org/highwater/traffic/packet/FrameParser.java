@@ -28,7 +28,10 @@ public final class FrameParser {
     PORTS_CUT,
     PORTS_AND_FLAGS_CUT,
     PROTO_CUT,
+    /** It is of a protocol that is known not to count. */
     NOT_IP,
+    /** Its type is no known one, so it may hold IP. Only a trace skips it. */
+    UNKNOWN_TYPE,
     /** It ends before the addresses. */
     CUT_SHORT,
     /** Its IP header is impossible. */
@@ -44,7 +47,7 @@ public final class FrameParser {
         case PORTS_CUT -> UnknownFields.PORTS;
         case PORTS_AND_FLAGS_CUT -> UnknownFields.PORTS | UnknownFields.TCP_FLAGS;
         case PROTO_CUT -> UnknownFields.ALL;
-        case RECORD, OFFLOADED, NOT_IP, CUT_SHORT, DAMAGED, AMBIGUOUS, UNKNOWN_LINK ->
+        case RECORD, OFFLOADED, NOT_IP, UNKNOWN_TYPE, CUT_SHORT, DAMAGED, AMBIGUOUS, UNKNOWN_LINK ->
             UnknownFields.NONE;
       };
     }
@@ -58,6 +61,7 @@ public final class FrameParser {
         counters.add(
             switch (this) {
               case NOT_IP -> Counter.FRAMES_NOT_IP;
+              case UNKNOWN_TYPE -> Counter.FRAMES_UNKNOWN_TYPE;
               case UNKNOWN_LINK -> Counter.FRAMES_UNKNOWN_LINK;
               case AMBIGUOUS -> Counter.FRAMES_AMBIGUOUS;
               default -> Counter.FRAMES_DAMAGED;
@@ -125,7 +129,8 @@ public final class FrameParser {
       case IPV4 -> IpParser.parseV4(bytes, at, end, wireEnd, timeMs, batch);
       case IPV6 -> IpParser.parseV6(bytes, at, end, wireEnd, timeMs, batch);
       case MPLS, MPLS_MULTICAST -> labelled(bytes, at, end, wireEnd, timeMs, batch);
-      default -> Outcome.NOT_IP;
+      default ->
+          OtherProtocols.includes(type, bytes, at, end) ? Outcome.NOT_IP : Outcome.UNKNOWN_TYPE;
     };
   }
 
@@ -157,7 +162,7 @@ public final class FrameParser {
     int family = (word & 0xffff) == 0 ? Integer.reverseBytes(word) : word;
     return switch (family) {
       case 2, 10, 23, 24, 28, 30 -> byVersion(bytes, at + 4, end, wireEnd, timeMs, batch);
-      default -> Outcome.NOT_IP;
+      default -> Outcome.UNKNOWN_TYPE;
     };
   }
 
@@ -173,7 +178,8 @@ public final class FrameParser {
     return switch (protocol) {
       case 0x21, 0x57 -> byVersion(bytes, at, end, wireEnd, timeMs, batch);
       case 0x281, 0x283 -> labelled(bytes, at, end, wireEnd, timeMs, batch);
-      default -> Outcome.NOT_IP;
+      // IS-IS, and the protocols that control the link.
+      default -> protocol == 0x23 || protocol >= 0x8000 ? Outcome.NOT_IP : Outcome.UNKNOWN_TYPE;
     };
   }
 
@@ -185,7 +191,7 @@ public final class FrameParser {
     return switch (u8(bytes, at) >>> 4) {
       case 4 -> IpParser.parseV4(bytes, at, end, wireEnd, timeMs, batch);
       case 6 -> IpParser.parseV6(bytes, at, end, wireEnd, timeMs, batch);
-      default -> Outcome.NOT_IP;
+      default -> Outcome.UNKNOWN_TYPE;
     };
   }
 }

@@ -62,7 +62,7 @@ final class Payloads {
     }
     boolean mayFill = mayFill(at, u16(bytes, at + 2), wireEnd);
     boolean hasNoChecksum = u16(bytes, at + 10) == 0;
-    return sound || fills || (hasNoChecksum && mayFill) ? Outcome.RECORD : Outcome.NOT_IP;
+    return sound || fills || (hasNoChecksum && mayFill) ? Outcome.RECORD : Outcome.UNKNOWN_TYPE;
   }
 
   private static Outcome v6OrPseudowire(byte[] bytes, int at, int end, long wireEnd) {
@@ -72,7 +72,7 @@ final class Payloads {
       return routable && (fills || wireEnd == UNKNOWN_END) ? Outcome.AMBIGUOUS : Outcome.NOT_IP;
     }
     boolean mayFill = mayFill(at + 40, u16(bytes, at + 4), wireEnd);
-    return fills || (routable && mayFill) ? Outcome.RECORD : Outcome.NOT_IP;
+    return fills || (routable && mayFill) ? Outcome.RECORD : Outcome.UNKNOWN_TYPE;
   }
 
   /** Whether an offload, a mirror port or an unknown end can explain a length that does not fit. */

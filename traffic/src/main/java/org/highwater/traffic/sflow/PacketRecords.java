@@ -3,7 +3,6 @@ package org.highwater.traffic.sflow;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
-import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.packet.FrameParser;
 import org.highwater.traffic.packet.FrameParser.Outcome;
 import org.highwater.traffic.packet.LinkType;
@@ -13,11 +12,6 @@ public final class PacketRecords {
   private static final int RAW_HEADER = 1;
   private static final int SAMPLED_IPV4 = 3;
   private static final int SAMPLED_IPV6 = 4;
-
-  // Of Linux's cooked header.
-  private static final int COOKED_BYTES = 16;
-  private static final int LAST_COOKED_PACKET_TYPE = 4;
-  private static final int LONGEST_LINK_ADDRESS = 32;
 
   private final RecordBatch one;
   private final long timeMs;
@@ -78,38 +72,25 @@ public final class PacketRecords {
     long length = xdr.u32();
     int at = xdr.skip(length);
     int end = at + (int) length;
-    Outcome outcome =
-        frameBytes > 0
-            ? FrameParser.parse(link, xdr.bytes, at, end, at + frameBytes, timeMs, one)
-            : FrameParser.parse(link, xdr.bytes, at, end, timeMs, one);
-    return outcome == Outcome.NOT_IP && link == LinkType.ETHERNET && isCookedIp(xdr.bytes, at, end)
-        ? Outcome.UNKNOWN_LINK
-        : outcome;
-  }
-
-  /**
-   * On Linux's "any" device, pmacct calls the cooked header Ethernet. Such a sample is lost, and
-   * not read: it names no card, and that device sees a packet again at each bond, bridge and VLAN.
-   */
-  private boolean isCookedIp(byte[] bytes, int at, int end) {
-    if (at + COOKED_BYTES > end
-        || Bytes.u16(bytes, at) > LAST_COOKED_PACKET_TYPE
-        || Bytes.u16(bytes, at + 4) > LONGEST_LINK_ADDRESS) {
-      return false;
-    }
-    Outcome cooked = FrameParser.parse(LinkType.LINUX_COOKED, bytes, at, end, timeMs, one);
-    one.size = 0;
-    return cooked.hasRecord();
+    return frameBytes > 0
+        ? FrameParser.parse(link, xdr.bytes, at, end, at + frameBytes, timeMs, one)
+        : FrameParser.parse(link, xdr.bytes, at, end, timeMs, one);
   }
 
   private Outcome readFields(Xdr xdr, boolean v6) {
     long length = xdr.u32();
-    int proto = (int) xdr.u32();
+    long proto = xdr.u32();
     long srcHigh = v6 ? xdr.i64() : 0;
     long srcLow = v6 ? xdr.i64() : xdr.u32();
     long dstHigh = v6 ? xdr.i64() : 0;
     long dstLow = v6 ? xdr.i64() : xdr.u32();
-    long header = Header.of(v6, (int) xdr.u32(), (int) xdr.u32(), proto, (int) xdr.u32());
+    long srcPort = xdr.u32();
+    long dstPort = xdr.u32();
+    boolean badPorts = Header.hasPorts((int) proto) && (srcPort | dstPort) > 0xffff;
+    if (length < (v6 ? 40 : 20) || proto > 0xff || badPorts) {
+      return Outcome.DAMAGED;
+    }
+    long header = Header.of(v6, (int) srcPort, (int) dstPort, (int) proto, (int) xdr.u32());
     one.add(timeMs, srcHigh, srcLow, dstHigh, dstLow, Header.withoutFalsePorts(header), 1, length);
     return Outcome.RECORD;
   }

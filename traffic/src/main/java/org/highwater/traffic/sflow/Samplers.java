@@ -22,6 +22,9 @@ public final class Samplers {
    */
   private static final int PROVING_CHANGES = 32;
 
+  /** A count of drops that is stuck here would hide all further ones. */
+  private static final long MAX_DROPS = 0xFFFF_FFFFL;
+
   /**
    * What a sample shows of the time since its sampler's last, which arrived at {@code sinceMs}.
    *
@@ -82,7 +85,7 @@ public final class Samplers {
     long dropped = Math.max(0, sample.drops() - sampler.drops);
     SamplePool.Finding pool =
         sampler.pool.follow(sample.pool(), sample.rate(), skipped + dropped, breaks);
-    if (pool.unbalanced() || sample.drops() < sampler.drops) {
+    if (pool.unbalanced() || sample.drops() < sampler.drops || sample.drops() == MAX_DROPS) {
       unbounded = Counter.EXPORTER_DROPS;
     }
     if (byId.size() > MAX_SAMPLERS) {

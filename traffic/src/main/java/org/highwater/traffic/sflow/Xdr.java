@@ -50,7 +50,7 @@ public final class Xdr {
     end = outerEnd;
   }
 
-  int remaining() {
+  public int remaining() {
     return end - at;
   }
 
