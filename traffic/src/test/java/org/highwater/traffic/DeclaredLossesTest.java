@@ -311,4 +311,15 @@ class DeclaredLossesTest extends ScriptedRouter {
 
     assertThat(LongStream.range(27, 56)).noneMatch(collector::isComplete);
   }
+
+  /** A flow of epoch 2 is held for both timeouts, and is dropped at 41 s. */
+  @Test
+  void anUnsentFlowMayBeAsOldAsBothTimeouts() {
+    activeTimeoutMs = 15_000;
+    delayMs = 17_000;
+    longestDelayMs = 85_000;
+    stateEvery(10, ms -> total(167, ms < 41_000 ? 0 : 900));
+
+    assertBoundHolds(2, 1_400);
+  }
 }

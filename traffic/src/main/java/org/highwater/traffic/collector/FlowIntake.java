@@ -521,7 +521,8 @@ final class FlowIntake extends StreamIntake {
   public void declared(LossTotals totals) {
 
     long sentMs = exportMs != 0 ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();
-    router.declaredLosses.take(id, totals, sentMs, arrival.latestMs());
+    long heldMs = totals.ofCachedFlows() ? timeouts.heldBeyondDelayMs() : 0;
+    router.declaredLosses.take(id, totals, sentMs - heldMs, arrival.latestMs());
   }
 
   @Override

@@ -122,6 +122,12 @@ final class FlowTimeouts {
         : Math.min(CollectorSettings.MAX_DELAY_MS, activeMs() + idleHoldMs() + queuedMs.get());
   }
 
+  /** How much longer than the export delay a flow that the exporter fails to send may be held. */
+  long heldBeyondDelayMs() {
+    boolean cuts = settings.states(StatedFact.CUTS_IDLE_FLOWS);
+    return cuts ? 0 : Math.max(0, bothTimeoutsMs() - router.delay.ms());
+  }
+
   /** How long after a close a long flow that spans it may be in the exporter's queue; or 0. */
   long queuedUntilMs() {
     return queuedMs.get() == 0 || activeMs() == 0 ? 0 : activeMs() + queuedMs.get();

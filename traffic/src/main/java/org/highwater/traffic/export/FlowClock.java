@@ -2,8 +2,8 @@ package org.highwater.traffic.export;
 
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
-import org.highwater.traffic.ipfix.Template;
 
 /**
  * Works out when a flow ended, and how long it lasted, from whichever of the many time elements its
@@ -105,25 +105,25 @@ final class FlowClock {
   }
 
   /** Notes the router's boot time, if this record states it. */
-  void learn(Template options, byte[] bytes, int at) {
+  void learn(DataRecord options) {
     if (options.has(Element.BOOT_MS)) {
-      bootMs = options.value(Element.BOOT_MS, bytes, at);
+      bootMs = options.value(Element.BOOT_MS);
       bootStated = true;
     }
   }
 
   /** Returns Unix time, or {@link ExportSink#NO_TIME} if the record does not say. */
-  long endMs(Template template, byte[] bytes, int at) {
-    long absoluteMs = absoluteEndMs(template, bytes, at);
+  long endMs(DataRecord data) {
+    long absoluteMs = absoluteEndMs(data);
     if (absoluteMs != ExportSink.NO_TIME) {
       return absoluteMs;
     }
-    if (template.has(Element.END_DELTA_MICROS)) {
-      return exportMs - (template.value(Element.END_DELTA_MICROS, bytes, at) + 999) / 1000;
+    if (data.has(Element.END_DELTA_MICROS)) {
+      return exportMs - (data.value(Element.END_DELTA_MICROS) + 999) / 1000;
     }
-    learn(template, bytes, at);
-    if (template.has(Element.END_UPTIME) && bootMs != 0) {
-      return ofUptime(template.value(Element.END_UPTIME, bytes, at));
+    learn(data);
+    if (data.has(Element.END_UPTIME) && bootMs != 0) {
+      return ofUptime(data.value(Element.END_UPTIME));
     }
     return ExportSink.NO_TIME;
   }
@@ -133,10 +133,10 @@ final class FlowClock {
    * header that times count back from may be rounded up, and NetFlow's uptimes are placed by their
    * arrival.
    */
-  boolean isAhead(Template template, byte[] bytes, int at, long arrivalMs) {
+  boolean isAhead(DataRecord data, long arrivalMs) {
     return exportMs > arrivalMs + TimeBudget.CLOCK_ERROR_MS
-        && (absoluteEndMs(template, bytes, at) != ExportSink.NO_TIME
-            || (template.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
+        && (absoluteEndMs(data) != ExportSink.NO_TIME
+            || (data.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
   }
 
   /** Uptime wraps after 49 days, so this is the moment nearest the export that has this uptime. */
@@ -171,73 +171,47 @@ final class FlowClock {
   }
 
   /** When a packet was sampled, or {@link ExportSink#NO_TIME} unless that is stated finely. */
-  static long sampledMs(Template template, byte[] bytes, int at) {
-    long observedMs =
-        fineMs(
-            template,
-            bytes,
-            at,
-            Element.OBSERVED_MS,
-            Element.OBSERVED_MICROS,
-            Element.OBSERVED_NANOS);
-    return observedMs != ExportSink.NO_TIME
-        ? observedMs
-        : fineMs(template, bytes, at, Element.END_MS, Element.END_MICROS, Element.END_NANOS);
+  static long sampledMs(DataRecord data) {
+    return (Stamp.OBSERVED.isFine(data) ? Stamp.OBSERVED : Stamp.END).fineMs(data);
   }
 
   /** {@link ExportSink#NO_TIME} if the record does not say. */
-  static long durationMs(Template template, byte[] bytes, int at) {
-    long durationMs = template.value(Element.DURATION_MS, bytes, at);
-    long startMs = absoluteStartMs(template, bytes, at);
-    long endMs = absoluteEndMs(template, bytes, at);
+  static long durationMs(DataRecord data) {
+    long durationMs = data.value(Element.DURATION_MS);
+    long startMs = absoluteStartMs(data);
+    long endMs = absoluteEndMs(data);
     if (startMs > 0 && endMs > 0) {
       durationMs = endMs - startMs;
-    } else if (template.has(Element.START_UPTIME) && template.has(Element.END_UPTIME)) {
+    } else if (data.has(Element.START_UPTIME) && data.has(Element.END_UPTIME)) {
+      durationMs = (int) (data.value(Element.END_UPTIME) - data.value(Element.START_UPTIME));
+    } else if (data.has(Element.START_DELTA_MICROS)) {
       durationMs =
-          (int)
-              (template.value(Element.END_UPTIME, bytes, at)
-                  - template.value(Element.START_UPTIME, bytes, at));
-    } else if (template.has(Element.START_DELTA_MICROS)) {
-      durationMs =
-          (template.value(Element.START_DELTA_MICROS, bytes, at)
-                  - template.value(Element.END_DELTA_MICROS, bytes, at))
-              / 1000;
-    } else if (!template.has(Element.DURATION_MS)) {
+          (data.value(Element.START_DELTA_MICROS) - data.value(Element.END_DELTA_MICROS)) / 1000;
+    } else if (!data.has(Element.DURATION_MS)) {
       return ExportSink.NO_TIME;
     }
     return plausible(durationMs);
   }
 
-  /** Whether its flows' start or end is cut to seconds, and so may be 999 ms too early. */
-  static boolean isInWholeSeconds(Template template) {
-    boolean fineStart =
-        template.has(Element.START_MS)
-            || template.has(Element.START_MICROS)
-            || template.has(Element.START_NANOS);
-    boolean fineEnd =
-        template.has(Element.END_MS)
-            || template.has(Element.END_MICROS)
-            || template.has(Element.END_NANOS);
-    return fineEnd
-        ? !fineStart && template.has(Element.START_SECONDS)
-        : template.has(Element.END_SECONDS);
+  /** Whether its start or end is cut to seconds, and so may be 999 ms too early. */
+  static boolean isInWholeSeconds(DataRecord data) {
+    return Stamp.END.isFine(data)
+        ? !Stamp.START.isFine(data) && data.has(Element.START_SECONDS)
+        : data.has(Element.END_SECONDS);
   }
 
   /** Whether its flows' times are relative to the router's boot. */
-  static boolean isInUptime(Template template, byte[] bytes, int at) {
-    return template.has(Element.START_UPTIME)
-        && absoluteStartMs(template, bytes, at) == ExportSink.NO_TIME;
+  static boolean isInUptime(DataRecord data) {
+    return data.has(Element.START_UPTIME) && absoluteStartMs(data) == ExportSink.NO_TIME;
   }
 
   /** The start as the record states it, so without the error of an estimated boot time. */
-  static long startStamp(Template template, byte[] bytes, int at, long computedMs) {
-    long absoluteMs = absoluteStartMs(template, bytes, at);
+  static long startStamp(DataRecord data, long computedMs) {
+    long absoluteMs = absoluteStartMs(data);
     if (absoluteMs != ExportSink.NO_TIME) {
       return absoluteMs;
     }
-    return template.has(Element.START_UPTIME)
-        ? template.value(Element.START_UPTIME, bytes, at)
-        : computedMs;
+    return data.has(Element.START_UPTIME) ? data.value(Element.START_UPTIME) : computedMs;
   }
 
   /** A start that lies after the end, by more than rounding to seconds explains, says nothing. */
@@ -245,56 +219,43 @@ final class FlowClock {
     return durationMs < -HEADER_STEP_MS ? ExportSink.NO_TIME : Math.max(0, durationMs);
   }
 
-  private static long absoluteStartMs(Template template, byte[] bytes, int at) {
-    return absoluteMs(
-        template,
-        bytes,
-        at,
-        Element.START_MS,
-        Element.START_MICROS,
-        Element.START_NANOS,
-        Element.START_SECONDS);
-  }
-
-  private static long absoluteEndMs(Template template, byte[] bytes, int at) {
-    return absoluteMs(
-        template,
-        bytes,
-        at,
-        Element.END_MS,
-        Element.END_MICROS,
-        Element.END_NANOS,
-        Element.END_SECONDS);
-  }
-
-  private static long absoluteMs(
-      Template template,
-      byte[] bytes,
-      int at,
-      Element millis,
-      Element micros,
-      Element nanos,
-      Element seconds) {
-    long fineMs = fineMs(template, bytes, at, millis, micros, nanos);
-    return fineMs == ExportSink.NO_TIME && template.has(seconds)
-        ? template.value(seconds, bytes, at) * 1000
-        : fineMs;
-  }
-
-  private static long fineMs(
-      Template template, byte[] bytes, int at, Element millis, Element micros, Element nanos) {
-    if (template.has(millis)) {
-      return template.value(millis, bytes, at);
-    }
-    if (template.has(micros) || template.has(nanos)) {
-      return ofNtp(template.value(template.has(micros) ? micros : nanos, bytes, at));
-    }
-    return ExportSink.NO_TIME;
-  }
-
   private static long ofNtp(long stamp) {
     // The subtraction wraps, as NTP's seconds will in 2036.
     long seconds = ((stamp >>> 32) - NTP_TO_UNIX_SECONDS) & 0xffffffffL;
     return seconds * 1000 + (((stamp & 0xffffffffL) * 1000) >>> 32);
+  }
+
+  private static long absoluteStartMs(DataRecord data) {
+    return Stamp.START.msOr(Element.START_SECONDS, data);
+  }
+
+  private static long absoluteEndMs(DataRecord data) {
+    return Stamp.END.msOr(Element.END_SECONDS, data);
+  }
+
+  /** The elements that give one moment more finely than in seconds. */
+  private record Stamp(Element millis, Element micros, Element nanos) {
+    static final Stamp START =
+        new Stamp(Element.START_MS, Element.START_MICROS, Element.START_NANOS);
+    static final Stamp END = new Stamp(Element.END_MS, Element.END_MICROS, Element.END_NANOS);
+    static final Stamp OBSERVED =
+        new Stamp(Element.OBSERVED_MS, Element.OBSERVED_MICROS, Element.OBSERVED_NANOS);
+
+    boolean isFine(DataRecord data) {
+      return data.has(millis) || data.has(micros) || data.has(nanos);
+    }
+
+    long fineMs(DataRecord data) {
+      if (data.has(millis)) {
+        return data.value(millis);
+      }
+      return isFine(data)
+          ? ofNtp(data.value(data.has(micros) ? micros : nanos))
+          : ExportSink.NO_TIME;
+    }
+
+    long msOr(Element seconds, DataRecord data) {
+      return isFine(data) || !data.has(seconds) ? fineMs(data) : data.value(seconds) * 1000;
+    }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
@@ -16,6 +17,7 @@ import org.highwater.traffic.decode.Counters;
 import org.highwater.traffic.decode.EdgeInterfaces;
 import org.highwater.traffic.decode.MalformedInputException;
 import org.highwater.traffic.decode.StatedFact;
+import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.IpfixDecoder;
 import org.highwater.traffic.ipfix.LossTotals;
@@ -38,7 +40,9 @@ final class FlowStream implements ExportStream {
   private static final int SHORTEST_PACKET_BYTES = 20;
   private static final int INGRESS = 0;
   private static final int EGRESS = 1;
-  private static final int ARP = 0x0806;
+
+  /** The EtherTypes of ARP, LLDP and LACP, which cannot carry IP. */
+  private static final Set<Long> NOT_IP = Set.of(0x0806L, 0x88ccL, 0x8809L);
 
   /** A set is padded to a multiple of 4 bytes, and not always with zeros. */
   private static final int LONGEST_PADDING = 3;
@@ -275,63 +279,58 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.SETS_WITHOUT_TEMPLATE);
       return;
     }
-    boolean readable = template.describesTraffic() || template.describesPackets();
-    boolean unusable = false;
     int at = start;
     while (at + template.shortestRecord() <= end) {
-      int next = template.locate(bytes, at, end);
+      DataRecord data = new DataRecord(template, bytes, at);
+      at = template.locate(bytes, at, end);
       if (template.isOptions()) {
         options++;
-        readOptions(templateId, template, bytes, at, sink);
-      } else {
-        flows++;
-        if (readable) {
-          traffic = true;
-          readTraffic(templateId, template, bytes, at, sink);
-        } else {
-          // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
-          unusable |=
-              !template.describesEvents() && template.value(Element.ETHER_TYPE, bytes, at) != ARP;
-        }
+        readOptions(data, sink);
+        continue;
       }
-      at = next;
-    }
-    if (unusable) {
-      sink.lose(Counter.SETS_UNUSABLE);
+      flows++;
+      if (template.describesTraffic() || template.describesPackets()) {
+        traffic = true;
+        readTraffic(data, sink);
+      } else if (!template.describesEvents() && !NOT_IP.contains(data.value(Element.ETHER_TYPE))) {
+        // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
+        sink.lose(Counter.SETS_UNUSABLE);
+      }
     }
     requirePadding(bytes, at, end);
   }
 
-  private void readOptions(int id, Template template, byte[] bytes, int at, ExportSink sink) {
-    int rate = rates.learn(template, bytes, at, sink);
+  private void readOptions(DataRecord data, ExportSink sink) {
+    int rate = rates.learn(data, sink);
     if (rate > 1
-        && (!template.has(Element.INGRESS_INTERFACE)
-            || edges.contains(template.value(Element.INGRESS_INTERFACE, bytes, at)))) {
+        && (!data.has(Element.INGRESS_INTERFACE)
+            || edges.contains(data.value(Element.INGRESS_INTERFACE)))) {
       sink.samples(rate);
     }
-    LossTotals.in(template, bytes, at).forEach(sink::declared);
-    if (LossTotals.mayBeStuckIn(template, bytes, at)) {
+    LossTotals.in(data).forEach(sink::declared);
+    if (LossTotals.mayBeStuckIn(data)) {
       sink.lose(Counter.EXPORTER_DECLARED_LOSSES);
     }
-    clock.learn(template, bytes, at);
-    timeouts.learn(id, template, bytes, at, sink.latestArrivalMs());
-    if (template.describesProbeRun()) {
+    clock.learn(data);
+    timeouts.learn(data, sink.latestArrivalMs());
+    if (data.template().describesProbeRun()) {
       isSoftflowd = true;
       sequence.expectOwnRecords();
-      long bootMs = template.value(Element.BOOT_MS, bytes, at);
-      if (bootMs != runMs && u16(bytes, 0) == IpfixDecoder.VERSION) {
+      long bootMs = data.value(Element.BOOT_MS);
+      if (bootMs != runMs && u16(data.bytes(), 0) == IpfixDecoder.VERSION) {
         runMs = bootMs;
-        preamble = Arrays.copyOf(bytes, u16(bytes, 2));
+        preamble = Arrays.copyOf(data.bytes(), u16(data.bytes(), 2));
       }
     }
   }
 
-  private void readTraffic(int id, Template template, byte[] bytes, int at, ExportSink sink) {
+  private void readTraffic(DataRecord data, ExportSink sink) {
+    Template template = data.template();
     carriedFlows |= template.describesTraffic();
     carriedPackets |= !template.describesTraffic();
-    if (template.describesTraffic() && template.isNotIp(bytes, at)) {
-      long type = template.value(Element.ETHER_TYPE, bytes, at);
-      if (type == 0 || type == ARP || type == 0x88cc || type == 0x8809) {
+    if (template.describesTraffic() && template.isNotIp(data.bytes(), data.at())) {
+      long type = data.value(Element.ETHER_TYPE);
+      if (type == 0 || NOT_IP.contains(type)) {
         counters.add(Counter.FRAMES_NOT_IP);
       } else {
         sink.lose(Counter.SETS_UNUSABLE);
@@ -347,58 +346,44 @@ final class FlowStream implements ExportStream {
       clock.trustUptime();
     }
     one.size = 0;
-    int rate = rates.of(id, template, bytes, at, sink.latestArrivalMs(), sink.promisedRate());
+    int rate = rates.of(data, sink.latestArrivalMs(), sink.promisedRate());
     if (rates.assumedAllMonitorsSample() && !sink.mayAssume(StatedFact.ALL_MONITORS_SAMPLE)) {
       sink.lose(Counter.RECORDS_WITHOUT_SAMPLER);
     }
-    long input = template.input(bytes, at);
+    long input = template.input(data.bytes(), data.at());
     facts.sawInput(input);
-    boolean physical =
-        !template.has(Element.INGRESS_INTERFACE) && template.has(Element.INGRESS_PORT);
+    boolean physical = !data.has(Element.INGRESS_INTERFACE) && data.has(Element.INGRESS_PORT);
     if (physical && !facts.listsPhysicalPorts(edges, input)) {
       sink.lose(Counter.RECORDS_UNKNOWN_INTERFACE);
       return;
     }
-    boolean leaving = wasSeenLeaving(template, bytes, at);
-    if (leaving && !physical && !template.has(Element.INGRESS_INTERFACE)) {
+    boolean leaving = wasSeenLeaving(data);
+    if (leaving && !physical && !data.has(Element.INGRESS_INTERFACE)) {
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
       return;
     }
     Place place = facts.place(edges, input, leaving, sink);
-    if (place == Place.EDGE && mayHaveBeenLeaving(template, bytes, at)) {
+    if (place == Place.EDGE && mayHaveBeenLeaving(data)) {
       sink.meteredEitherWay();
     }
-    if (rate > 1 && place != Place.TRANSIT && rates.mayBePeriodic(template, bytes, at)) {
+    if (rate > 1 && place != Place.TRANSIT && rates.mayBePeriodic(data)) {
       sink.sampledPeriodically();
     }
     if (place != null && template.describesTraffic()) {
-      if (clock.isAhead(template, bytes, at, sink.latestArrivalMs())) {
+      if (clock.isAhead(data, sink.latestArrivalMs())) {
         sink.stampedAhead();
       }
-      template.append(bytes, at, clock.endMs(template, bytes, at), one);
+      template.append(data.bytes(), data.at(), clock.endMs(data), one);
       facts.exportsIpv6 |= Header.isV6(one.header[0]);
-      sink.flow(
-          one,
-          describe(
-              id,
-              template,
-              bytes,
-              at,
-              rate,
-              FlowClock.durationMs(template, bytes, at),
-              Counts.FORWARD,
-              sink),
-          place);
-      readReverse(id, template, bytes, at, rate, leaving, sink);
-      boundOutCounts(id, template, bytes, at, rate, sink);
-    } else if (place != null
-        && place != Place.TRANSIT
-        && template.value(Element.PACKETS, bytes, at) > 1) {
+      sink.flow(one, describe(data, rate, FlowClock.durationMs(data), Counts.FORWARD, sink), place);
+      readReverse(data, rate, leaving, sink);
+      boundOutCounts(data, rate, sink);
+    } else if (place != null && place != Place.TRANSIT && data.value(Element.PACKETS) > 1) {
       // The section shows only one of the packets.
       sink.lose(Counter.SETS_UNUSABLE);
     } else if (place != null) {
       Outcome outcome =
-          template.appendPacket(bytes, at, FlowClock.sampledMs(template, bytes, at), one);
+          template.appendPacket(data.bytes(), data.at(), FlowClock.sampledMs(data), one);
       if (outcome.hasRecord()) {
         sink.sampledAt(one, rate, place);
       }
@@ -411,22 +396,20 @@ final class FlowStream implements ExportStream {
   }
 
   /** The other direction of a biflow (RFC 5103) entered by the interface that the first left by. */
-  private void readReverse(
-      int id, Template template, byte[] bytes, int at, int rate, boolean leaving, ExportSink sink) {
-    if (template.value(Element.REVERSE_PACKETS, bytes, at) == 0
-        && template.value(Element.REVERSE_BYTES, bytes, at) == 0) {
+  private void readReverse(DataRecord data, int rate, boolean leaving, ExportSink sink) {
+    if (data.value(Element.REVERSE_PACKETS) == 0 && data.value(Element.REVERSE_BYTES) == 0) {
       return;
     }
-    if (!template.has(Element.REVERSE_PACKETS) || !template.has(Element.REVERSE_BYTES)) {
+    if (!data.has(Element.REVERSE_PACKETS) || !data.has(Element.REVERSE_BYTES)) {
       sink.lose(Counter.SETS_UNUSABLE);
     } else if (edges.isAll() && !leaving) {
-      passReverse(id, template, bytes, at, rate, Place.EDGE, sink);
-    } else if (!template.has(Element.EGRESS_INTERFACE)
-        || edges.contains(template.value(Element.EGRESS_INTERFACE, bytes, at))) {
+      passReverse(data, rate, Place.EDGE, sink);
+    } else if (!data.has(Element.EGRESS_INTERFACE)
+        || edges.contains(data.value(Element.EGRESS_INTERFACE))) {
       // That interface's own monitor may or may not export the same packets.
       sink.lose(Counter.RECORDS_UNKNOWN_DIRECTION);
-    } else if (template.value(Element.EGRESS_INTERFACE, bytes, at) == 0) {
-      passReverse(id, template, bytes, at, rate, Place.UNKNOWN_INTERFACE, sink);
+    } else if (data.value(Element.EGRESS_INTERFACE) == 0) {
+      passReverse(data, rate, Place.UNKNOWN_INTERFACE, sink);
     }
   }
 
@@ -434,19 +417,15 @@ final class FlowStream implements ExportStream {
    * Elements 23 and 24 hold what left a router, or at some probes the replies. So they may be
    * traffic that entered by the flow's output.
    */
-  private void boundOutCounts(
-      int id, Template template, byte[] bytes, int at, int rate, ExportSink sink) {
-    long outPackets = template.value(Element.OUT_PACKETS, bytes, at);
-    long outBytes = template.value(Element.OUT_BYTES, bytes, at);
+  private void boundOutCounts(DataRecord data, int rate, ExportSink sink) {
+    long outPackets = data.value(Element.OUT_PACKETS);
+    long outBytes = data.value(Element.OUT_BYTES);
     boolean mayBeReplies =
         (outPackets > 0 || outBytes > 0)
             && sink.mayCountReplies(
                 OutCounts.of(
-                    template.value(Element.PACKETS, bytes, at),
-                    template.value(Element.BYTES, bytes, at),
-                    outPackets,
-                    outBytes));
-    long output = template.value(Element.EGRESS_INTERFACE, bytes, at);
+                    data.value(Element.PACKETS), data.value(Element.BYTES), outPackets, outBytes));
+    long output = data.value(Element.EGRESS_INTERFACE);
     if (!mayBeReplies || (output != 0 && !edges.contains(output))) {
       return;
     }
@@ -454,24 +433,20 @@ final class FlowStream implements ExportStream {
       sink.lose(Counter.RECORDS_POSSIBLE_REPLIES);
     } else {
       one.size = 0;
-      template.append(bytes, at, clock.endMs(template, bytes, at), one);
+      data.template().append(data.bytes(), data.at(), clock.endMs(data), one);
       one.packets[0] = outPackets > 0 ? outPackets : Math.max(1, outBytes / SHORTEST_PACKET_BYTES);
       one.bytes[0] = outBytes;
-      long durationMs = FlowClock.durationMs(template, bytes, at);
-      sink.flow(
-          one,
-          describe(id, template, bytes, at, rate, durationMs, Counts.OUT, sink),
-          Place.POSSIBLE_REPLIES);
+      long durationMs = FlowClock.durationMs(data);
+      sink.flow(one, describe(data, rate, durationMs, Counts.OUT, sink), Place.POSSIBLE_REPLIES);
     }
   }
 
   /** It has the first direction's start and end, unless it states its own. */
-  private void passReverse(
-      int id, Template template, byte[] bytes, int at, int rate, Place place, ExportSink sink) {
-    long forwardEndMs = clock.endMs(template, bytes, at);
-    long durationMs = FlowClock.durationMs(template, bytes, at);
-    long startMs = template.value(Element.REVERSE_START_MS, bytes, at);
-    long endMs = template.value(Element.REVERSE_END_MS, bytes, at);
+  private void passReverse(DataRecord data, int rate, Place place, ExportSink sink) {
+    long forwardEndMs = clock.endMs(data);
+    long durationMs = FlowClock.durationMs(data);
+    long startMs = data.value(Element.REVERSE_START_MS);
+    long endMs = data.value(Element.REVERSE_END_MS);
     endMs = endMs > 0 ? endMs : forwardEndMs;
     if (startMs > 0 && endMs > 0) {
       durationMs = FlowClock.plausible(endMs - startMs);
@@ -479,30 +454,23 @@ final class FlowStream implements ExportStream {
       durationMs = FlowClock.plausible(durationMs + endMs - forwardEndMs);
     }
     one.size = 0;
-    template.appendReverse(bytes, at, endMs, one);
-    sink.flow(
-        one, describe(id, template, bytes, at, rate, durationMs, Counts.REVERSE, sink), place);
+    data.template().appendReverse(data.bytes(), data.at(), endMs, one);
+    sink.flow(one, describe(data, rate, durationMs, Counts.REVERSE, sink), place);
   }
 
   /** Completes the flow that was just appended, and gives the rest of what its record says. */
   private ExportedFlow describe(
-      int id,
-      Template template,
-      byte[] bytes,
-      int at,
-      int rate,
-      long durationMs,
-      Counts counts,
-      ExportSink sink) {
+      DataRecord data, int rate, long durationMs, Counts counts, ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
     long endMs = one.timeMs[0];
-    long start = FlowClock.startStamp(template, bytes, at, endMs - durationMs);
-    StampResolution resolution = resolutions.computeIfAbsent(id, unused -> new StampResolution());
+    long start = FlowClock.startStamp(data, endMs - durationMs);
+    StampResolution resolution =
+        resolutions.computeIfAbsent(data.template().id, unused -> new StampResolution());
     if (durationMs != ExportSink.NO_TIME
         && resolution.observe(
             start,
             start + durationMs,
-            FlowClock.isInUptime(template, bytes, at),
+            FlowClock.isInUptime(data),
             endMs >= clock.exportMs(),
             sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
@@ -511,22 +479,21 @@ final class FlowStream implements ExportStream {
         clock.placeEarliest(
             one,
             start,
-            FlowClock.isInUptime(template, bytes, at),
-            FlowClock.isInWholeSeconds(template) || resolution.isWholeSeconds());
+            FlowClock.isInUptime(data),
+            FlowClock.isInWholeSeconds(data) || resolution.isWholeSeconds());
     // pmacct gives later fragments the first one's ports, and softflowd gives up on long headers.
     boolean mayBeFragment =
-        !template.isPmaccts() && (!comesFromProbe || isUdpOverIpv4(one.header[0]));
+        !data.template().isPmaccts() && (!comesFromProbe || isUdpOverIpv4(one.header[0]));
     return new ExportedFlow(
-        id,
+        data.template().id,
         durationMs,
         rate,
         start,
-        template.absentFields(counts != Counts.FORWARD),
+        data.template().absentFields(counts != Counts.FORWARD),
         mayBeFragment,
         laterMs,
-        template.has32Bits(counts.bytes),
-        template.isAtMaximum(counts.packets, bytes, at)
-            || template.isAtMaximum(counts.bytes, bytes, at));
+        data.template().has32Bits(counts.bytes),
+        data.isAtMaximum(counts.packets) || data.isAtMaximum(counts.bytes));
   }
 
   /** No chain of headers can hide such a packet's ports from a probe. */
@@ -538,16 +505,15 @@ final class FlowStream implements ExportStream {
    * softflowd calls one side of each conversation egress, but sees each packet once. Equal
    * interfaces are no sign of such a probe, since a router with one port gives them too.
    */
-  private boolean wasSeenLeaving(Template template, byte[] bytes, int at) {
-    return template.value(Element.DIRECTION, bytes, at) == EGRESS
-        && !(edges.isAll() && (isSoftflowd || template.isSoftflowds()));
+  private boolean wasSeenLeaving(DataRecord data) {
+    return data.value(Element.DIRECTION) == EGRESS
+        && !(edges.isAll() && (isSoftflowd || data.template().isSoftflowds()));
   }
 
   /** A monitor on egress always knows the output port. Junos gives every flow the direction 255. */
-  private static boolean mayHaveBeenLeaving(Template template, byte[] bytes, int at) {
-    long direction = template.value(Element.DIRECTION, bytes, at);
-    boolean isStated =
-        template.has(Element.DIRECTION) && (direction == INGRESS || direction == EGRESS);
-    return !isStated && template.value(Element.EGRESS_INTERFACE, bytes, at) != 0;
+  private static boolean mayHaveBeenLeaving(DataRecord data) {
+    long direction = data.value(Element.DIRECTION);
+    boolean isStated = data.has(Element.DIRECTION) && (direction == INGRESS || direction == EGRESS);
+    return !isStated && data.value(Element.EGRESS_INTERFACE) != 0;
   }
 }

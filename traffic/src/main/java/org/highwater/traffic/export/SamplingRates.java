@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.highwater.core.flow.Hashing;
+import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
@@ -132,47 +133,45 @@ final class SamplingRates {
   }
 
   /** Returns the rate that the record states. */
-  int learn(Template options, byte[] bytes, int at, ExportSink sink) {
-    int rate = stated(options, bytes, at, sink.promisedRate());
+  int learn(DataRecord options, ExportSink sink) {
+    int rate = stated(options, sink.promisedRate());
     if (rate == UNSTATED_RATE) {
       return rate;
     }
-    fixed = options.describesProbeRun();
-    describesDevice = options.isAboutDevice();
+    fixed = options.template().describesProbeRun();
+    describesDevice = options.template().isAboutDevice();
     if (!fixed) {
       router.statedRates(domain, this);
     }
-    if (!selectsFlows(options, bytes, at)) {
-      router.flowSelectors.remove(selectorScope(options, bytes, at));
+    if (!selectsFlows(options)) {
+      router.flowSelectors.remove(selectorScope(options));
     } else if (router.flowSelectors.size() < MAX_SCOPES) {
-      router.flowSelectors.add(selectorScope(options, bytes, at));
+      router.flowSelectors.add(selectorScope(options));
     }
-    learnMode(options, bytes, at, rate, sink.earliestArrivalMs());
-    Element sampler = samplerElement(options);
+    learnMode(options, rate, sink.earliestArrivalMs());
+    Element sampler = samplerElement(options.template());
     if (sampler != null) {
-      put(bySampler, options.value(sampler, bytes, at), rate, unanimous, sink);
+      put(bySampler, options.value(sampler), rate, unanimous, sink);
       forgetLapsedSamplers(sink.earliestArrivalMs());
     } else if (options.has(Element.INGRESS_INTERFACE)) {
-      long ingress = options.value(Element.INGRESS_INTERFACE, bytes, at);
+      long ingress = options.value(Element.INGRESS_INTERFACE);
       interfacesAreNamed |= ingress != 0;
       put(byInterface, ingress, rate, unanimous, sink);
     } else if (options.has(Element.TEMPLATE_ID)) {
-      put(byTemplate, options.value(Element.TEMPLATE_ID, bytes, at), rate, null, sink);
+      put(byTemplate, options.value(Element.TEMPLATE_ID), rate, null, sink);
     } else {
-      describesOnePart =
-          options.has(Element.LINE_CARD) || options.value(Element.DOMAIN, bytes, at) != 0;
-      describedDomain =
-          options.has(Element.DOMAIN) ? options.value(Element.DOMAIN, bytes, at) : domain;
-      put(byOtherScope, fixed ? 0 : options.scope(bytes, at), rate, ofDomain, sink);
+      describesOnePart = options.has(Element.LINE_CARD) || options.value(Element.DOMAIN) != 0;
+      describedDomain = options.has(Element.DOMAIN) ? options.value(Element.DOMAIN) : domain;
+      put(byOtherScope, fixed ? 0 : options.scope(), rate, ofDomain, sink);
     }
     return rate;
   }
 
-  private void learnMode(Template options, byte[] bytes, int at, int rate, long nowMs) {
+  private void learnMode(DataRecord options, int rate, long nowMs) {
     Map<Long, Long> periodic = router.periodicSamplers;
-    long scope = selectorScope(options, bytes, at);
+    long scope = selectorScope(options);
     for (Element name : List.of(Element.SAMPLER_ID, Element.INGRESS_INTERFACE)) {
-      scope = Hashing.chain(scope, options.value(name, bytes, at));
+      scope = Hashing.chain(scope, options.value(name));
     }
     periodic.remove(scope);
     periodic
@@ -180,24 +179,23 @@ final class SamplingRates {
         .removeIf(
             statedMs ->
                 StatedTimeouts.hasLapsed(nowMs - statedMs, StatedTimeouts.LONGEST_INTERVAL_MS));
-    if (rate > 1 && saysPeriodic(options, bytes, at) && periodic.size() < MAX_SCOPES) {
+    if (rate > 1 && saysPeriodic(options) && periodic.size() < MAX_SCOPES) {
       periodic.put(scope, nowMs);
     }
   }
 
   /** Whether a sampled record says so, or any of its router's samplers. */
-  boolean mayBePeriodic(Template template, byte[] bytes, int at) {
-    return !router.periodicSamplers.isEmpty() || saysPeriodic(template, bytes, at);
+  boolean mayBePeriodic(DataRecord data) {
+    return !router.periodicSamplers.isEmpty() || saysPeriodic(data);
   }
 
   /** An interval and a space define such a sampler (RFC 5477), unless another kind is named. */
-  private static boolean saysPeriodic(Template template, byte[] bytes, int at) {
-    long selector = template.value(Element.SELECTOR_ALGORITHM, bytes, at);
-    long algorithm = template.value(Element.SAMPLING_ALGORITHM, bytes, at);
-    long mode = template.value(Element.SAMPLER_MODE, bytes, at);
+  private static boolean saysPeriodic(DataRecord data) {
+    long selector = data.value(Element.SELECTOR_ALGORITHM);
+    long algorithm = data.value(Element.SAMPLING_ALGORITHM);
+    long mode = data.value(Element.SAMPLER_MODE);
     if ((selector | algorithm | mode) == 0) {
-      return template.value(Element.PACKET_INTERVAL, bytes, at) != 0
-          && template.value(Element.PACKET_SPACE, bytes, at) != 0;
+      return data.value(Element.PACKET_INTERVAL) != 0 && data.value(Element.PACKET_SPACE) != 0;
     }
     return selector == PERIODIC || algorithm == PERIODIC || mode == PERIODIC;
   }
@@ -224,9 +222,9 @@ final class SamplingRates {
    *
    * @param promisedRate what the caller takes an unstated rate to be, if anything
    */
-  int of(int templateId, Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+  int of(DataRecord data, long nowMs, int promisedRate) {
     assumedAllMonitorsSample = false;
-    int rate = stated(template, bytes, at, promisedRate);
+    int rate = stated(data, promisedRate);
     if (!router.flowSelectors.isEmpty()) {
       return UNUSABLE_RATE;
     }
@@ -236,20 +234,20 @@ final class SamplingRates {
     if (router.chainsSelectors) {
       return UNUSABLE_RATE;
     }
-    Statement found = named(template, bytes, at);
+    Statement found = named(data);
     if (found == null && !byTemplate.isEmpty()) {
-      found = byTemplate.get((long) templateId);
+      found = byTemplate.get((long) data.template().id);
     }
     if (found != null) {
       found.usedMs = nowMs;
       return found.rate;
     }
-    found = general(template, bytes, at);
+    found = general(data);
     if (found == null) {
-      return ofRouter(template, bytes, at, nowMs, promisedRate);
+      return ofRouter(data, nowMs, promisedRate);
     }
     assumedAllMonitorsSample =
-        unanimous.equals(found) && needsPromise(found, template, promisedRate);
+        unanimous.equals(found) && needsPromise(found, data.template(), promisedRate);
     return fallBackOn(found, nowMs);
   }
 
@@ -266,31 +264,31 @@ final class SamplingRates {
   }
 
   /** The statement about the record's sampler or interface. */
-  private @Nullable Statement named(Template template, byte[] bytes, int at) {
-    Element sampler = samplerElement(template);
-    Statement found = sampler == null ? null : bySampler.get(template.value(sampler, bytes, at));
-    return found == null && template.has(Element.INGRESS_INTERFACE)
-        ? byInterface.get(template.value(Element.INGRESS_INTERFACE, bytes, at))
+  private @Nullable Statement named(DataRecord data) {
+    Element sampler = samplerElement(data.template());
+    Statement found = sampler == null ? null : bySampler.get(data.value(sampler));
+    return found == null && data.has(Element.INGRESS_INTERFACE)
+        ? byInterface.get(data.value(Element.INGRESS_INTERFACE))
         : found;
   }
 
   /** The domain's rate, or that of all its samplers if nothing sets the record apart from them. */
-  private @Nullable Statement general(Template template, byte[] bytes, int at) {
+  private @Nullable Statement general(DataRecord data) {
     if (ofDomain.rate != UNSTATED_RATE) {
       return ofDomain;
     }
-    return unanimous.rate == UNSTATED_RATE || setsApart(template, bytes, at) ? null : unanimous;
+    return unanimous.rate == UNSTATED_RATE || setsApart(data) ? null : unanimous;
   }
 
   /** A monitor that does not sample has no options, so the others' rate may not be its own. */
-  private boolean setsApart(Template template, byte[] bytes, int at) {
+  private boolean setsApart(DataRecord data) {
     return samplersAreNamed
-        || samplerElement(template) != null
-        || (interfacesAreNamed && template.value(Element.INGRESS_INTERFACE, bytes, at) != 0);
+        || samplerElement(data.template()) != null
+        || (interfacesAreNamed && data.value(Element.INGRESS_INTERFACE) != 0);
   }
 
   /** The rate of a record that its own domain says nothing about. */
-  private int ofRouter(Template template, byte[] bytes, int at, long nowMs, int promisedRate) {
+  private int ofRouter(DataRecord data, long nowMs, int promisedRate) {
     int rate = UNSTATED_RATE;
     boolean contradicted = contradicts(promisedRate);
     for (SamplingRates other : router.rates()) {
@@ -299,11 +297,11 @@ final class SamplingRates {
         // Line cards that each describe their samplers may use one number for different ones.
         continue;
       }
-      Statement found = other.named(template, bytes, at);
-      found = found == null ? other.general(template, bytes, at) : found;
+      Statement found = other.named(data);
+      found = found == null ? other.general(data) : found;
       if (found != null && mayTake(found, other)) {
         assumedAllMonitorsSample |=
-            other.unanimous.equals(found) && needsPromise(found, template, promisedRate);
+            other.unanimous.equals(found) && needsPromise(found, data.template(), promisedRate);
         int offered = fallBackOn(found, nowMs);
         rate = rate == UNSTATED_RATE || rate == offered ? offered : UNUSABLE_RATE;
       }
@@ -413,9 +411,8 @@ final class SamplingRates {
   }
 
   /** Tells selectors apart, and a selector of flows from one of packets with the same scope. */
-  private long selectorScope(Template options, byte[] bytes, int at) {
-    long scope =
-        Hashing.chain(options.scope(bytes, at), options.value(Element.SELECTOR_ID, bytes, at));
+  private long selectorScope(DataRecord options) {
+    long scope = Hashing.chain(options.scope(), options.value(Element.SELECTOR_ID));
     boolean ofFlows =
         Stream.of(Element.FLOW_SELECTOR_ALGORITHM, Element.FLOW_SPACING, Element.FLOW_TIME_SPACING)
             .anyMatch(options::has);
@@ -423,40 +420,36 @@ final class SamplingRates {
   }
 
   /** Whether the record says that only some flows are exported (RFC 7014). */
-  private static boolean selectsFlows(Template template, byte[] bytes, int at) {
-    long skipped =
-        template.value(Element.FLOW_SPACING, bytes, at)
-            | template.value(Element.FLOW_TIME_SPACING, bytes, at);
-    boolean takesAll =
-        template.has(Element.FLOW_SPACING) || counted(template, bytes, at, UNSTATED_RATE) == 1;
-    return skipped != 0
-        || (template.value(Element.FLOW_SELECTOR_ALGORITHM, bytes, at) != 0 && !takesAll);
+  private static boolean selectsFlows(DataRecord data) {
+    long skipped = data.value(Element.FLOW_SPACING) | data.value(Element.FLOW_TIME_SPACING);
+    boolean takesAll = data.has(Element.FLOW_SPACING) || counted(data, UNSTATED_RATE) == 1;
+    return skipped != 0 || (data.value(Element.FLOW_SELECTOR_ALGORITHM) != 0 && !takesAll);
   }
 
   /** Selection by flow, time, hash or filter keeps or drops a key's packets together. */
-  private static int stated(Template template, byte[] bytes, int at, int promisedRate) {
-    long algorithm = template.value(Element.SELECTOR_ALGORITHM, bytes, at);
-    int rate = counted(template, bytes, at, promisedRate);
+  private static int stated(DataRecord data, int promisedRate) {
+    long algorithm = data.value(Element.SELECTOR_ALGORITHM);
+    int rate = counted(data, promisedRate);
     boolean dependent =
         (algorithm != 0 && !ONE_IN_N.contains(algorithm) && rate != 1)
-            || template.value(Element.TIME_SPACE, bytes, at) != 0
-            || selectsFlows(template, bytes, at);
+            || data.value(Element.TIME_SPACE) != 0
+            || selectsFlows(data);
     return dependent ? UNUSABLE_RATE : rate;
   }
 
-  private static int counted(Template template, byte[] bytes, int at, int promisedRate) {
-    long taken = template.value(Element.PACKET_INTERVAL, bytes, at);
+  private static int counted(DataRecord data, int promisedRate) {
+    long taken = data.value(Element.PACKET_INTERVAL);
     // Cisco sends an interval without a space beside the size and population that it means.
-    if (taken != 0 && template.has(Element.PACKET_SPACE)) {
-      return oneIn(taken, taken + template.value(Element.PACKET_SPACE, bytes, at));
+    if (taken != 0 && data.has(Element.PACKET_SPACE)) {
+      return oneIn(taken, taken + data.value(Element.PACKET_SPACE));
     }
-    taken = template.value(Element.SAMPLE_SIZE, bytes, at);
+    taken = data.value(Element.SAMPLE_SIZE);
     if (taken != 0) {
-      return oneIn(taken, template.value(Element.SAMPLE_POPULATION, bytes, at));
+      return oneIn(taken, data.value(Element.SAMPLE_POPULATION));
     }
-    long interval = template.value(Element.SAMPLING_INTERVAL, bytes, at);
+    long interval = data.value(Element.SAMPLING_INTERVAL);
     if (interval == 0) {
-      interval = template.value(Element.SAMPLER_INTERVAL, bytes, at);
+      interval = data.value(Element.SAMPLER_INTERVAL);
     }
     if (interval != 0) {
       // RouterOS 6 writes its rate in the wrong byte order.
@@ -465,7 +458,7 @@ final class SamplingRates {
               && interval == Integer.toUnsignedLong(Integer.reverseBytes(promisedRate));
       return swapped ? promisedRate : oneIn(1, interval);
     }
-    long bits = template.value(Element.SAMPLING_PROBABILITY, bytes, at);
+    long bits = data.value(Element.SAMPLING_PROBABILITY);
     if (bits == 0) {
       return UNSTATED_RATE;
     }

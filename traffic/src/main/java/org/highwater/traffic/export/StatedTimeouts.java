@@ -2,6 +2,7 @@ package org.highwater.traffic.export;
 
 import java.util.HashMap;
 import java.util.Map;
+import org.highwater.traffic.ipfix.DataRecord;
 import org.highwater.traffic.ipfix.Element;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
@@ -32,9 +33,9 @@ final class StatedTimeouts {
   private final Map<Scope, Statement> statements = new HashMap<>();
   private long lastStatedMs;
 
-  void learn(int templateId, Template options, byte[] bytes, int at, long nowMs) {
-    long activeMs = ms(options.value(Element.ACTIVE_TIMEOUT, bytes, at));
-    long idleMs = ms(options.value(Element.IDLE_TIMEOUT, bytes, at));
+  void learn(DataRecord options, long nowMs) {
+    long activeMs = ms(options.value(Element.ACTIVE_TIMEOUT));
+    long idleMs = ms(options.value(Element.IDLE_TIMEOUT));
     if (activeMs == 0 && idleMs == 0) {
       if (!options.has(Element.ACTIVE_TIMEOUT) || !options.has(Element.IDLE_TIMEOUT)) {
         return;
@@ -42,10 +43,10 @@ final class StatedTimeouts {
       activeMs = ExportSink.NO_CACHE_MS;
       idleMs = ExportSink.NO_CACHE_MS;
     }
-    Scope scope = new Scope(templateId, options.scope(bytes, at));
+    Scope scope = new Scope(options.template().id, options.scope());
     if (statements.size() >= MAX_STATEMENTS && !statements.containsKey(scope)) {
       // The rest share one statement. There are no more of those than templates.
-      scope = new Scope(templateId, 0);
+      scope = new Scope(options.template().id, 0);
     }
     Statement last = statements.get(scope);
     long intervalMs = last == null ? LONGEST_INTERVAL_MS : Math.abs(nowMs - last.statedMs());

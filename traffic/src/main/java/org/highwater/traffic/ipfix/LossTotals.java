@@ -40,19 +40,19 @@ public record LossTotals(
   }
 
   /** Whether a total is the largest that its field can hold, and so may have stopped rising. */
-  public static boolean mayBeStuckIn(Template options, byte[] bytes, int at) {
-    return ALL.stream().anyMatch(each -> options.isAtMaximum(each, bytes, at));
+  public static boolean mayBeStuckIn(DataRecord options) {
+    return ALL.stream().anyMatch(each -> options.isAtMaximum(each));
   }
 
-  /** The totals that the options record last located states, each with a scope of its own. */
-  public static List<LossTotals> in(Template options, byte[] bytes, int at) {
+  /** The totals that the options record states, each with a scope of its own. */
+  public static List<LossTotals> in(DataRecord options) {
     List<LossTotals> totals = new ArrayList<>();
-    long scope = Hashing.chain(options.scope(bytes, at), options.id);
-    ToLongFunction<Element> value = element -> options.value(element, bytes, at) & Long.MAX_VALUE;
+    long scope = Hashing.chain(options.scope(), options.template().id);
+    ToLongFunction<Element> value = element -> options.value(element) & Long.MAX_VALUE;
     if (IGNORED.stream().anyMatch(options::has)) {
       totals.add(
           new LossTotals(
-              options.id,
+              options.template().id,
               scope,
               false,
               Math.max(value.applyAsLong(IGNORED_PACKETS), value.applyAsLong(IGNORED_FRAMES)),
@@ -62,7 +62,7 @@ public record LossTotals(
     if (UNSENT.stream().anyMatch(options::has)) {
       totals.add(
           new LossTotals(
-              options.id,
+              options.template().id,
               scope + 1,
               true,
               value.applyAsLong(UNSENT_PACKETS),
@@ -71,7 +71,8 @@ public record LossTotals(
     }
     if (options.has(IGNORED_RECORDS)) {
       totals.add(
-          new LossTotals(options.id, scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
+          new LossTotals(
+              options.template().id, scope + 2, true, 0, 0, value.applyAsLong(IGNORED_RECORDS)));
     }
     return totals;
   }

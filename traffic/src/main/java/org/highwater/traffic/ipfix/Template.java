@@ -35,7 +35,7 @@ public final class Template {
   /** The dataLinkFrameType of IEEE 802.3 (RFC 7133). */
   private static final int ETHERNET = 1;
 
-  final int id;
+  public final int id;
 
   /** Null unless this is a template of the usual kind. */
   final @Nullable FixedLayout fixed;
@@ -106,11 +106,6 @@ public final class Template {
 
   public boolean has32Bits(Element element) {
     return mask(element) == 0xffff_ffffL;
-  }
-
-  /** Whether this element of the record last located has the largest value that it can hold. */
-  public boolean isAtMaximum(Element element, byte[] bytes, int at) {
-    return has(element) && value(element, bytes, at) == mask(element);
   }
 
   private boolean hasAddresses() {
