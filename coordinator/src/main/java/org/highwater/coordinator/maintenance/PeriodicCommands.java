@@ -14,6 +14,7 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.machine.SecretRotation;
@@ -22,10 +23,12 @@ import org.highwater.state.message.CarryRevocations;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.submit.Retention;
+import org.highwater.state.submit.RosterKeeper;
 import org.highwater.wire.tls.WireVersion;
 
 /**
@@ -44,6 +47,7 @@ public final class PeriodicCommands implements Runnable {
   private final Retention retention;
   private final Fleet fleet;
   private CompletableFuture<byte[]> pending = CompletableFuture.completedFuture(null);
+  private final RosterKeeper keeper = new RosterKeeper();
   private long tickedEpoch;
 
   public PeriodicCommands(
@@ -90,6 +94,7 @@ public final class PeriodicCommands implements Runnable {
               .setKeyRetentionMs(config.retentionSeconds() * 1000L)
               .setFirstRevisableEpoch(fleet.firstRevisableEpoch())
               .setNewSwitches(fleet.connectedSwitches().minus(state.installedSwitches()).toString())
+              .setRoster(reviewRoster(nowMs))
               .setFinishesEpochs(true)
               .setCorrectsTime(true)
               .setDropsUnusedLists(true));
@@ -104,6 +109,14 @@ public final class PeriodicCommands implements Runnable {
       return;
     }
     pending = log.append(command.build().toByteArray(), TIMEOUT);
+  }
+
+  private RosterChange reviewRoster(long nowMs) {
+    AnswerState answers = state.answers();
+    return keeper.review(
+        answers.roster,
+        new RosterKeeper.Sight(
+            fleet.devices(), fleet::recentStats, answers.revisedSinceTick(), Epochs.at(nowMs)));
   }
 
   /**

@@ -35,7 +35,12 @@ public interface Fleet {
       @Nullable TrafficStats stats,
       Map<String, Long> counters,
       String problem,
-      int sourceDelayMs) {}
+      int sourceDelayMs) {
+    /** Whether its input takes most of the time that an answer has. */
+    public boolean waitsForExports() {
+      return sourceDelayMs > Epochs.DEADLINE_MS / 2;
+    }
+  }
 
   /**
    * One coordinator, this one included.

@@ -15,6 +15,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Premises;
 import org.highwater.core.json.SplitAnswer;
@@ -26,6 +27,7 @@ import org.highwater.state.message.AnswerHead;
 import org.highwater.state.message.EpochSpan;
 import org.highwater.state.message.LostEpochs;
 import org.highwater.state.message.Publish;
+import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.SavedAnswers;
 import org.highwater.state.message.Tick;
 import org.highwater.state.message.UnconfirmedStart;
@@ -34,6 +36,7 @@ import org.highwater.state.model.RereadEvents;
 import org.highwater.state.model.StoredQuery;
 import org.highwater.state.model.StreamEntry;
 import org.highwater.state.model.StreamEvent;
+import org.highwater.state.model.SwitchRoster;
 import org.highwater.state.store.AnswerTable;
 import org.highwater.state.store.Changes;
 import org.highwater.state.store.Keys;
@@ -86,6 +89,8 @@ public final class AnswerState {
   private volatile boolean isReplaced;
   final Revisions revisions;
   public final PaneTable panes;
+  public final SwitchRoster roster;
+  private volatile DeviceSet revisedSinceTick;
 
   AnswerState(Tables store, SavedAnswers saved) {
     this.store = store;
@@ -100,6 +105,8 @@ public final class AnswerState {
     unconfirmed = saved.hasUnconfirmed() ? saved.getUnconfirmed() : null;
     revisions = new Revisions(saved);
     panes = new PaneTable(store);
+    roster = new SwitchRoster(saved.getRoster());
+    revisedSinceTick = DeviceSet.parse(saved.getRevisedSinceTick());
     tail = new RecentEvents(lastPosition + 1);
   }
 
@@ -136,6 +143,19 @@ public final class AnswerState {
       }
     }
     return Optional.empty();
+  }
+
+  /** The switches that revisions have added to answers since the last tick. */
+  public DeviceSet revisedSinceTick() {
+    return revisedSinceTick;
+  }
+
+  /** The kept epochs that have got an answer or a revision since then, newest first. */
+  public List<Long> epochsWrittenSince(long sinceMs) {
+    return spans.descendingMap().values().stream()
+        .filter(span -> span.getLastWrittenMs() >= sinceMs)
+        .map(EpochSpan::getEpoch)
+        .toList();
   }
 
   public long lastPosition() {
@@ -319,6 +339,7 @@ public final class AnswerState {
           if (!head.getPane().isEmpty()) {
             panes.save(head);
           }
+          noteRevised(head, contributors);
           revisions.accept(query.planned(), head, contributors);
           // Only now, since a repeated merge's copy is usually rejected whole.
           unpacked = unpacked == null ? AnswerBatchCodec.unpack(batch) : unpacked;
@@ -339,6 +360,18 @@ public final class AnswerState {
       lastPosition += events.size();
     }
     return events.size();
+  }
+
+  private void noteRevised(AnswerHead head, DeviceSet contributors) {
+    Published before = revisions.latest(head.getQuery(), head.getEpoch());
+    if (before != null) {
+      revisedSinceTick = revisedSinceTick.plus(contributors.minus(before.contributors()));
+    }
+  }
+
+  void updateRoster(RosterChange change) {
+    roster.apply(change, highestEpoch + 1);
+    revisedSinceTick = DeviceSet.EMPTY;
   }
 
   /** A window must count what its earlier epochs' answers do, so it may not come before them. */
@@ -500,6 +533,8 @@ public final class AnswerState {
             .setOldestEpoch(oldestEpoch)
             .setHighestEpoch(highestEpoch)
             .addAllLost(lost)
+            .setRoster(roster.save())
+            .setRevisedSinceTick(revisedSinceTick.toString())
             .addAllSpans(spans.values());
     unconfirmedStart().ifPresent(saved::setUnconfirmed);
     revisions.saveTo(saved);

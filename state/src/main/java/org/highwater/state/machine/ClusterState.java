@@ -374,6 +374,7 @@ public final class ClusterState implements ReplicatedState {
           parts.correctTime(command.getTimestampMs());
         }
         parts.tick(command.getTimestampMs(), command.getTick());
+        parts.answers.updateRoster(command.getTick().getRoster());
         parts.queries.rotation.passExpiries(command.getTimestampMs());
         keysOnDisk = command.getTick().getKeysOnDisk();
         refreshCatalog();

@@ -33,6 +33,8 @@ import org.highwater.state.message.Publish;
 import org.highwater.state.message.RecordIncidents;
 import org.highwater.state.message.RestorePart;
 import org.highwater.state.message.Role;
+import org.highwater.state.message.RosterChange;
+import org.highwater.state.message.RosterEntry;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedList;
@@ -168,8 +170,14 @@ final class RandomCommands {
   }
 
   private static Command.Builder tick() {
+    RosterEntry.Builder late =
+        RosterEntry.newBuilder().setDevice(3).setState(RosterEntry.State.LATE);
     return Command.newBuilder()
-        .setTick(Tick.newBuilder().setRetentionMs(90_000).setDropsUnusedLists(true));
+        .setTick(
+            Tick.newBuilder()
+                .setRetentionMs(90_000)
+                .setDropsUnusedLists(true)
+                .setRoster(RosterChange.newBuilder().setWatched(true).addEntries(late)));
   }
 
   /** The answers that are due, and a revision of the one before them. */
