@@ -137,7 +137,9 @@ public final class AlertCommand {
               new Column("FOR", "for_epochs", seconds, true),
               new Column("HOLD-DOWN", "hold_down_epochs", seconds, true),
               Column.number("FIRING", "firing"),
-              Column.text("TROUBLE", "trouble")));
+              Column.number("QUEUED", "queued"),
+              Column.text("TROUBLE", "trouble"),
+              Column.text("UNSAFE", "unsafe")));
       return 0;
     }
   }

@@ -71,6 +71,22 @@ final class DestinationCommand {
     }
   }
 
+  static final class Basic {
+    @Option(
+        names = "--basic-user",
+        required = true,
+        paramLabel = "NAME",
+        description = "For Basic authentication, in place of a bearer token.")
+    String user;
+
+    @Option(
+        names = "--basic-password-file",
+        required = true,
+        paramLabel = "FILE",
+        description = "That user's password.")
+    Path passwordFile;
+  }
+
   @Command(name = "set", description = "Add a destination, or change one.")
   static final class Put extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "What alert rules call it.")
@@ -94,13 +110,11 @@ final class DestinationCommand {
     @Option(
         names = "--allow-plain-http",
         description =
-            "Send its secret over http:// beyond loopback, if a mesh or tunnel encrypts it.")
+            "Send its path and token or password over http:// beyond loopback, if a mesh or tunnel encrypts it.")
     boolean allowPlainHttp;
 
-    @Option(
-        names = "--secret-url",
-        description = "Keep all of the URL after its server secret, whatever it looks like.")
-    boolean secretUrl;
+    @ArgGroup(exclusive = false)
+    Basic basic;
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
@@ -111,8 +125,9 @@ final class DestinationCommand {
       if (bearerTokenFile != null) {
         body.put("bearer_token", Files.readString(bearerTokenFile).strip());
       }
-      if (secretUrl) {
-        body.put("secret_url", true);
+      if (basic != null) {
+        body.put("basic_user", basic.user)
+            .put("basic_password", Files.readString(basic.passwordFile).replaceFirst("\\R\\z", ""));
       }
       if (allowPlainHttp) {
         body.put("allow_plain_http", true);
@@ -124,7 +139,7 @@ final class DestinationCommand {
       output.done(
           "Alerts can now be sent to "
               + name
-              + (bearerTokenFile == null ? ", without a bearer token." : "."),
+              + (bearerTokenFile == null && basic == null ? ", without a bearer token." : "."),
           reply,
           NAME);
       return 0;
@@ -133,7 +148,7 @@ final class DestinationCommand {
 
   @Command(
       name = "list",
-      description = "List the destinations. Only an administrator sees their URLs.")
+      description = "List the destinations. Only an administrator sees their servers.")
   static final class ListAll extends RemoteCommand {
     @Override
     protected int run(HighwaterClient client, Output output) {
@@ -146,6 +161,7 @@ final class DestinationCommand {
               Column.text("KIND", "kind"),
               Column.text("URL", "url"),
               Column.yesOrNo("TOKEN", "has_bearer_token"),
+              Column.yesOrNo("PASSWORD", "has_basic_password"),
               Column.yesOrNo("IN THE CLEAR", "secret_in_the_clear")));
       return 0;
     }

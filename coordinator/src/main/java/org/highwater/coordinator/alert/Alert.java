@@ -122,6 +122,9 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
                   thresholdRate())
           : key + " is no longer reported in " + name;
     }
+    if (track.getKind() == AlertTrack.Kind.FOLDED) {
+      return name + ": " + track.getReason();
+    }
     if (track.getKind() == AlertTrack.Kind.DEGRADED) {
       return name + (firing ? " is degraded: " + track.getReason() : " is no longer degraded");
     }

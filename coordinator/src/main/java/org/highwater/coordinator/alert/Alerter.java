@@ -22,6 +22,8 @@ import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.alert.Destination;
+import org.highwater.state.alert.RuleOwnership;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
@@ -67,7 +69,7 @@ public final class Alerter implements AutoCloseable {
   private final LongSupplier clusterTimeMs;
   private final BooleanSupplier knowsTime;
   private final Fleet fleet;
-  private final AlertMeters meters;
+  private final DeliveryQueue.Meters meters;
   private final Notices notices = new Notices();
   private final PeakTraffic peaks = new PeakTraffic();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -97,9 +99,13 @@ public final class Alerter implements AutoCloseable {
     this.clusterTimeMs = clusterTimeMs;
     this.knowsTime = knowsTime;
     this.fleet = fleet;
-    this.webhooks = new WebhookClient(() -> Math.max(0, fleet.clockDisagreementMs()));
+    this.webhooks =
+        new WebhookClient(
+            () -> Math.max(0, fleet.clockDisagreementMs()),
+            () -> log.cluster().orElse(""),
+            this::otherOwnersOf);
     this.routes = new RouteWatch(webhooks::standingRoutes);
-    this.meters = new AlertMeters(metrics);
+    this.meters = new DeliveryQueue.Meters(metrics);
   }
 
   /**
@@ -210,10 +216,7 @@ public final class Alerter implements AutoCloseable {
       reader = new AnswerReader(state.answers(), notices, fleet::devices, peaks, queries);
     }
     for (AlertDestination destination : destinations) {
-      deliveries
-          .computeIfAbsent(
-              destination.getName(),
-              fresh -> new DeliveryQueue(state, webhooks, meters, this::append, this::wake))
+      deliveryTo(destination)
           .step(
               destination,
               byDestination.getOrDefault(destination.getName(), List.of()),
@@ -241,6 +244,37 @@ public final class Alerter implements AutoCloseable {
     if (saving.isDone() && (isLogIdle || rules.stream().anyMatch(this::hasUnsavedRoutes))) {
       save(rules);
     }
+  }
+
+  private DeliveryQueue deliveryTo(AlertDestination destination) {
+    DeliveryQueue known = deliveries.get(destination.getName());
+    DeliveryQueue delivery =
+        switch (Destination.of(destination)) {
+          case Destination.Webhook _ ->
+              known instanceof WebhookDelivery
+                  ? known
+                  : new WebhookDelivery(state, webhooks, meters, this::append, this::wake);
+          case Destination.Alertmanager _, Destination.Mitigator _ ->
+              known instanceof LeaseDelivery
+                  ? known
+                  : new LeaseDelivery(state, webhooks, meters, this::wake);
+        };
+    deliveries.put(destination.getName(), delivery);
+    return delivery;
+  }
+
+  private List<String> otherOwnersOf(Alert alert) {
+    return state
+        .queries()
+        .find(alert.rule().getQuery())
+        .map(
+            stored ->
+                RuleOwnership.objections(
+                    alert.rule().getOwner(),
+                    stored.owner(),
+                    alert.query(),
+                    state.queries().lists()::find))
+        .orElse(List.of());
   }
 
   /** An operator may be waiting to see these. */
@@ -282,7 +316,7 @@ public final class Alerter implements AutoCloseable {
   }
 
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
-    return now.getFinished()
+    return now.getFinished() != saved.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
         || PeakTraffic.from(now.getPeaksList())
             .hasRisenAbove(PeakTraffic.from(saved.getPeaksList()), now.getNextEpoch())

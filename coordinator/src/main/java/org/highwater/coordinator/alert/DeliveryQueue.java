@@ -1,43 +1,37 @@
 package org.highwater.coordinator.alert;
 
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
-import org.highwater.state.machine.AlertState;
+import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
-import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
-import org.highwater.state.message.FiringTracks;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One destination's alerts, one request at a time. Its rules take turns, and each moves on only
- * when the destination has accepted what it raised, so an outage costs bounded memory and delays
- * nobody else.
+ * One destination's alerts, one request at a time. Its rules take turns, and a request that fails
+ * is retried with exponential backoff, so an outage delays no other destination.
  */
-final class DeliveryQueue {
+abstract sealed class DeliveryQueue permits LeaseDelivery, WebhookDelivery {
   private static final Logger LOG = LoggerFactory.getLogger(DeliveryQueue.class);
 
   /** Chosen, not measured: five rules can fire on all their keys in one request. */
   static final int BATCH_ALERTS = 500;
 
-  /** For a webhook that is behind: 2 MB of JSON, and 2,000 alerts an epoch at the slowest. */
-  private static final int LARGEST_BATCH_ALERTS = 8 * BATCH_ALERTS;
-
   /** The other destinations get a turn after so many rules: 20 ms if each follows 5,000 keys. */
-  private static final int RULES_PER_STEP = 50;
+  static final int RULES_PER_STEP = 50;
 
-  /** Exponential backoff. Chosen, not measured: several retries fit in one epoch. */
+  /** Chosen, not measured: several retries fit in one epoch. */
   private static final long FIRST_RETRY_MS = 500;
 
   /** A tenth of the lease, so a destination that is back is renewed long before an alert lapses. */
@@ -48,204 +42,91 @@ final class DeliveryQueue {
     CompletableFuture<?> save(AlertsDelivered news);
   }
 
-  private final ClusterState state;
-  private final WebhookClient webhooks;
-  private final AlertMeters meters;
-  private final Saver saver;
-  private final Runnable wake;
-  private final Map<Long, RuleOutbox> outboxes = new HashMap<>();
+  /** The metrics of alerting. They move only on the leader. */
+  static final class Meters {
+    final Counter sent;
+    final Counter retries;
+    final Counter skippedEpochs;
+    final AtomicLong failingDestinations = new AtomicLong();
 
-  /** While delivery fails, each rule is also followed ahead of it, to show what is firing. */
-  private final Map<Long, RuleOutbox> lookAheads = new HashMap<>();
+    Meters(MeterRegistry metrics) {
+      sent =
+          Counter.builder("highwater.alerts.sent")
+              .description("Alerts that a destination accepted, with repeats and renewals")
+              .register(metrics);
+      retries =
+          Counter.builder("highwater.alerts.retries")
+              .description("Requests to a destination that failed and will be made again")
+              .register(metrics);
+      skippedEpochs =
+          Counter.builder("highwater.alerts.skipped.epochs")
+              .description("Answers that were gone before any leader had read them for alerts")
+              .register(metrics);
+      Gauge.builder("highwater.alerts.failing.destinations", failingDestinations::get)
+          .description("Destinations whose last request failed")
+          .register(metrics);
+    }
+  }
 
-  private final Map<Long, List<AlertTrack>> firingNow = new HashMap<>();
-  private final ResolvedAlerts resolved = new ResolvedAlerts();
+  final ClusterState state;
+  final WebhookClient webhooks;
+  final Meters meters;
 
-  private List<Alert> repeats = List.of();
-  private final List<RuleOutbox> batch = new ArrayList<>();
-  private long lastRuleOfBatch;
-  private long lastRuleServed;
-  private @Nullable CompletableFuture<WebhookClient.Result> attempt;
-  private int batchAlerts = BATCH_ALERTS;
+  /** Asks for a step soon. */
+  final Runnable wake;
+
+  final Map<Long, RuleOutbox> outboxes = new HashMap<>();
   private int failures;
   private long retryAtMs;
   private String trouble = "";
 
-  /**
-   * @param wake asks for a step soon
-   */
-  DeliveryQueue(
-      ClusterState state, WebhookClient webhooks, AlertMeters meters, Saver saver, Runnable wake) {
-    this.wake = wake;
+  DeliveryQueue(ClusterState state, WebhookClient webhooks, Meters meters, Runnable wake) {
     this.state = state;
     this.webhooks = webhooks;
     this.meters = meters;
-    this.saver = saver;
-  }
-
-  boolean isFailing() {
-    return failures > 0;
-  }
-
-  /** Never behind what the replicated state has saved. */
-  AlertProgress progressOf(AlertRule rule) {
-    AlertProgress.Builder progress =
-        outboxOf(rule).delivered(rule).toBuilder().setDeliveryError(trouble).clearPresent();
-    List<AlertTrack> present = firingNow.get(rule.getNumber());
-    if (present != null) {
-      progress.setPresent(FiringTracks.newBuilder().addAllTracks(present));
-    }
-    return progress.build();
+    this.wake = wake;
   }
 
   /** Does whatever can be done without waiting. */
-  void step(AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
-    if (attempt != null && attempt.isDone()) {
-      WebhookClient.Result result = attempt.join();
-      resizeBatch(!AlertState.holdsLeases(destination) && result.trouble().isEmpty());
-      if (result.trouble().isEmpty()) {
-        batch.forEach(outbox -> outbox.noteRoutes(result));
-        boolean hasMoreRoom = batch.stream().anyMatch(RuleOutbox::hasFreedRoute);
-        succeeded(nowMs);
-        if (hasMoreRoom) {
-          outboxes.values().forEach(RuleOutbox::retryRefusals);
-        }
-      } else {
-        failed(destination, result.trouble(), nowMs);
-      }
-      attempt = null;
-    }
-    if (attempt == null) {
-      gather(destination, rules, reader, nowMs);
-      repeats =
-          destination.getKind() == AlertDestination.Kind.ALERTMANAGER
-              ? dueRepeats(nowMs)
-              : List.of();
-      if (batch.isEmpty() && repeats.isEmpty()) {
-        succeeded(nowMs);
-      } else if (nowMs >= retryAtMs) {
-        attempt = send(destination, nowMs);
-        var unused = attempt.thenRun(wake);
-      }
-    }
-    lookAhead(rules, reader);
+  abstract void step(
+      AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs);
+
+  /** Never behind what the replicated state has saved. */
+  AlertProgress progressOf(AlertRule rule) {
+    return withTrouble(outboxOf(rule).delivered(rule));
   }
 
-  /** A webhook that accepts a full request is behind, so its next may be twice as large. */
-  private void resizeBatch(boolean mayGrow) {
-    boolean wasFull =
-        batch.stream().mapToInt(outbox -> outbox.alerts().size()).sum() >= batchAlerts;
-    if (!mayGrow) {
-      batchAlerts = BATCH_ALERTS;
-    } else if (wasFull) {
-      batchAlerts = Math.min(LARGEST_BATCH_ALERTS, 2 * batchAlerts);
-    }
+  final AlertProgress withTrouble(AlertProgress progress) {
+    return progress.toBuilder().setDeliveryError(trouble).clearPresent().build();
   }
 
-  private List<Alert> dueRepeats(long nowMs) {
-    List<Alert> news = batch.stream().flatMap(outbox -> outbox.alerts().stream()).toList();
-    resolved.note(news, nowMs);
-    return resolved.due(nowMs, BATCH_ALERTS - news.size());
-  }
-
-  private void lookAhead(List<AlertRule> rules, AnswerReader reader) {
-    firingNow.clear();
-    if (!isFailing()) {
-      lookAheads.clear();
-      return;
-    }
-    for (AlertRule rule : rules) {
-      RuleOutbox ahead =
-          lookAheads.computeIfAbsent(
-              rule.getNumber(), number -> new RuleOutbox(state, skipped -> {}));
-      firingNow.put(rule.getNumber(), ahead.skim(rule, reader));
-    }
-  }
-
-  private RuleOutbox outboxOf(AlertRule rule) {
+  final RuleOutbox outboxOf(AlertRule rule) {
     return outboxes.computeIfAbsent(
         rule.getNumber(), number -> new RuleOutbox(state, meters.skippedEpochs::increment));
   }
 
-  /** Fills the batch, beginning after the last rule that was served. */
-  private void gather(
-      AlertDestination destination, List<AlertRule> rules, AnswerReader reader, long nowMs) {
-    boolean leases = AlertState.holdsLeases(destination);
-    Set<Long> numbers = rules.stream().map(AlertRule::getNumber).collect(Collectors.toSet());
-    outboxes.keySet().retainAll(numbers);
-    lookAheads.keySet().retainAll(numbers);
+  /** The rules, beginning after the one that was served last. */
+  static List<AlertRule> inTurn(List<AlertRule> rules, long lastServed) {
     List<AlertRule> inTurn = new ArrayList<>(rules);
-    inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastRuleServed));
-    batch.clear();
-    int room = batchAlerts;
-    int reads = 0;
-    for (AlertRule rule : inTurn) {
-      RuleOutbox outbox = outboxOf(rule);
-      if (outbox.isIdle(rule, reader) && !(leases && outbox.mayRenew(rule, nowMs))) {
-        continue;
-      }
-      if (++reads > RULES_PER_STEP && !isFailing()) {
-        wake.run();
-        return;
-      }
-      lastRuleOfBatch = room > 0 ? rule.getNumber() : lastRuleOfBatch;
-      if (leases) {
-        outbox.readLeases(rule, destination.getKind(), reader, nowMs);
-      } else if (room > 0) {
-        // A rule's alerts stay together, so they must fit the small request that follows a failure.
-        outbox.readEvents(rule, reader, Math.min(room, BATCH_ALERTS));
-      }
-      if (outbox.alerts().isEmpty()) {
-        outbox.accepted();
-      } else if (room > 0) {
-        batch.add(outbox);
-        room -= outbox.alerts().size();
-      }
-    }
+    inTurn.sort(Comparator.comparing(rule -> rule.getNumber() <= lastServed));
+    return inTurn;
   }
 
-  private CompletableFuture<WebhookClient.Result> send(AlertDestination destination, long nowMs) {
-    List<Alert> alerts = new ArrayList<>(repeats);
-    AlertsDelivered.Builder unsaved = AlertsDelivered.newBuilder();
-    for (RuleOutbox outbox : batch) {
-      alerts.addAll(outbox.alerts());
-      unsaved.addAllSending(outbox.raised());
-    }
-    Map<Integer, String> deviceNames = state.deviceNames();
-    if (unsaved.getSendingCount() == 0) {
-      return webhooks.send(destination, alerts, deviceNames, nowMs);
-    }
-    return saver
-        .save(unsaved.build())
-        // Asynchronously, since the log's applying thread completes the saving.
-        .thenComposeAsync(
-            saved -> {
-              // A URL that was replaced before they were saved would never hear their end.
-              AlertDestination current =
-                  state
-                      .alerts()
-                      .destination(destination.getName())
-                      .filter(to -> to.getKind() == destination.getKind())
-                      .orElseThrow();
-              return webhooks.send(current, alerts, deviceNames, nowMs);
-            })
-        .exceptionally(failure -> WebhookClient.Result.failed("the log could not save them first"));
+  final boolean isFailing() {
+    return failures > 0;
   }
 
-  private void succeeded(long nowMs) {
-    resolved.repeated(repeats, nowMs);
-    for (RuleOutbox outbox : batch) {
-      meters.sent.increment(outbox.alerts().size());
-      outbox.accepted();
-    }
-    batch.clear();
-    lastRuleServed = lastRuleOfBatch;
+  final boolean maySendAt(long nowMs) {
+    return nowMs >= retryAtMs;
+  }
+
+  final void noteSuccess() {
     failures = 0;
     retryAtMs = 0;
     trouble = "";
   }
 
-  private void failed(AlertDestination destination, String why, long nowMs) {
+  final void noteFailure(AlertDestination destination, String why, long nowMs) {
     if (!why.equals(trouble)) {
       LOG.warn("Cannot deliver alerts to {}: {}; retrying", destination.getName(), why);
     }

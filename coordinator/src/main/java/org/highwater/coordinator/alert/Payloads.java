@@ -8,9 +8,11 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.highwater.core.json.QueryJson;
@@ -24,6 +26,7 @@ import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.model.StoredQuery;
 
 /** What each kind of destination is sent. */
@@ -55,7 +58,7 @@ public final class Payloads {
   }
 
   /** Chat services show {@code text}, so their incoming webhooks work as they are. */
-  static JsonNode webhook(List<Alert> alerts, Map<Integer, String> deviceNames) {
+  static JsonNode webhook(List<Alert> alerts, Map<Integer, String> deviceNames, String cluster) {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     String lines =
         alerts.stream()
@@ -66,7 +69,37 @@ public final class Payloads {
     // A query's name must not be able to write a chat service's links and mentions.
     body.put("text", lines.replace("<", "&lt;") + (more > 0 ? "\nand " + more + " more" : ""));
     ArrayNode list = body.putArray("alerts");
-    alerts.forEach(alert -> list.add(json(alert, deviceNames)));
+    alerts.forEach(alert -> list.add(json(alert, deviceNames, cluster)));
+    return body;
+  }
+
+  /**
+   * Ends every alert of another cluster. It has all the fields of an alert, so that a receiver that
+   * does not know its kind sees only the end of an incident that it never heard of.
+   */
+  static JsonNode restart(String cluster, long nowMs) {
+    String incident = UUID.nameUUIDFromBytes(("restart " + cluster).getBytes(UTF_8)).toString();
+    String summary =
+        "Highwater was restored or forced to start. All of its earlier alerts are over, and those"
+            + " that still hold fire anew.";
+    long epoch = Epochs.at(nowMs);
+    ObjectNode body = JsonNodeFactory.instance.objectNode().put("text", summary);
+    body.putArray("alerts")
+        .addObject()
+        .put("id", incident + "-resolved")
+        .put("incident", incident)
+        .put("state", "resolved")
+        .put("kind", "former_cluster")
+        .put("cluster", cluster)
+        .put("rule", "")
+        .put("owner", "")
+        .put("query", "")
+        .put("query_name", "")
+        .put("since", time(Epochs.startMs(epoch)))
+        .put("since_epoch", epoch)
+        .put("epoch", epoch)
+        .put("summary", summary)
+        .put("reason", "a restore or a forced start");
     return body;
   }
 
@@ -75,7 +108,9 @@ public final class Payloads {
    * has not accepted, or gave no routes, are marked.
    */
   public static List<ObjectNode> firing(
-      AlertRule rule, Query query, AlertProgress progress, Map<Integer, String> deviceNames) {
+      AlertRule rule, Query query, ClusterState state, String cluster) {
+    AlertProgress progress = state.alerts().progressOf(rule);
+    Map<Integer, String> deviceNames = state.deviceNames();
     Function<AlertTrack, Alert> alertOf =
         track ->
             new Alert(
@@ -91,11 +126,14 @@ public final class Payloads {
             .filter(AlertTrack::getFiring)
             .map(alertOf)
             .map(Alert::incident)
-            .collect(Collectors.toSet());
+            .collect(Collectors.toCollection(HashSet::new));
+    state.alerts().queueOf(rule).getAlertsList().stream()
+        .filter(QueuedAlert::getFiring)
+        .forEach(queued -> delivered.remove(Alert.incident(rule, queued.getTrack())));
     List<ObjectNode> firing = new ArrayList<>();
     for (AlertTrack track : AlertState.firingIn(progress)) {
       Alert alert = alertOf.apply(track);
-      ObjectNode json = json(alert, deviceNames);
+      ObjectNode json = json(alert, deviceNames, cluster);
       if (track.getAbsentEpochs() > 0) {
         json.put("holding_down", true);
       }
@@ -114,7 +152,7 @@ public final class Payloads {
     return Alert.incident(rule, track);
   }
 
-  private static ObjectNode json(Alert alert, Map<Integer, String> deviceNames) {
+  private static ObjectNode json(Alert alert, Map<Integer, String> deviceNames, String cluster) {
     AlertTrack track = alert.track();
     ObjectNode json =
         JsonNodeFactory.instance
@@ -123,6 +161,7 @@ public final class Payloads {
             .put("incident", alert.incident())
             .put("state", alert.state())
             .put("kind", alert.kind())
+            .put("cluster", cluster)
             .put("rule", AlertState.idOf(alert.rule().getNumber()))
             .put("owner", alert.rule().getOwner())
             .put("query", alert.queryId())
@@ -131,6 +170,9 @@ public final class Payloads {
             .put("since_epoch", track.getSinceEpoch())
             .put("epoch", alert.epoch())
             .put("summary", alert.summary(deviceNames));
+    if (track.getKind() == AlertTrack.Kind.FOLDED) {
+      json.put("folded", track.getFolded());
+    }
     if (!alert.isAboutKey()) {
       return json.put("reason", track.getReason());
     }
@@ -148,7 +190,12 @@ public final class Payloads {
   }
 
   /** For {@code POST /api/v2/alerts}, which takes alerts with equal labels to be one. */
-  static JsonNode alertmanager(List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
+  static JsonNode alertmanager(
+      List<Alert> alerts,
+      Map<Integer, String> deviceNames,
+      String cluster,
+      Function<Alert, List<String>> otherOwners,
+      long nowMs) {
     ArrayNode list = JsonNodeFactory.instance.arrayNode();
     for (Alert alert : alerts) {
       ObjectNode json = list.addObject();
@@ -167,7 +214,12 @@ public final class Payloads {
       ObjectNode annotations =
           json.putObject("annotations")
               .put("summary", alert.summary(deviceNames))
-              .put("incident", alert.incident());
+              .put("incident", alert.incident())
+              .put("cluster", cluster);
+      List<String> others = otherOwners.apply(alert);
+      if (!others.isEmpty()) {
+        annotations.put("other_owners", String.join(", and ", others));
+      }
       if (!alert.track().getTraffic().isEmpty()) {
         annotations.put("traffic", alert.track().getTraffic());
       }

@@ -17,13 +17,15 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
+import org.highwater.state.alert.Destination;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
-import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.QueuedAlert;
+import org.highwater.state.message.RaisedAlerts;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.RouteReport;
 import org.highwater.state.message.SentAlert;
@@ -32,10 +34,9 @@ import org.highwater.state.model.StreamEntry;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The alerts of one rule that its destination has not accepted yet, and how far it has.
+ * Follows one rule through the stream of answers, and holds the alerts that it has not handed on.
  *
- * <p>A webhook gets every alert, in order. Each firing one goes into the log before it is sent, so
- * that a later leader can resolve it even if the answer that raised it is gone. A destination in
+ * <p>For a webhook, every alert is handed to the log, which queues it. A destination in
  * Alertmanager's format holds leases instead: it gets only each alert's last state, and is told
  * that one is firing only while recent answers say so.
  */
@@ -52,9 +53,6 @@ final class RuleOutbox {
   /** Several renewals in a row can fail before an alert lapses. */
   static final long RENEW_MS = Payloads.LEASE_MS / 5;
 
-  /** A rule waits for its progress to be saved at this many: ten epochs of all new keys. */
-  private static final int MAX_UNSAVED_ALERTS = 10 * AlertTracker.MAX_KEYS;
-
   /** Beyond those known to have a lease: a request that seemed to fail may have given more. */
   private static final int MAX_ENDED_LEASES = 2 * AlertTracker.MAX_KEYS;
 
@@ -67,7 +65,6 @@ final class RuleOutbox {
   private final StoredAnswers stored = new StoredAnswers();
   private final LongConsumer skippedEpochs;
   private final List<Alert> alerts = new ArrayList<>();
-  private final List<SentAlert> raised = new ArrayList<>();
   private @Nullable AlertProgress delivered;
   private @Nullable AlertProgress afterAlerts;
   private long renewedAtMs;
@@ -82,16 +79,15 @@ final class RuleOutbox {
   /** Never behind what the replicated state has saved. */
   AlertProgress delivered(AlertRule rule) {
     AlertProgress saved = state.alerts().progressOf(rule);
-    return delivered == null || AlertState.isBehind(delivered, saved) ? saved : delivered;
+    return delivered == null
+            || delivered.getRaised() != saved.getRaised()
+            || AlertState.isBehind(delivered, saved)
+        ? saved
+        : delivered;
   }
 
   List<Alert> alerts() {
     return alerts;
-  }
-
-  /** Those of {@link #alerts} that must be in the log before a webhook hears of them. */
-  List<SentAlert> raised() {
-    return raised;
   }
 
   /** Notes the routes of {@link #alerts}. A note lasts until its alert is next sent. */
@@ -128,7 +124,6 @@ final class RuleOutbox {
     delivered = afterAlerts == null ? delivered : afterAlerts;
     afterAlerts = null;
     alerts.clear();
-    raised.clear();
   }
 
   /** Whether reading now would change nothing, as between two epochs. */
@@ -150,14 +145,45 @@ final class RuleOutbox {
         || !sentDecisions.containsAll(state.alerts().decisionsOf(rule));
   }
 
-  /** For a webhook: reads on if nothing waits, until it has about this many alerts. */
-  void readEvents(AlertRule rule, AnswerReader reader, int room) {
-    long position = delivered(rule).getPosition();
-    long unsaved =
-        state.alerts().sentOf(rule).stream().filter(sent -> sent.getPosition() <= position).count();
-    if (alerts.isEmpty() && unsaved < MAX_UNSAVED_ALERTS) {
-      read(rule, reader, room);
+  /**
+   * For a webhook: reads on until it has about this many alerts. If there are any, the rule moves
+   * on only once the log has them.
+   */
+  RaisedAlerts readEvents(AlertRule rule, AnswerReader reader, int room) {
+    afterAlerts = withFormerClustersInDoubt(delivered(rule), rule);
+    read(rule, reader, room);
+    AlertProgress after = requireNonNull(afterAlerts);
+    RaisedAlerts.Builder raised =
+        RaisedAlerts.newBuilder()
+            .setProgress(after.toBuilder().setRaised(after.getRaised() + alerts.size()));
+    for (Alert alert : alerts) {
+      raised.addAlerts(
+          QueuedAlert.newBuilder()
+              .setFiring(alert.firing())
+              .setEpoch(alert.epoch())
+              .setTrack(alert.track()));
     }
+    if (!alerts.isEmpty()) {
+      afterAlerts = null;
+    }
+    accepted();
+    return raised.build();
+  }
+
+  /**
+   * After a forced start, a webhook is told that all earlier alerts are over. So however few
+   * answers were lost, a key that is still listed must fire anew.
+   */
+  private AlertProgress withFormerClustersInDoubt(AlertProgress progress, AlertRule rule) {
+    long firstEpoch = state.answers().firstEpochAfter(rule.getQuery(), progress.getPosition());
+    AlertProgress.Builder marked = progress.toBuilder();
+    for (int i = 0; i < progress.getTracksCount(); i++) {
+      AlertTrack track = progress.getTracks(i);
+      if (track.getFiring() && track.getSinceEpoch() < firstEpoch) {
+        marked.setTracks(i, track.toBuilder().setInDoubt(true));
+      }
+    }
+    return marked.build();
   }
 
   /** Reads on and sends nothing, and returns what is firing by then. */
@@ -170,9 +196,8 @@ final class RuleOutbox {
   }
 
   /** For leases: reads on even while alerts wait, so that a retry says what is true by then. */
-  void readLeases(AlertRule rule, AlertDestination.Kind kind, AnswerReader reader, long nowMs) {
+  void readLeases(AlertRule rule, Destination to, AnswerReader reader, long nowMs) {
     RevisionFollower follower = read(rule, reader, Integer.MAX_VALUE);
-    raised.clear();
     if (follower != null && afterAlerts != null) {
       long present = Epochs.at(nowMs);
       boolean hasReadAll = afterAlerts.getPosition() >= reader.lastPosition();
@@ -191,7 +216,7 @@ final class RuleOutbox {
           unleased.stream()
               .filter(alert -> due.contains(alert.incident()) || isUnseenSinceAGap(alert))
               .toList();
-      withholdEnded(unleased, follower, kind, present);
+      withholdEnded(unleased, follower, to, present);
       Set<String> inDoubt =
           follower.firing().stream()
               .filter(RuleOutbox::isUnseenSinceAGap)
@@ -234,12 +259,12 @@ final class RuleOutbox {
    * left out, and a person is better told.
    */
   private void withholdEnded(
-      List<Alert> unleased, RevisionFollower follower, AlertDestination.Kind kind, long present) {
+      List<Alert> unleased, RevisionFollower follower, Destination to, long present) {
     Set<String> ended = new HashSet<>();
     for (Alert alert : unleased) {
       int holdDown = alert.rule().getHoldDownEpochs();
       int patient = Math.max(holdDown, LONG_ENDED_EPOCHS);
-      if (kind == AlertDestination.Kind.ALERTMANAGER
+      if (to.routes().isEmpty()
           ? follower.hasBeenGoneFor(patient, patient, alert.track(), present)
           : follower.hasBeenGoneFor(
               Math.min(holdDown, LONG_ENDED_EPOCHS), 1, alert.track(), present)) {
@@ -369,8 +394,7 @@ final class RuleOutbox {
     resolveOrphans(follower, rule, query, from.getPosition(), position);
     if (position >= lastPosition && AlertState.isStanding(rule)) {
       for (Notices.Notice notice : reader.noticesOf(rule.getQuery())) {
-        // It follows the last answer, so no progress that was saved before it may cover it.
-        follower.accept(notice).ifPresent(alert -> add(alert, position + 1));
+        follower.accept(notice).ifPresent(alerts::add);
       }
     }
     // A rule that was removed ends at once. One whose query has ended first reads its revisions.
@@ -385,6 +409,7 @@ final class RuleOutbox {
         follower
             .progress()
             .setPosition(position)
+            .setRaised(from.getRaised())
             .putAllRefusals(from.getRefusalsMap())
             .putAllRoutes(from.getRoutesMap())
             .build();
@@ -438,9 +463,12 @@ final class RuleOutbox {
           // Its retention has just ended, so the next read skips its epoch.
           return entry.position() - 1;
         }
-        skipLostEpochs(follower, rule, entry.position());
+        if (skipLostEpochs(follower, rule, entry.position())) {
+          // The next read begins the new history, and knows which alerts are from before it.
+          return entry.position() - 1;
+        }
         adoptEarlyAlerts(follower, rule, entry.position());
-        follower.accept(parsed.answer()).forEach(alert -> add(alert, entry.position()));
+        follower.accept(parsed.answer()).forEach(alerts::add);
         bytes += parsed.jsonBytes();
         epochs += entry.revision() == 0 ? 1 : 0;
         if (alerts.size() >= room || (bytes >= TURN_BYTES && epochs >= TURN_EPOCHS)) {
@@ -453,21 +481,8 @@ final class RuleOutbox {
     return position;
   }
 
-  private void add(Alert alert, long position) {
-    alerts.add(alert);
-    if (alert.firing()) {
-      raised.add(
-          SentAlert.newBuilder()
-              .setRule(alert.rule().getNumber())
-              .setPosition(position)
-              .setEpoch(alert.epoch())
-              .setTrack(alert.track())
-              .build());
-    }
-  }
-
   /**
-   * Takes over what an earlier leader fired on notices before this position, so that no later
+   * Takes over what an earlier release fired on notices before this position, so that no later
    * answer or notice fires those keys under other ids.
    */
   private void adoptEarlyAlerts(RevisionFollower follower, AlertRule rule, long position) {
@@ -478,19 +493,24 @@ final class RuleOutbox {
     }
   }
 
-  /** Epochs that a new history closed will never have the answers that the rule waits for. */
-  private void skipLostEpochs(RevisionFollower follower, AlertRule rule, long position) {
+  /**
+   * Epochs that a new history closed will never have the answers that the rule waits for. Returns
+   * whether there were any.
+   */
+  private boolean skipLostEpochs(RevisionFollower follower, AlertRule rule, long position) {
     long epoch = state.answers().firstEpochAfter(rule.getQuery(), position);
-    if (follower.nextEpoch() < epoch) {
+    boolean skips = follower.nextEpoch() < epoch;
+    if (skips) {
       skippedEpochs.accept(epoch - follower.nextEpoch());
       follower.skipTo(epoch);
     }
+    return skips;
   }
 
   /**
-   * Resolves what an earlier leader raised between two positions, and this one did not, because the
-   * answers that it read are gone. One that the destination may not have heard of is sent as firing
-   * first.
+   * Resolves what a backup or an earlier release raised between two positions, and this did not,
+   * because the answers that it read are gone. One that the destination may not have heard of is
+   * sent as firing first.
    */
   private void resolveOrphans(
       RevisionFollower follower, AlertRule rule, Query query, long after, long through) {

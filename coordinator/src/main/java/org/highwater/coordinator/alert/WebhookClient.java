@@ -3,6 +3,7 @@ package org.highwater.coordinator.alert;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -15,6 +16,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodySubscriber;
 import java.net.http.HttpResponse.BodySubscribers;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,12 +24,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.highwater.core.json.QueryJson;
+import org.highwater.state.alert.Destination;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.RouteReport;
 
@@ -71,11 +76,20 @@ public final class WebhookClient {
   private final Map<String, HttpClient> clients = new HashMap<>();
 
   private final LongSupplier votersAheadMs;
+  private final Supplier<String> cluster;
+  private final Function<Alert, List<String>> otherOwners;
 
   /**
    * @param votersAheadMs is added to each lease, which by the switches' clocks could arrive expired
+   * @param cluster gives the cluster's id
+   * @param otherOwners says who else can change what an alert's rule fires on
    */
-  WebhookClient(LongSupplier votersAheadMs) {
+  WebhookClient(
+      LongSupplier votersAheadMs,
+      Supplier<String> cluster,
+      Function<Alert, List<String>> otherOwners) {
+    this.cluster = cluster;
+    this.otherOwners = otherOwners;
     this.votersAheadMs = votersAheadMs;
   }
 
@@ -109,17 +123,38 @@ public final class WebhookClient {
 
   CompletableFuture<Result> send(
       AlertDestination to, List<Alert> alerts, Map<Integer, String> deviceNames, long nowMs) {
-    if (to.getKind() == AlertDestination.Kind.WEBHOOK) {
-      return post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames));
-    }
-    String url = urlOf(to, "/api/v2/alerts");
-    JsonNode body = Payloads.alertmanager(alerts, deviceNames, nowMs + votersAheadMs.getAsLong());
-    if (to.getKind() == AlertDestination.Kind.ALERTMANAGER) {
-      return post(to, url, body);
-    }
-    // A request cannot be taken back: one that is left with a paused or unreachable process is
-    // obeyed when that returns. So routes are asked only of one that has just replied.
-    return post(to, url, Payloads.alertmanager(List.of(), deviceNames, nowMs))
+    String leasesUrl = urlOf(to, "/api/v2/alerts");
+    long leasedAtMs = nowMs + votersAheadMs.getAsLong();
+    return switch (Destination.of(to)) {
+      case Destination.Webhook _ ->
+          post(to, to.getUrl(), Payloads.webhook(alerts, deviceNames, cluster.get()));
+      // It may really be `highwater mitigate`, whose rules the API has then not checked.
+      case Destination.Alertmanager _ ->
+          post(
+              to,
+              leasesUrl,
+              Payloads.alertmanager(alerts, deviceNames, cluster.get(), otherOwners, leasedAtMs));
+      case Destination.Mitigator _ ->
+          postOnceItReplies(
+              to,
+              leasesUrl,
+              Payloads.alertmanager(
+                  alerts, deviceNames, cluster.get(), alert -> List.of(), leasedAtMs));
+    };
+  }
+
+  /** Tells a webhook that the alerts of every former cluster are over. */
+  CompletableFuture<Result> sendRestart(AlertDestination to, long nowMs) {
+    return post(to, to.getUrl(), Payloads.restart(cluster.get(), nowMs));
+  }
+
+  /**
+   * A request cannot be taken back: one that is left with a paused or unreachable process is obeyed
+   * when that returns. So routes are asked only of one that has just replied.
+   */
+  private CompletableFuture<Result> postOnceItReplies(
+      AlertDestination to, String url, JsonNode body) {
+    return post(to, url, JsonNodeFactory.instance.arrayNode())
         .thenCompose(
             probe ->
                 probe.trouble().isEmpty()
@@ -158,8 +193,11 @@ public final class WebhookClient {
   private CompletableFuture<HttpResponse<byte[]>> exchange(
       AlertDestination to, HttpRequest.Builder request) {
     request.header("User-Agent", "Highwater");
-    if (!to.getBearerToken().isEmpty()) {
-      request.header("Authorization", "Bearer " + to.getBearerToken());
+    if (!to.getBasicUser().isEmpty()) {
+      byte[] pair = (to.getBasicUser() + ":" + to.getCredential()).getBytes(UTF_8);
+      request.header("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
+    } else if (!to.getCredential().isEmpty()) {
+      request.header("Authorization", "Bearer " + to.getCredential());
     }
     CompletableFuture<HttpResponse<byte[]>> sent =
         clientFor(to).sendAsync(request.build(), WebhookClient::onlyRefusals);

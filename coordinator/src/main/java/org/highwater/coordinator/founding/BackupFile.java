@@ -15,9 +15,9 @@ import java.nio.file.Path;
 import java.util.Base64;
 import java.util.Optional;
 import org.highwater.coordinator.access.Secrets;
-import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.identity.Authority;
 import org.highwater.identity.AuthorityCipher;
+import org.highwater.state.alert.DestinationUrls;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
@@ -26,7 +26,7 @@ import org.highwater.wire.tls.WireVersion;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The document that {@code GET /v1/backup} gives. The bearer tokens and secret URLs of the alerts'
+ * The document that {@code GET /v1/backup} gives. The tokens, passwords and URLs of the alerts'
  * destinations are encrypted in it, so that a stored backup lets nobody send an alert.
  */
 public final class BackupFile {
@@ -62,14 +62,14 @@ public final class BackupFile {
     Backup.Builder locked = backup.toBuilder();
     SavedAlerts.Builder alerts = backup.getAlerts().toBuilder().clearDestinations();
     for (AlertDestination one : backup.getAlerts().getDestinationsList()) {
-      if (!one.getBearerToken().isEmpty()) {
+      if (!one.getCredential().isEmpty()) {
         locked.putLockedTokens(
             one.getName(),
-            ByteString.copyFrom(AuthorityCipher.encrypt(one.getBearerToken(), authority)));
+            ByteString.copyFrom(AuthorityCipher.encrypt(one.getCredential(), authority)));
       }
-      AlertDestination.Builder open = one.toBuilder().clearBearerToken();
-      if (DestinationUrls.hasSecret(one)) {
-        open.setUrl(DestinationUrls.serverOf(one.getUrl()) + "/" + DestinationUrls.MASK);
+      AlertDestination.Builder open = one.toBuilder().clearCredential();
+      if (DestinationUrls.hasSecret(one.getUrl())) {
+        open.setUrl(DestinationUrls.masked(one.getUrl()));
         locked.putLockedUrls(
             one.getName(), ByteString.copyFrom(AuthorityCipher.encrypt(one.getUrl(), authority)));
       }
@@ -117,7 +117,7 @@ public final class BackupFile {
       AlertDestination.Builder open = one.toBuilder();
       ByteString token = backup.getLockedTokensMap().get(one.getName());
       if (token != null && authority.isPresent()) {
-        open.setBearerToken(authority.get().decrypt(token.toByteArray()));
+        open.setCredential(authority.get().decrypt(token.toByteArray()));
       }
       ByteString url = backup.getLockedUrlsMap().get(one.getName());
       if (url != null && authority.isPresent()) {

@@ -437,12 +437,14 @@ paths:
               type: object
               required: [kind, url]
               properties:
-                kind: {enum: [webhook, alertmanager, blackhole, flowspec], description: "The last two are `highwater mitigate`. A rule that could get no routes from one is a 409."}
+                kind: {enum: [webhook, alertmanager, blackhole, flowspec], description: "The last two are `highwater mitigate`. A rule for one is a 409 if no route could match its query, if that has a limit or a share, or if the rule's owner does not own the query and its lists."}
                 url: {type: string, description: "A webhook's URL, or the base URL of another kind."}
                 bearer_token: {type: string, description: Sent with each request; never shown.}
-                allow_plain_http: {type: boolean, default: false, description: "Lets a bearer token, or a secret in the URL, go over http:// beyond loopback. Not for blackhole or flowspec."}
-                secret_url: {type: boolean, default: false, description: "All of the URL after its server is a secret, whatever it looks like. It stays so until the URL is given in full again."}
-                keep_bearer_token: {type: boolean, default: false, description: "Without `bearer_token`, keeps the one that it has."}
+                allow_plain_http: {type: boolean, default: false, description: "Lets a token, a password or anything after the URL's host go over http:// beyond loopback. Not for blackhole or flowspec."}
+                secret_url: {type: boolean, deprecated: true, default: false, description: "It has no effect, since everything after a URL's host is secret."}
+                basic_user: {type: string, description: "For Basic authentication, in place of `bearer_token`. Not for blackhole or flowspec."}
+                basic_password: {type: string, description: "Goes with `basic_user`; never shown."}
+                keep_bearer_token: {type: boolean, default: false, description: "Without a new token or password, keeps the one that it has."}
                 ca_certificates: {type: string, description: "In PEM form. Its HTTPS is checked against these, instead of the JDK's trust store."}
       responses:
         "200":
@@ -1156,7 +1158,9 @@ components:
         id: {type: string}
         incident: {type: string}
         state: {enum: [firing, resolved]}
-        kind: {enum: [key, degraded, too_many_keys]}
+        kind: {enum: [key, degraded, too_many_keys, folded, former_cluster], description: "Only a webhook gets the last two, and only as resolved. `former_cluster` ends every alert that came with another `cluster`."}
+        cluster: {type: string, description: The id of the cluster that sends it.}
+        folded: {type: integer, description: "For the kind `folded`: how many alerts it stands for."}
         rule: {type: string}
         owner: {type: string}
         query: {type: string}
@@ -1184,9 +1188,11 @@ components:
         name: {type: string}
         kind: {enum: [webhook, alertmanager, blackhole, flowspec]}
         has_bearer_token: {type: boolean}
+        has_basic_password: {type: boolean}
+        basic_user: {type: string, description: Shown only to an administrator.}
         secret_in_the_clear: {type: boolean, description: "Whether a secret goes to it over http:// beyond loopback. Shown only to an administrator."}
         ca_certificates: {type: string, description: Shown only to an administrator.}
-        url: {type: string, description: "Shown only to an administrator, with REDACTED for each secret in it. A PUT of this same text keeps the URL."}
+        url: {type: string, description: "Shown only to an administrator, with REDACTED for everything after its host. A PUT of this same text keeps the URL."}
     AlertRule:
       type: object
       required:
@@ -1206,8 +1212,10 @@ components:
         hold_down_epochs: {type: integer, description: Answers in a row before it is resolved.}
         next_epoch:
           type: integer
-          description: Earlier epochs' alerts are delivered. Saved once a minute while nothing changes.
+          description: Earlier epochs' alerts are queued or delivered. Saved once a minute while nothing changes.
         firing: {type: integer, description: How many of its alerts are firing.}
+        queued: {type: integer, description: How many of its alerts wait for its webhook to accept them.}
+        unsafe: {type: string, description: "Why this rule of an earlier release, which announces routes, would be refused now."}
         trouble: {type: string, description: "Why delivery is stuck, if it is."}
     Query:
       type: object

@@ -39,7 +39,10 @@ class PayloadsTest {
     int most = DeliveryQueue.BATCH_ALERTS + 4 * AlertTracker.MAX_KEYS + 2;
     List<Alert> alerts = Collections.nCopies(most, new Alert(rule, query, track.build(), true, 1));
 
-    String body = Payloads.alertmanager(alerts, Map.of(1_000_000, list), 1).toString();
+    String body =
+        Payloads.alertmanager(
+                alerts, Map.of(1_000_000, list), "0".repeat(16), alert -> List.of(), 1)
+            .toString();
     assertThat(body.getBytes(UTF_8).length).isLessThan(6 << 20);
   }
 }

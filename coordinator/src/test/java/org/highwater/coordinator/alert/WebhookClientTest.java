@@ -63,7 +63,7 @@ class WebhookClientTest {
             true,
             0);
     try {
-      new WebhookClient(() -> 0)
+      new WebhookClient(() -> 0, () -> "00000000000000aa", any -> List.of())
           .send(
               AlertDestination.newBuilder().setKind(kind).setUrl(url).build(),
               List.of(alert),

@@ -179,7 +179,7 @@ class AdministrationTest extends TwoNodes {
         assertThat(fresh.send(ADMIN, "POST", "/v1/restore", backup.raw().body()).text("detail"))
             .contains("backup unlock");
         fresh.send(ADMIN, "POST", "/v1/restore", BackupFile.unlock(file, key).toString());
-        assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getBearerToken())
+        assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getCredential())
             .isEqualTo(key.isPresent() ? "s3cret" : "");
         assertThat(fresh.backend.state().backup().getAlerts().getDestinations(0).getUrl())
             .endsWith(key.isPresent() ? "=s3cret" : ":1/REDACTED");

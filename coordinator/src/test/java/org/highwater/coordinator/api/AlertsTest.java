@@ -26,22 +26,29 @@ import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
+import org.highwater.state.machine.AlertState;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
+import org.highwater.state.message.Caller;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Form;
+import org.highwater.state.message.SentAlert;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AlertsTest extends TwoNodes {
   private static final String RULES = "/v1/alerts/rules";
   private static final String NOC = "/v1/alerts/destinations/noc";
   private static final String RULE =
       "{\"query\": \"q-1\", \"destination\": \"noc\", \"hold_down_epochs\": 1}";
+
+  /** The webhook acts on the request, but the sender cannot know that. */
+  private static final int LOST_REPLY = 504;
 
   private final BlockingQueue<JsonNode> accepted = new LinkedBlockingQueue<>();
   private final AtomicInteger requests = new AtomicInteger();
@@ -58,7 +65,7 @@ class AlertsTest extends TwoNodes {
           boolean known =
               "Bearer s3".equals(exchange.getRequestHeaders().getFirst("Authorization"));
           int status = known ? webhookStatus : 401;
-          if (status == 200) {
+          if (status == 200 || status == LOST_REPLY) {
             requests.incrementAndGet();
             Node.JSON.readTree(exchange.getRequestBody()).path("alerts").forEach(accepted::add);
           }
@@ -98,6 +105,18 @@ class AlertsTest extends TwoNodes {
         new SimpleMeterRegistry());
   }
 
+  /** Its clock stands still, at a time at which no quiet progress is saved. */
+  private Alerter leadWithoutRetries() {
+    return Alerter.start(
+        "a",
+        a.backend.state(),
+        a.backend.log(),
+        () -> Epochs.closeMs(firstEpoch),
+        () -> true,
+        fleet,
+        new SimpleMeterRegistry());
+  }
+
   private void publish(int epoch, int keys) {
     a.publish(List.of(Samples.answer(1, firstEpoch + epoch, 0, "0-15", keys)));
   }
@@ -125,7 +144,8 @@ class AlertsTest extends TwoNodes {
         fresh.beginAt(fleet.nowMs);
         long epoch = Epochs.at(fleet.nowMs + 2_500) + 1;
         fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
-        assertThat(accepted.poll(30, TimeUnit.SECONDS)).isNotNull();
+        assertThat(accepted.take().path("kind").asText()).isEqualTo("former_cluster");
+        assertThat(accepted.take().path("state").asText()).isEqualTo("firing");
       }
     }
   }
@@ -137,9 +157,7 @@ class AlertsTest extends TwoNodes {
     try (Alerter leader = lead(a, true)) {
       publish(0, 1);
       firing = accepted.poll(30, TimeUnit.SECONDS);
-      while (a.backend.state().alerts().firingCount() == 0) {
-        Thread.sleep(20);
-      }
+      awaitDelivered(1);
     }
     Authority authority = Authority.create(directory);
     Path file = Files.writeString(directory.resolve("backup"), a.get("/v1/backup").raw().body());
@@ -149,6 +167,7 @@ class AlertsTest extends TwoNodes {
       long epoch = fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).number("first_epoch");
       try (Alerter leader = lead(fresh, true)) {
         fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
+        assertThat(accepted.take().path("kind").asText()).isEqualTo("former_cluster");
         JsonNode resolved = accepted.poll(30, TimeUnit.SECONDS);
         assertThat(resolved.path("state").asText()).isEqualTo("resolved");
         assertThat(resolved.path("incident")).isEqualTo(firing.path("incident"));
@@ -160,24 +179,150 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A-981: a backup knows no alert that fired after it")
-  void soIsOneThatFiredAfterTheBackup() throws Exception {
+  void anAlertThatFiredAfterABackupIsEndedOnceAfterItsRestore() throws Exception {
     a.send(Node.ADMIN, "POST", RULES, RULE);
     Authority authority = Authority.create(directory);
     Path file = Files.writeString(directory.resolve("backup"), a.get("/v1/backup").raw().body());
     String backup = BackupFile.unlock(file, Optional.of(authority)).toString();
     try (Alerter leader = lead(a, true)) {
       publish(0, 1);
-      accepted.take();
+      assertThat(accepted.take().path("cluster").asText()).isEqualTo(MemoryLog.CLUSTER);
     }
     passEpochs(10);
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       long epoch = fresh.send(Node.ADMIN, "POST", "/v1/restore", backup).number("first_epoch");
+      fresh.log().cluster = "00000000000000bb";
       try (Alerter leader = lead(fresh, true)) {
         fresh.publish(List.of(Samples.answer(1, epoch, 0, "0-15", 1)));
-        assertThat(accepted.take().path("state").asText()).isEqualTo("resolved");
+        JsonNode end = accepted.take();
+        assertThat(end.path("state").asText()).isEqualTo("resolved");
+        assertThat(end.path("kind").asText()).isEqualTo("former_cluster");
+        assertThat(end.path("cluster").asText()).isEqualTo("00000000000000bb");
+        JsonNode next = accepted.take();
+        assertThat(next.path("state").asText()).isEqualTo("firing");
+        assertThat(next.path("cluster")).isEqualTo(end.path("cluster"));
       }
     }
+  }
+
+  @Test
+  void aFloodFiresAnewAfterAForcedStartThoughLessThanItsHoldDownWasLost() throws Exception {
+    a.send(Node.ADMIN, "POST", RULES, RULE.replace(": 1}", ": 180}"));
+    Answer flood = Samples.answer(1, firstEpoch, 0, "0-15", 1);
+    JsonNode fired;
+    try (Alerter leader = lead(a, true)) {
+      a.publish(List.of(flood));
+      fired = accepted.take();
+      awaitDelivered(1);
+    }
+    a.found();
+    a.beginAt(Epochs.startMs(firstEpoch + 9));
+    for (int epoch = 10; epoch <= 11; epoch++) {
+      a.publish(
+          List.of(
+              Samples.answer(1, firstEpoch + epoch, 0, "0-15", 0).withKeys(flood.keys(), null)));
+    }
+    try (Alerter leader = lead(a, true)) {
+      assertThat(accepted.take().path("kind").asText()).isEqualTo("former_cluster");
+      assertThat(accepted.take().path("id").asText())
+          .isEqualTo(fired.path("incident").asText() + "-resolved");
+      JsonNode again = accepted.take();
+      assertThat(again.path("state").asText()).isEqualTo("firing");
+      assertThat(again.path("key")).isEqualTo(fired.path("key"));
+      assertThat(again.path("incident")).isNotEqualTo(fired.path("incident"));
+    }
+  }
+
+  @Test
+  void anAlertThatAnEarlierReleaseSentIsResolvedThoughItsAnswerIsGone() throws Exception {
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 0);
+    AlertTrack.Builder track =
+        AlertTrack.newBuilder().setKey("192.0.2.0/24").setSinceEpoch(firstEpoch).setFiring(true);
+    SentAlert.Builder sent =
+        SentAlert.newBuilder()
+            .setRule(1)
+            .setPosition(a.backend.state().answers().lastPosition())
+            .setEpoch(firstEpoch)
+            .setTrack(track);
+    Command old =
+        Command.newBuilder()
+            .setAlertsDelivered(AlertsDelivered.newBuilder().addSending(sent))
+            .build();
+    a.log().append(old.toByteArray(), Duration.ZERO).join();
+    try (Alerter leader = lead(a, true)) {
+      assertThat(accepted.take().path("state").asText()).isEqualTo("firing");
+      assertThat(accepted.take().path("state").asText()).isEqualTo("resolved");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, false", "8, true"})
+  void aRestoreInAnEarlierReleasesLogEndsNoAlertsAtTheUpgrade(int rules, boolean isOwed) throws IOException {
+    try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
+      String token = fresh.backend.state().tokens().all().iterator().next().getId();
+      Command restore =
+          Command.newBuilder()
+              .setTimestampMs(fleet.nowMs)
+              .setCaller(Caller.newBuilder().setRequest("old").setToken(token).setRules(rules))
+              .setRestore(a.backend.state().backup())
+              .build();
+      fresh.log().append(restore.toByteArray(), Duration.ZERO).join();
+      AlertState alerts = fresh.backend.state().alerts();
+      assertThat(alerts.isOwedRestart(alerts.destination("noc").orElseThrow())).isEqualTo(isOwed);
+    }
+  }
+
+  @Test
+  void aSealedClusterLeavesItsQueuedAlertsToItsSuccessor() throws InterruptedException {
+    webhookStatus = 503;
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    try (Alerter first = leadWithoutRetries()) {
+      awaitRules(rules -> rules.at("/0/queued").asInt() == 1);
+    }
+    assertThat(a.send(Node.ADMIN, "POST", "/v1/seal", "{}").status()).isEqualTo(200);
+    webhookStatus = 200;
+    try (Alerter second = lead(a, true)) {
+      Thread.sleep(500);
+      // The first leader's one request may have arrived late.
+      assertThat(requests).hasValueLessThanOrEqualTo(1);
+    }
+    assertThat(
+            a.backend
+                .state()
+                .alerts()
+                .queueOf(a.backend.state().alerts().rules().getFirst())
+                .getAlertsCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aDestinationCanAskForBasicAuthentication() throws InterruptedException {
+    BlockingQueue<String> headers = new LinkedBlockingQueue<>();
+    webhook.createContext(
+        "/api/v2/alerts",
+        exchange -> {
+          headers.add(exchange.getRequestHeaders().getFirst("Authorization"));
+          exchange.sendResponseHeaders(200, -1);
+          exchange.close();
+        });
+    String body =
+        """
+        {"kind": "alertmanager", "url": "http://127.0.0.1:%d",
+         "basic_user": "Aladdin", "basic_password": "open sesame"}""";
+    a.send(Node.ADMIN, "PUT", NOC, body.formatted(webhook.getAddress().getPort()));
+    a.send(Node.ADMIN, "POST", RULES, RULE);
+    publish(0, 1);
+    try (Alerter leader = leadWithoutRetries()) {
+      // The example in RFC 7617.
+      assertThat(headers.take()).isEqualTo("Basic QWxhZGRpbjpvcGVuIHNlc2FtZQ==");
+    }
+  }
+
+  private void awaitDelivered(int firing) throws InterruptedException {
+    awaitRules(
+        rules -> rules.at("/0/firing").asInt() == firing && rules.at("/0/queued").asInt() == 0);
   }
 
   @Test
@@ -301,10 +446,10 @@ class AlertsTest extends TwoNodes {
     String ana = a.issue("\"owner\": \"ana\", \"role\": \"operator\"").text("token");
     String bo = a.issue("\"owner\": \"bo\", \"role\": \"operator\"").text("token");
     assertThat(a.send(ana, "GET", "/v1/alerts/destinations", null).raw().body())
-        .doesNotContain("secret");
+        .doesNotContain("secret", "127.0.0.1");
     assertThat(a.get("/v1/alerts/destinations").raw().body())
-        .contains("secret")
-        .doesNotContain("s3");
+        .contains("127.0.0.1")
+        .doesNotContain("s3", "/secret");
     assertThat(put("file:///etc/passwd").text("field")).isEqualTo("url");
     assertThat(a.send(ana, "POST", RULES, RULE.replace("noc", "mine")).status()).isEqualTo(404);
 
@@ -322,12 +467,14 @@ class AlertsTest extends TwoNodes {
     a.send(Node.ADMIN, "POST", RULES, RULE);
     publish(0, 1);
     JsonNode fired;
-    try (Alerter first = lead(a, false)) {
+    webhookStatus = LOST_REPLY;
+    try (Alerter first = leadWithoutRetries()) {
       fired = accepted.take();
     }
+    webhookStatus = 200;
     try (Alerter second = lead(b, true)) {
       assertThat(accepted.take()).isEqualTo(fired);
-      awaitRules(rules -> rules.at("/0/firing").asInt() == 1);
+      awaitDelivered(1);
       assertThat(a.get("/v1/alerts").json().path("alerts")).containsExactly(fired);
     }
     publish(1, 0);
@@ -358,19 +505,27 @@ class AlertsTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-301: an alert is lost with its answer",
-      withExceptions = AssertionError.class)
   void anAlertThatWaitsPastRetentionIsStillDelivered() throws InterruptedException {
+    webhookStatus = 503;
     a.send(Node.ADMIN, "POST", RULES, RULE);
     publish(0, 1);
-    for (int epoch = 1; epoch <= 30; epoch++) {
-      publish(epoch, epoch == 30 ? 1 : 0);
+    try (Alerter first = lead(a, true)) {
+      awaitRules(rules -> rules.at("/0/trouble").asText().equals("it replied 503"));
+      for (int epoch = 1; epoch <= 30; epoch++) {
+        publish(epoch, epoch == 5 || epoch == 30 ? 1 : 0);
+      }
+      awaitRules(rules -> rules.at("/0/queued").asInt() == 5);
     }
     passEpochs(30);
-    try (Alerter leader = lead(a, true)) {
-      assertThat(accepted.take().path("since_epoch").asLong()).isEqualTo(firstEpoch);
+    assertThat(a.backend.state().answers().oldestEpoch()).isGreaterThan(firstEpoch + 6);
+    webhookStatus = 200;
+    try (Alerter second = lead(b, true)) {
+      awaitDelivered(1);
     }
+    assertThat(accepted)
+        .extracting(
+            alert -> alert.path("epoch").asLong() - firstEpoch + " " + alert.path("state").asText())
+        .containsSubsequence("0 firing", "1 resolved", "5 firing", "6 resolved", "30 firing");
   }
 
   @Test
@@ -380,7 +535,7 @@ class AlertsTest extends TwoNodes {
     JsonNode fired;
     try (Alerter first = lead(a, true)) {
       fired = accepted.take();
-      awaitRules(rules -> rules.at("/0/firing").asInt() == 1);
+      awaitDelivered(1);
     }
     a.send(Node.ADMIN, "DELETE", "/v1/queries/q-1", null);
     passEpochs(60);
@@ -412,6 +567,7 @@ class AlertsTest extends TwoNodes {
 
       webhookStatus = 200;
       awaitRules(rules -> rules.at("/0/next_epoch").asLong() == firstEpoch + 2);
+      awaitDelivered(2);
       assertThat(a.get("/v1/alerts").json().path("alerts"))
           .hasSize(2)
           .noneMatch(alert -> alert.has("undelivered"));

@@ -10,17 +10,21 @@ import org.highwater.identity.Authority;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No rule names these destinations, so nothing is sent to them. */
 class DestinationSecretsTest extends TwoNodes {
+  private static final String BASIC =
+      ", \"basic_user\": \"Aladdin\", \"basic_password\": \"open sesame\"";
+
   @ParameterizedTest
   @CsvSource({
-    "/services/T01/B02/aB3dE5fG7hJ9kL1mN3pQ5rS7, /services/T01/B02/REDACTED",
-    "/webhook1/3fa94c07be12, /webhook1/REDACTED",
-    "/hook/MZXW6YTBOI4DQNR, /hook/REDACTED",
-    "/hook?team=noc&api_key=abc, /hook?team=noc&api_key=REDACTED",
-    "/alertmanager-webhook-receiver, /alertmanager-webhook-receiver"
+    "/services/T01/B02/aB3dE5fG7hJ9kL1mN3pQ5rS7, /REDACTED",
+    "/webhook1/3fa94c07be12, /REDACTED",
+    "/hook/MZXW6YTBOI4DQNR, /REDACTED",
+    "/hook?team=noc&api_key=abc, /REDACTED",
+    "/alertmanager-webhook-receiver, /REDACTED",
+    "?swordfish, /REDACTED",
+    "/, /"
   })
   void aUrlIsShownWithoutItsSecretAndKeepsItWhenSentBack(String path, String shown) {
     String server = "https://hooks-0123456789abcdef.invalid";
@@ -38,10 +42,14 @@ class DestinationSecretsTest extends TwoNodes {
   void noSecretGoesOverPlainHttpBeyondLoopbackUnlessAllowed() {
     String token = ", \"bearer_token\": \"s3\"";
     assertThat(put("http://noc.invalid/hook", token).text("field")).isEqualTo("url");
+    assertThat(put("http://noc.invalid/hook", "").text("field")).isEqualTo("url");
+    assertThat(put("http://noc.invalid", BASIC).text("field")).isEqualTo("url");
     assertThat(put("http://localhost.invalid/hook?token=s3", "").text("field")).isEqualTo("url");
     assertThat(
             List.of(
-                put("http://noc.invalid/hook", ""),
+                put("http://noc.invalid:9093/", ""),
+                put("http://127.0.0.1:1/hook", ""),
+                put("http://[::1]:1/hook", ""),
                 put("http://127.0.0.1:1/hook", token),
                 put("https://noc.invalid/hook", token)))
         .allMatch(reply -> reply.text("secret_in_the_clear").equals("false"));
@@ -60,28 +68,37 @@ class DestinationSecretsTest extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-52: a secret that looks like a word needs secret_url",
-      withExceptions = AssertionError.class)
-  void norIsOneThatLooksLikeAWord() {
+  void aSecretThatLooksLikeAWordIsNotShown() {
     assertThat(put("https://noc.invalid/hook/swordfish", "").text("url"))
         .doesNotContain("swordfish");
   }
 
   @Test
-  void aUrlThatIsCalledSecretStaysSoInListingsAndBackups() throws IOException {
+  void aPathAndAPasswordAreInNoListingOrBackupAndSecretUrlIsStillAccepted() throws IOException {
     Authority.create(directory);
     String shown = "https://noc.invalid/REDACTED";
     String secret = ", \"secret_url\": true";
     assertThat(put("http://noc.invalid/hook/swordfish", secret).text("field")).isEqualTo("url");
-    assertThat(put("https://noc.invalid/hook/swordfish", secret).text("url")).isEqualTo(shown);
+    assertThat(put("https://noc.invalid/hook/swordfish", secret + BASIC).text("url"))
+        .isEqualTo(shown);
 
-    assertThat(put(shown, "").text("url")).isEqualTo(shown);
+    assertThat(put(shown, ", \"keep_bearer_token\": true").raw().body())
+        .contains(shown, "Aladdin")
+        .doesNotContain("sesame");
     assertThat(Base64.getDecoder().decode(a.get("/v1/backup").text("data")))
         .asString(StandardCharsets.ISO_8859_1)
         .contains("noc.invalid")
-        .doesNotContain("swordfish");
+        .doesNotContain("swordfish", "sesame");
     assertThat(a.backend.state().alerts().destinations().getFirst().getUrl()).endsWith("swordfish");
+  }
+
+  @Test
+  void basicAuthenticationNeedsBothOfItsPartsAndNoBearerToken() {
+    String url = "https://noc.invalid";
+    assertThat(put(url, ", \"basic_user\": \"Aladdin\"").text("field")).isEqualTo("basic_password");
+    assertThat(put(url, BASIC.replace("Aladdin", "a:b")).text("field")).isEqualTo("basic_user");
+    assertThat(put(url, BASIC + ", \"bearer_token\": \"s3\"").text("field"))
+        .isEqualTo("basic_user");
   }
 
   private Node.Response put(String url, String more) {

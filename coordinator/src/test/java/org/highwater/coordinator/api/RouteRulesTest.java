@@ -142,6 +142,7 @@ class RouteRulesTest extends TwoNodes {
     assertRefused(edit(desk, "q-2", "\"limit\": 10"), "it has a LIMIT");
     JsonNode rules = a.get("/v1/alerts/rules").json();
     assertThat(rules.findValuesAsText("state")).containsOnly("standing").hasSize(3);
+    assertThat(rules.findValuesAsText("unsafe")).singleElement().asString().contains("a share");
   }
 
   @Test

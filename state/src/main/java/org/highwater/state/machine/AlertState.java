@@ -2,12 +2,14 @@ package org.highwater.state.machine;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -17,19 +19,24 @@ import org.highwater.core.query.Filter;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
 import org.highwater.core.route.KeyTraffic;
+import org.highwater.state.alert.AlertIdentity;
+import org.highwater.state.alert.AlertQueues;
+import org.highwater.state.alert.Destination;
+import org.highwater.state.alert.FormerWebhooks;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
+import org.highwater.state.message.AlertQueue;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.AlertsDelivered;
 import org.highwater.state.message.FormerWebhook;
 import org.highwater.state.message.Outcome.Code;
+import org.highwater.state.message.QueuedAlert;
 import org.highwater.state.message.Role;
 import org.highwater.state.message.RouteDecision;
 import org.highwater.state.message.SavedAlerts;
 import org.highwater.state.message.SentAlert;
 import org.highwater.state.message.Token;
-import org.highwater.state.model.FormerWebhooks;
 import org.highwater.state.model.StoredQuery;
 
 /** Alert rules, their destinations and how far delivery got. Any thread may call what is public. */
@@ -45,11 +52,15 @@ public final class AlertState {
   private final Map<Long, AlertProgress> progress = new ConcurrentSkipListMap<>();
   private final Map<Long, List<SentAlert>> sent = new ConcurrentSkipListMap<>();
   private final Map<Long, List<RouteDecision>> decisions = new ConcurrentSkipListMap<>();
+  private final AlertQueues queues;
+  private final Set<String> owedRestart = new ConcurrentSkipListSet<>();
   private final FormerWebhooks formerWebhooks;
   private long lastNumber;
 
   AlertState(SavedAlerts saved) {
     formerWebhooks = new FormerWebhooks(saved.getFormerWebhooksList());
+    queues = new AlertQueues(saved.getQueuesList());
+    owedRestart.addAll(saved.getOwedRestartList());
     lastNumber = saved.getLastNumber();
     saved.getDestinationsList().forEach(this::put);
     saved.getRulesList().forEach(rule -> rules.put(rule.getNumber(), rule));
@@ -68,17 +79,19 @@ public final class AlertState {
   }
 
   public static boolean isBehind(AlertProgress one, AlertProgress other) {
-    return one.getNextEpoch() < other.getNextEpoch() || one.getPosition() < other.getPosition();
+    return one.getNextEpoch() < other.getNextEpoch()
+        || one.getPosition() < other.getPosition()
+        || one.getRaised() < other.getRaised();
   }
 
   /** Whether it takes Alertmanager's format, in which an alert lapses unless it is renewed. */
   public static boolean holdsLeases(AlertDestination destination) {
-    return destination.getKind() != AlertDestination.Kind.WEBHOOK;
+    return Destination.of(destination).holdsLeases();
   }
 
   /** Whether it is declared to be {@code highwater mitigate}. */
   public static boolean announcesRoutes(AlertDestination destination) {
-    return holdsLeases(destination) && destination.getKind() != AlertDestination.Kind.ALERTMANAGER;
+    return Destination.of(destination).routes().isPresent();
   }
 
   /** The alerts that are firing, whether or not their destination has accepted them. */
@@ -142,7 +155,21 @@ public final class AlertState {
             .build();
   }
 
-  /** The rule's alerts that may have been sent as firing since its saved progress, oldest first. */
+  public AlertQueue queueOf(AlertRule rule) {
+    return queues.of(rule.getNumber());
+  }
+
+  /** Whether this webhook has yet to hear that the alerts of a former cluster are over. */
+  public boolean isOwedRestart(AlertDestination webhook) {
+    return owedRestart.contains(webhook.getName());
+  }
+
+  /** Has the webhooks among these told that a former cluster's alerts are over. */
+  void noteRestart(List<AlertDestination> former) {
+    former.stream().filter(one -> !holdsLeases(one)).forEach(one -> owedRestart.add(one.getName()));
+  }
+
+  /** The rule's alerts from a backup or an earlier release that its progress does not cover. */
   public List<SentAlert> sentOf(AlertRule rule) {
     return sent.getOrDefault(rule.getNumber(), List.of());
   }
@@ -241,6 +268,16 @@ public final class AlertState {
 
   void put(AlertDestination destination) {
     destinations.put(destination.getName(), destination);
+    if (holdsLeases(destination)) {
+      // Leases say only what holds now, so the events that waited for a webhook have no use.
+      owedRestart.remove(destination.getName());
+      for (AlertRule rule : rules()) {
+        if (rule.getDestination().equals(destination.getName())) {
+          queues.clear(rule.getNumber());
+          forgetIfDone(rule);
+        }
+      }
+    }
   }
 
   /** Notes what a webhook may hold as firing, if this is about to take its place. */
@@ -282,6 +319,7 @@ public final class AlertState {
       boolean isFiring =
           sendsLeasesTo(name)
               || !sentOf(rule).isEmpty()
+              || queueOf(rule).getAlertsCount() > 0
               || progressOf(rule).getTracksList().stream().anyMatch(AlertTrack::getFiring);
       if (isFiring && !isFailing) {
         throw new CommandRejectedException(
@@ -295,6 +333,7 @@ public final class AlertState {
     }
     users.forEach(rule -> forget(rule.getNumber()));
     destinations.remove(name);
+    owedRestart.remove(name);
     formerWebhooks.removeAllOf(name);
   }
 
@@ -381,17 +420,36 @@ public final class AlertState {
   }
 
   void delivered(AlertsDelivered news) {
-    news.getProgressList().forEach(this::delivered);
+    AlertQueues.Changes changes = queues.change(rules.values());
+    news.getProgressList().forEach(one -> advance(one, List.of(), changes));
+    news.getRaisedList().forEach(one -> advance(one.getProgress(), one.getAlertsList(), changes));
+    news.getAcceptedMap()
+        .forEach(
+            (number, sequence) ->
+                find(number)
+                    .ifPresent(
+                        rule -> {
+                          changes.accept(rule, sequence);
+                          forgetIfDone(rule);
+                        }));
+    owedRestart.remove(news.getToldOfRestart());
     noteSent(news.getSendingList());
     news.getSettledList().forEach(formerWebhooks::settle);
   }
 
-  /** A former leader's news may arrive after its successor's, and must not undo it. */
-  private void delivered(AlertProgress news) {
+  /**
+   * A command may come twice, and a former leader's may come after its successor's. So news counts
+   * only if it follows on from the alerts that have been queued, and goes back on nothing.
+   */
+  private void advance(AlertProgress news, List<QueuedAlert> raised, AlertQueues.Changes changes) {
     AlertRule rule = rules.get(news.getRule());
-    if (news.getFinished()) {
-      forget(news.getRule());
-    } else if (rule != null && !isBehind(news, progressOf(rule))) {
+    if (rule != null
+        && news.getRaised() == progressOf(rule).getRaised() + raised.size()
+        && (news.getFinished()
+            || (!progressOf(rule).getFinished() && !isBehind(news, progressOf(rule))))) {
+      if (!raised.isEmpty() && !sendsLeasesTo(rule.getDestination())) {
+        changes.append(rule, raised);
+      }
       progress.put(news.getRule(), news);
       noteSent(rule, List.of());
       decisions.computeIfPresent(
@@ -402,6 +460,13 @@ public final class AlertState {
                       one -> isFiring(rule, one) || news.getNextEpoch() < one.getRestartsByEpoch())
                   .toList());
       adoptDecisions(rule);
+      forgetIfDone(rule);
+    }
+  }
+
+  private void forgetIfDone(AlertRule rule) {
+    if (progressOf(rule).getFinished() && queueOf(rule).getAlertsCount() == 0) {
+      forget(rule.getNumber());
     }
   }
 
@@ -435,20 +500,30 @@ public final class AlertState {
 
   /** The rule's alerts that may have been sent as firing, and are not known to be resolved. */
   public List<SentAlert> unresolvedOf(AlertRule rule) {
-    // These are read first, since an alert leaves them only after the progress has it.
+    // An alert passes from these to the progress, and its end is queued before it leaves that.
     List<SentAlert> unsaved = sentOf(rule);
     AlertProgress saved = progressOf(rule);
-    SentAlert.Builder accepted =
-        SentAlert.newBuilder()
-            .setRule(rule.getNumber())
-            .setEpoch(saved.getNextEpoch() - 1)
-            .setAccepted(true);
-    return Stream.concat(
-            saved.getTracksList().stream()
-                .filter(AlertTrack::getFiring)
-                .map(track -> accepted.setTrack(track).build()),
-            unsaved.stream())
-        .toList();
+    AlertQueue queue = queueOf(rule);
+    SentAlert.Builder alert =
+        SentAlert.newBuilder().setRule(rule.getNumber()).setEpoch(saved.getNextEpoch() - 1);
+    Map<AlertIdentity, SentAlert> heard = new LinkedHashMap<>();
+    Stream.concat(
+            saved.getTracksList().stream().filter(AlertTrack::getFiring),
+            queue.getAlertsList().stream().map(QueuedAlert::getTrack))
+        .filter(track -> track.getKind() != AlertTrack.Kind.FOLDED)
+        .forEach(
+            track ->
+                heard.put(
+                    AlertIdentity.of(track), alert.setTrack(track).setAccepted(true).build()));
+    for (int i = 0; i < queue.getAlertsCount(); i++) {
+      AlertTrack track = queue.getAlerts(i).getTrack();
+      if (queue.getAlerts(i).getFiring() && i < queue.getSendable()) {
+        heard.put(AlertIdentity.of(track), alert.setTrack(track).setAccepted(false).build());
+      } else if (queue.getAlerts(i).getFiring()) {
+        heard.remove(AlertIdentity.of(track));
+      }
+    }
+    return Stream.concat(heard.values().stream(), unsaved.stream()).toList();
   }
 
   /** The alerts that a destination may hold as firing, as far as they fit, for a backup. */
@@ -515,6 +590,8 @@ public final class AlertState {
         .addAllRules(rules.values())
         .addAllFormerWebhooks(formerWebhooks.all())
         .addAllProgress(progress.values())
+        .addAllQueues(queues.all())
+        .addAllOwedRestart(owedRestart)
         .addAllDecisions(decisions.values().stream().flatMap(List::stream).toList())
         .addAllSent(sent.values().stream().flatMap(List::stream).toList())
         .build();
@@ -525,5 +602,6 @@ public final class AlertState {
     progress.remove(number);
     sent.remove(number);
     decisions.remove(number);
+    queues.remove(number);
   }
 }

@@ -423,6 +423,9 @@ final class RequestApplier {
         parts.queries.requireUnused();
         Backup backup = parts.restoreParts.complete(command.getRestore());
         restore(backup, command);
+        if (command.getCaller().getRules() >= 8) {
+          parts.alerts.noteRestart(backup.getAlerts().getDestinationsList());
+        }
         boolean provisional = command.getRestore().getProvisional();
         if (provisional
             || command.getRestore().getNeedsConfirmingIfIdle()

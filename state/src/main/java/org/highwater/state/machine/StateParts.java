@@ -291,6 +291,8 @@ final class StateParts {
             alerts.save().toBuilder()
                 .clearProgress()
                 .clearSent()
+                .clearQueues()
+                .clearOwedRestart()
                 .clearDecisions()
                 .addAllDecisions(alerts.withdrawals())
                 .clearFormerWebhooks())

@@ -35,6 +35,7 @@ final class Succession {
     parts.cluster.replaceMembers(form.getCluster().getMembersList());
     parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
     audit("forced_start", form);
+    parts.alerts.noteRestart(parts.alerts.destinations());
     parts.tokens.suspendAll();
     parts.tokens.issue(StateParts.firstToken(form).setCreatedAtMs(form.getUnixMs()).build());
     // A backup that was waiting for Begin goes on waiting.
@@ -52,6 +53,7 @@ final class Succession {
     parts.cluster.raiseWireVersion(backup.getCluster().getWireVersion());
     parts.cluster.restore(backup.getCluster());
     parts.cluster.restoreCertificates(backup.getCluster());
+    parts.alerts.noteRestart(backup.getAlerts().getDestinationsList());
     parts.noteInstalled(backup.getInstalledSwitches());
     parts.lifecycle =
         Lifecycle.newBuilder()

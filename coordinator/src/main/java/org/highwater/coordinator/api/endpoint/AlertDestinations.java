@@ -3,7 +3,6 @@ package org.highwater.coordinator.api.endpoint;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.net.URI;
-import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.coordinator.alert.WebhookClient;
 import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Call;
@@ -12,6 +11,7 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.RouteRules;
+import org.highwater.state.alert.DestinationUrls;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Command;
@@ -42,7 +42,10 @@ final class AlertDestinations {
             call,
             "kind",
             "url",
+            // Clients of earlier releases send this. It has no effect, since every URL is secret.
             "secret_url",
+            "basic_user",
+            "basic_password",
             "bearer_token",
             "keep_bearer_token",
             "ca_certificates",
@@ -51,17 +54,19 @@ final class AlertDestinations {
         AlertDestination.newBuilder()
             .setName(name(call))
             .setKind(kind(body.text("kind")))
-            .setSecretUrl(body.flag("secret_url", false))
             .setUrl(
                 body.text(
                     "url",
-                    "an http:// or https:// URL without a user name",
+                    "an http:// or https:// URL without a user name, which goes in basic_user",
                     AlertDestinations::url));
     if (body.json().hasNonNull("bearer_token")) {
       if (!body.text("bearer_token").matches("[!-~]{1," + MAX_SETTING_CHARS + "}")) {
         throw Problem.malformed("bearer_token", "must be printable ASCII without spaces");
       }
-      destination.setBearerToken(body.text("bearer_token"));
+      destination.setCredential(body.text("bearer_token"));
+    }
+    if (body.json().hasNonNull("basic_user") || body.json().hasNonNull("basic_password")) {
+      setBasic(body, destination);
     }
     if (body.json().hasNonNull("ca_certificates")) {
       destination.setCaCertificates(
@@ -78,12 +83,9 @@ final class AlertDestinations {
     }
     backend.catchUp();
     if (destination.getUrl().contains(DestinationUrls.MASK)) {
-      AlertDestination saved = listedAs(destination);
-      destination
-          .setUrl(saved.getUrl())
-          .setSecretUrl(saved.getSecretUrl() || destination.getSecretUrl());
+      destination.setUrl(listedAs(destination).getUrl());
     }
-    if (body.flag("keep_bearer_token", false) && destination.getBearerToken().isEmpty()) {
+    if (body.flag("keep_bearer_token", false) && destination.getCredential().isEmpty()) {
       backend
           .state()
           .alerts()
@@ -94,11 +96,26 @@ final class AlertDestinations {
         && !body.flag("allow_plain_http", false)) {
       throw Problem.malformed(
           "url",
-          "must be https:// beyond loopback, or its secret would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
+          "must be https:// beyond loopback, or its path and any token or password would cross the network in the clear. If a mesh or tunnel encrypts it, set allow_plain_http");
     }
     new RouteRules(backend.state()).checkDestination(destination.build());
     backend.change(call, Command.newBuilder().setPutDestination(destination));
     return Reply.json(view(destination.build(), call));
+  }
+
+  /** RFC 7617 allows no colon in the user's name, and no control character in either part. */
+  private static void setBasic(RequestBody body, AlertDestination.Builder destination) {
+    if (!destination.getCredential().isEmpty() || AlertState.announcesRoutes(destination.build())) {
+      throw Problem.malformed(
+          "basic_user", "is only for a webhook or Alertmanager that gets no bearer_token");
+    }
+    if (!body.text("basic_user").matches("[^:\\p{Cc}]{1," + MAX_SETTING_CHARS + "}")) {
+      throw Problem.malformed("basic_user", "must be text without colons or control characters");
+    }
+    if (!body.text("basic_password").matches("\\P{Cc}{1," + MAX_SETTING_CHARS + "}")) {
+      throw Problem.malformed("basic_password", "must be text without control characters");
+    }
+    destination.setBasicUser(body.text("basic_user")).setCredential(body.text("basic_password"));
   }
 
   /** The saved destination, for a request that repeats its URL as it is listed. */
@@ -107,7 +124,7 @@ final class AlertDestinations {
         .state()
         .alerts()
         .destination(destination.getName())
-        .filter(saved -> DestinationUrls.masked(saved).equals(destination.getUrl()))
+        .filter(saved -> DestinationUrls.masked(saved.getUrl()).equals(destination.getUrl()))
         .orElseThrow(
             () ->
                 Problem.malformed(
@@ -115,17 +132,20 @@ final class AlertDestinations {
                     "has changed, so give its secret again in place of " + DestinationUrls.MASK));
   }
 
-  /** Nobody may see a bearer token, so none follows its destination to another server. */
+  /**
+   * Nobody may see a bearer token or a password, so none follows its destination to another server.
+   */
   private static void keepToken(AlertDestination before, AlertDestination.Builder destination) {
     boolean moves =
         !URI.create(before.getUrl())
             .resolve("/")
             .equals(URI.create(destination.getUrl()).resolve("/"));
-    if (moves && !before.getBearerToken().isEmpty()) {
+    if (moves && !before.getCredential().isEmpty()) {
       throw Problem.malformed(
-          "bearer_token", "is not carried to another server: give it again, or remove it");
+          before.getBasicUser().isEmpty() ? "bearer_token" : "basic_password",
+          "is not carried to another server: give it again, or remove it");
     }
-    destination.setBearerToken(before.getBearerToken());
+    destination.setBasicUser(before.getBasicUser()).setCredential(before.getCredential());
   }
 
   Reply remove(Call call) {
@@ -133,18 +153,23 @@ final class AlertDestinations {
     return Reply.json(Json.object().put("name", name(call)));
   }
 
-  /** No secret is ever shown, and the rest of a URL only to an administrator. */
+  /** No secret is ever shown, and a URL's server only to an administrator. */
   private static ObjectNode view(AlertDestination destination, Call call) {
+    boolean isBasic = !destination.getBasicUser().isEmpty();
     ObjectNode json =
         Json.object()
             .put("name", destination.getName())
             .put("kind", Tokens.label(destination.getKind()))
-            .put("has_bearer_token", !destination.getBearerToken().isEmpty());
+            .put("has_bearer_token", !isBasic && !destination.getCredential().isEmpty())
+            .put("has_basic_password", isBasic);
     if (call.token().getRole() != Role.ADMINISTRATOR) {
       return json;
     }
-    json.put("url", DestinationUrls.masked(destination))
+    json.put("url", DestinationUrls.masked(destination.getUrl()))
         .put("secret_in_the_clear", DestinationUrls.exposesSecret(destination));
+    if (isBasic) {
+      json.put("basic_user", destination.getBasicUser());
+    }
     return destination.getCaCertificates().isEmpty()
         ? json
         : json.put("ca_certificates", destination.getCaCertificates());

@@ -46,11 +46,10 @@ final class Alerts {
     backend.catchUp();
     AlertState alerts = backend.state().alerts();
     return ArrayReply.of(
-        "alerts",
-        alerts.rules().stream().flatMap(rule -> firing(alerts, rule).stream()).iterator());
+        "alerts", alerts.rules().stream().flatMap(rule -> firing(rule).stream()).iterator());
   }
 
-  private List<ObjectNode> firing(AlertState alerts, AlertRule rule) {
+  private List<ObjectNode> firing(AlertRule rule) {
     return backend
         .state()
         .queries()
@@ -60,8 +59,8 @@ final class Alerts {
                 Payloads.firing(
                     rule,
                     Payloads.queryOf(query),
-                    alerts.progressOf(rule),
-                    backend.state().deviceNames()))
+                    backend.state(),
+                    backend.log().cluster().orElse("")))
         .orElse(List.of());
   }
 
@@ -164,7 +163,12 @@ final class Alerts {
             .put("for_epochs", rule.getForEpochs())
             .put("hold_down_epochs", rule.getHoldDownEpochs())
             .put("next_epoch", progress.getNextEpoch())
-            .put("firing", AlertState.firingIn(progress).size());
+            .put("firing", AlertState.firingIn(progress).size())
+            .put("queued", backend.state().alerts().queueOf(rule).getAlertsCount());
+    List<String> objections = new RouteRules(backend.state()).objectionsTo(rule);
+    if (!objections.isEmpty()) {
+      json.put("unsafe", String.join(", and ", objections));
+    }
     return progress.getDeliveryError().isEmpty()
         ? json
         : json.put("trouble", progress.getDeliveryError());

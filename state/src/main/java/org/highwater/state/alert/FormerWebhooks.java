@@ -1,4 +1,4 @@
-package org.highwater.state.model;
+package org.highwater.state.alert;
 
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,143 @@
+package org.highwater.state.alert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.highwater.state.message.AlertQueue;
+import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.AlertTrack;
+import org.highwater.state.message.QueuedAlert;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class AlertQueuesTest {
+  private static final AlertRule BUSY = rule(1, "eve");
+  private static final AlertRule OTHER = rule(2, "desk");
+
+  private final AlertQueues queues = new AlertQueues(List.of());
+
+  private static AlertRule rule(long number, String owner) {
+    return AlertRule.newBuilder().setNumber(number).setOwner(owner).build();
+  }
+
+  private static QueuedAlert alert(String key, long sinceEpoch, boolean firing) {
+    return QueuedAlert.newBuilder()
+        .setFiring(firing)
+        .setEpoch(sinceEpoch)
+        .setTrack(AlertTrack.newBuilder().setKey(key).setSinceEpoch(sinceEpoch))
+        .build();
+  }
+
+  /** Each fires and is resolved. */
+  private static List<QueuedAlert> floods(int count, int keys) {
+    List<QueuedAlert> alerts = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      alerts.add(alert("key " + i % keys, i, true));
+      alerts.add(alert("key " + i % keys, i, false));
+    }
+    return alerts;
+  }
+
+  private AlertQueues.Changes change() {
+    return queues.change(List.of(BUSY, OTHER));
+  }
+
+  private List<QueuedAlert> unsent(AlertRule rule) {
+    AlertQueue queue = queues.of(rule.getNumber());
+    return queue.getAlertsList().subList(queue.getSendable(), queue.getAlertsCount());
+  }
+
+  @Test
+  void aQueueBeyondItsOwnersLimitKeepsEachKeysNewestAlertAndCountsTheOthers() {
+    change().append(BUSY, floods(10_001, 3));
+
+    assertThat(unsent(BUSY))
+        .extracting(alert -> alert.getTrack().getSinceEpoch())
+        .containsExactly(9_998L, 9_998L, 9_999L, 9_999L, 10_000L, 10_000L, 500L);
+    assertThat(unsent(BUSY).getLast().getTrack().getFolded()).isEqualTo(10_001 - 500 - 3);
+  }
+
+  @Test
+  void aQueueOfTooManyKeysBecomesOneSummary() {
+    change().append(BUSY, floods(10_001, 10_001));
+    assertThat(unsent(BUSY)).extracting(one -> one.getTrack().getFolded()).containsExactly(9_501L);
+  }
+
+  @Test
+  void oneOwnerAtTheLimitFoldsNothingOfAnother() {
+    change().append(BUSY, floods(10_000, 3));
+    change().append(OTHER, floods(10_000, 3));
+    assertThat(queues.all()).extracting(AlertQueue::getAlertsCount).containsOnly(20_000).hasSize(2);
+  }
+
+  @Test
+  void manyOwnersShareOneLimitBeyondWhatEachMaySend() {
+    List<AlertRule> rules = LongStream.range(0, 10).mapToObj(n -> rule(n, "owner " + n)).toList();
+    rules.forEach(rule -> queues.change(rules).append(rule, floods(10_000, 10_000)));
+    assertThat(queues.all().stream().mapToInt(AlertQueue::getAlertsCount).sum())
+        .isLessThanOrEqualTo(AlertQueues.MAX_IN_ALL + 5 * 1_001);
+  }
+
+  /** The webhook hears requests whose replies are lost, and accepts one only now and then. */
+  @ParameterizedTest
+  @ValueSource(ints = {300, 30_000})
+  void everyAlertIsHeardOrCountedAndNoneThatWasHeardStaysFiring(int keys) {
+    Random random = new Random(keys);
+    Map<String, Long> firing = new HashMap<>();
+    Map<Long, QueuedAlert> heard = new LinkedHashMap<>();
+    int fired = 0;
+    for (long epoch = 0; epoch < 400; epoch++) {
+      List<QueuedAlert> news = new ArrayList<>();
+      for (String key : List.copyOf(firing.keySet())) {
+        if (random.nextInt(10) > 0) {
+          news.add(alert(key, firing.remove(key), false));
+        }
+      }
+      while (firing.size() < 100) {
+        String key = "key " + random.nextInt(keys);
+        if (firing.putIfAbsent(key, epoch) == null) {
+          news.add(alert(key, epoch, true));
+          fired++;
+        }
+      }
+      change().append(BUSY, news);
+      assertThat(queues.of(1).getAlertsCount()).isLessThanOrEqualTo(AlertQueues.MAX_PER_OWNER);
+      send(heard, random.nextInt(40) == 0);
+    }
+    while (queues.of(1).getAlertsCount() > 0) {
+      send(heard, true);
+    }
+
+    Set<AlertIdentity> open = new HashSet<>();
+    long told = 0;
+    long folded = 0;
+    for (QueuedAlert alert : heard.values()) {
+      folded += alert.getTrack().getFolded();
+      if (alert.getFiring()) {
+        told++;
+        open.add(AlertIdentity.of(alert.getTrack()));
+      } else if (alert.getTrack().getKind() == AlertTrack.Kind.KEY) {
+        assertThat(open.remove(AlertIdentity.of(alert.getTrack()))).isTrue();
+      }
+    }
+    assertThat(folded).isPositive().isEqualTo(fired - told);
+    assertThat(open).extracting(AlertIdentity::key).hasSameElementsAs(firing.keySet()).hasSize(100);
+  }
+
+  private void send(Map<Long, QueuedAlert> heard, boolean isAccepted) {
+    List<QueuedAlert> request = queues.of(1).getAlertsList().subList(0, queues.of(1).getSendable());
+    request.forEach(alert -> heard.putIfAbsent(alert.getSequence(), alert));
+    if (isAccepted) {
+      change().accept(BUSY, request.getLast().getSequence());
+    }
+  }
+}
