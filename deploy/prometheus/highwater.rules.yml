@@ -106,7 +106,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A destination is not accepting the queries' alerts."
-          description: "highwater alert list says why. They are delivered when it is back, unless retention ends first."
+          description: "highwater alert list says why. They are queued, and delivered when it is back."
 
   - name: highwater-switches
     rules:

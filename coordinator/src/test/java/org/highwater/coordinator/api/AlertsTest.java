@@ -258,7 +258,8 @@ class AlertsTest extends TwoNodes {
 
   @ParameterizedTest
   @CsvSource({"7, false", "8, true"})
-  void aRestoreInAnEarlierReleasesLogEndsNoAlertsAtTheUpgrade(int rules, boolean isOwed) throws IOException {
+  void aRestoreInAnEarlierReleasesLogEndsNoAlertsAtTheUpgrade(int rules, boolean isOwed)
+      throws IOException {
     try (Node fresh = new Node(directory, "fresh", new ArrayList<>(), fleet, PLAIN)) {
       String token = fresh.backend.state().tokens().all().iterator().next().getId();
       Command restore =
