@@ -1,6 +1,6 @@
 # I-16. A pipe dropped packets that were slightly out of order across a close
 
-**Open.** A pipe's first packet that comes over 500 ms after its close is in no answer.
+**Fixed.** A live pipe must come from `highwater capture`, whose statistics settle each epoch, so no wait guesses at late packets ([the decision](../only-our-capture-in-a-pipe.md)). A packet that reached that capture itself late could still leave its epoch whole, and now spoils it. The tests are `LiveCaptureRulesTest.liveClassicPcapIsRefusedBeforeAnyPacketCounts` and `RemoteCaptureTest.aPacketThatReachesTheCaptureAfterItsCloseSpoilsItsEpoch`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # I-20. pcap does not record what was dropped before the capture
 
-**Open.** Drops before a remote tcpdump, and the first drops that another pcapng writer declares late, are in no bound.
+**Fixed.** A live pipe from any program but `highwater capture` stops the switch ([the decision](../only-our-capture-in-a-pipe.md)). The tests are `LiveCaptureRulesTest.liveClassicPcapIsRefusedBeforeAnyPacketCounts` and `pcapngOfAnUnnamedWriterIsRefusedThoughItHasStatistics`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # I-36. Receive offload merged packets before a probe counted them
 
-**Open.** Behind a remote tcpdump, packets that a card merged to 1,500 bytes or less count as one if their checksum does not show the merge, or if they are UDP and no flow has had both merged and single ones.
+**Fixed.** A live pipe must come from `highwater capture`, which undoes merges, and a probe counts only while the switch watches its card ([the decision](../only-our-capture-in-a-pipe.md)). The tests are `LiveCaptureRulesTest.liveClassicPcapIsRefusedBeforeAnyPacketCounts` and `ProbeExportsTest.aProbeCountsOnlyWhileItsCardIsWatched`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # I-911. A port that joined a bundle was left out if it was seen again
 
-**Open.** Without `core_interfaces`, a port that joins an unlisted bundle is left out if it is soon named again, unless it had steady flows and the bundle had none.
+**Fixed.** Traffic by a port in neither list always keeps the switch `missing` ([the decision](../sflow-directions-and-edges.md)). The test is `EdgeListTest.aShortStayInAnUnlistedBundleCostsItsEpochs`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

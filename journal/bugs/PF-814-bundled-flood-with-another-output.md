@@ -1,6 +1,6 @@
 # PF-814. A port that joined a bundle was left out unless its flood went to the core
 
-**Open.** Over sFlow without counters, a port that joins a busy bundle which samples too is left out if its samples name no output, several, or a listed port by which nothing enters, and it was quiet or gave such samples before.
+**Fixed.** A sample that neither its input nor its output took is in the bound, unless `samples_packets_once` is stated ([the decision](../sflow-directions-and-edges.md)). The tests are `EdgeListTest.aNewMembersSamplesAreInTheBoundWhateverTheirOutput` and `aBurstAtAPortThatHasJoinedABusyBundleCostsItsEpoch`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

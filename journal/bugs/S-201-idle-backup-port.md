@@ -1,6 +1,6 @@
 # S-201. A listed but idle port made its router `missing`
 
-**Open.** A router that exports its core links too, and has an idle port in `edge_interfaces`, is `missing` until it gets the line `core_interfaces` that it prints.
+**Fixed.** A remote router's list of edge ports does not load without `core_interfaces`, and an idle listed port is never doubted ([the decision](../sflow-directions-and-edges.md)). The tests are `SourceCheckTest.aRemoteRoutersListOfEdgePortsNeedsItsCorePorts` and `EdgeListTest.anEdgePortMayNeverBeSeen`. The sections below describe the earlier, partial fixes.
 
 ## How it showed
 

@@ -113,8 +113,9 @@ final class PipeSource implements RecordSource {
       if (live && IpfixDecoder.recognises(Bytes.i32(window.bytes, window.position()))) {
         readExports(pipe, window);
       } else {
-        if (live && options.exports().samplingRate() > 1) {
-          throw new UnsuitableInputException("a capture is never scaled; leave sampling_rate out");
+        if (live && (options.exports().samplingRate() > 1 || !options.edges().isAll())) {
+          throw new UnsuitableInputException(
+              "a live capture counts every packet that enters its cards; remove edge_interfaces and sampling_rate, and give 'highwater capture' only the edge's cards");
         }
         PipedTrace trace = traces.get();
         follow(trace);

@@ -14,6 +14,7 @@ import static org.highwater.traffic.Frames.section;
 import static org.highwater.traffic.Frames.statistics;
 import static org.highwater.traffic.Octets.big;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.highwater.core.flow.InputLoss;
 import org.highwater.core.time.Epochs;
@@ -248,5 +249,13 @@ class LiveCaptureRulesTest extends DrivenPipe {
     begin();
     write(statistics(0, 1_100, 0, -1));
     assertThatThrownBy(() -> readUntil(() -> false)).hasMessageContaining("a total of drops");
+  }
+
+  @Test
+  void aListOfEdgeCardsIsRefusedBecauseATypoInItWouldHideACard() throws Exception {
+    close();
+    open(new SourceOptions(0, List.of("0", "eht2"), null, 512, SourceOptions.Exports.DEFAULTS));
+    write(ownSection());
+    assertThatThrownBy(() -> readUntil(() -> false)).hasMessageContaining("remove edge_interfaces");
   }
 }

@@ -93,4 +93,21 @@ class SflowDirectionsTest extends DrivenSflowCollector {
     assertThat(packetsIn(1)).isEqualTo(600);
     assertBoundHolds(4, 600);
   }
+
+  /** At 10 s port 1 leaves the bundle 101, and then sends all its traffic to it. */
+  @Test
+  void aPortThatHasLeftItsBundleCountsAgainAfterTenMinutes() {
+    run(
+        "",
+        1,
+        126,
+        ms -> {
+          agent.count(1, 1);
+          agent.sample(1, ms < 10_000 ? 101 : 1, ms < 10_000 ? 9 : 101, 1);
+          pollEverySecond(ms, 1, 9);
+        });
+
+    assertBoundHolds(60, 100);
+    assertThat(packetsIn(125)).isEqualTo(100);
+  }
 }

@@ -46,6 +46,7 @@ class UnreadableSamplesTest extends DrivenCollector {
     "a multilink fragment, 7, ff03 003d, 1",
     "Ethernet that is called IP, 11, 00005e005302, 1",
     "a control word, 13, 00011140 00000000, 0",
+    "a pseudowire of IP without a checksum, 13, 00011140 46005e005303 00005e005301 0800 450003e8, 0",
     "neither IP nor Ethernet, 13, 00011140 45000014 00000000 4006ffff, 1"
   })
   void aHeaderOfNoKnownTypeIsALostSample(String name, int protocol, String start, int lost) {

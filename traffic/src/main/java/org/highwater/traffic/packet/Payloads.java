@@ -62,7 +62,7 @@ final class Payloads {
     }
     boolean mayFill = mayFill(at, u16(bytes, at + 2), wireEnd);
     boolean hasNoChecksum = u16(bytes, at + 10) == 0;
-    return sound || fills || (hasNoChecksum && mayFill) ? Outcome.RECORD : Outcome.UNKNOWN_TYPE;
+    return sound || fills || (hasNoChecksum && mayFill) ? Outcome.RECORD : notIp(bytes, at, end);
   }
 
   private static Outcome v6OrPseudowire(byte[] bytes, int at, int end, long wireEnd) {
@@ -72,7 +72,22 @@ final class Payloads {
       return routable && (fills || wireEnd == UNKNOWN_END) ? Outcome.AMBIGUOUS : Outcome.NOT_IP;
     }
     boolean mayFill = mayFill(at + 40, u16(bytes, at + 4), wireEnd);
-    return fills || (routable && mayFill) ? Outcome.RECORD : Outcome.UNKNOWN_TYPE;
+    return fills || (routable && mayFill) ? Outcome.RECORD : notIp(bytes, at, end);
+  }
+
+  /** A payload that is not IP must at least have the type of a pseudowire's Ethernet header. */
+  private static Outcome notIp(byte[] bytes, int start, int end) {
+    int at = afterTags(bytes, start + 14, end);
+    if (at > end) {
+      return Outcome.UNKNOWN_TYPE;
+    }
+    int type = u16(bytes, at - 2);
+    boolean known =
+        type == IPV4
+            || type == IPV6
+            || type == FrameParser.MPLS
+            || OtherProtocols.includes(type, bytes, at, end);
+    return known ? Outcome.NOT_IP : Outcome.UNKNOWN_TYPE;
   }
 
   /** Whether an offload, a mirror port or an unknown end can explain a length that does not fit. */

@@ -19,9 +19,7 @@ import static org.highwater.traffic.pcap.Pcapng.STATISTICS;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Bytes;
 import org.highwater.traffic.decode.Counter;
@@ -44,7 +42,7 @@ public final class PcapngDecoder implements FrameDecoder {
   /**
    * The frames that one interface dropped between two times, at its card and in its kernel.
    *
-   * @param accountedMs every interface at the edge has declared all its drops before this time
+   * @param accountedMs every interface has declared all its drops before this time
    */
   public record Drops(long fromMs, long untilMs, long atCard, long inKernel, long accountedMs) {}
 
@@ -65,8 +63,8 @@ public final class PcapngDecoder implements FrameDecoder {
   private final EdgeInterfaces edges;
   private final List<CaptureInterface> interfaces = new ArrayList<>();
 
-  /** The last totals of each interface at the edge, by its number. */
-  private final Map<Integer, Totals> totals = new HashMap<>();
+  /** The last totals of each interface. */
+  private final List<Totals> totals = new ArrayList<>();
 
   private final boolean live;
   private final CapturedFrame parsed = new CapturedFrame();
@@ -211,9 +209,7 @@ public final class PcapngDecoder implements FrameDecoder {
     int name = option(16, end, NAME_OPTION, 1);
     boolean edge =
         edges.contains(interfaces.size()) || (name >= 0 && edges.containsName(text(name)));
-    if (edge) {
-      totals.put(interfaces.size(), Totals.NONE);
-    }
+    totals.add(Totals.NONE);
     interfaces.add(
         new CaptureInterface(
             LinkType.of(u16(8)), edge, ticksPerSecond, offset < 0 ? 0 : i64(offset)));
@@ -262,16 +258,14 @@ public final class PcapngDecoder implements FrameDecoder {
             interfaces.get(id).timeMs(u32(12) << 32 | u32(16)),
             count((int) length, INTERFACE_DROPS_OPTION),
             count((int) length, KERNEL_DROPS_OPTION));
-    Totals before = totals.replace(id, now);
-    if (before != null) {
-      drops =
-          new Drops(
-              before.timeMs(),
-              now.timeMs(),
-              rise(before.atCard(), now.atCard()),
-              rise(before.inKernel(), now.inKernel()),
-              totals.values().stream().mapToLong(Totals::timeMs).min().orElseThrow());
-    }
+    Totals before = totals.set(id, now);
+    drops =
+        new Drops(
+            before.timeMs(),
+            now.timeMs(),
+            rise(before.atCard(), now.atCard()),
+            rise(before.inKernel(), now.inKernel()),
+            totals.stream().mapToLong(Totals::timeMs).min().orElseThrow());
   }
 
   private long rise(long before, long total) {

@@ -85,7 +85,7 @@ public final class PortBalances {
   /** Follows a port beneath an edge interface, whether or not it is listed itself. */
   void isBeneath(long index, long upper) {
     if (edges.contains(upper) && ports.size() < Samplers.MAX_SAMPLERS) {
-      ports.putIfAbsent(index, new PortBalance(nowMs));
+      ports.computeIfAbsent(index, unused -> new PortBalance(nowMs));
     }
   }
 

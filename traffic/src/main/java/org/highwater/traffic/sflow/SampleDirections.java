@@ -4,9 +4,7 @@ import static org.highwater.traffic.sflow.FlowSample.NO_INTERFACE;
 import static org.highwater.traffic.sflow.FlowSample.isIndex;
 
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.highwater.traffic.decode.EdgeInterfaces;
 
@@ -36,8 +34,11 @@ public final class SampleDirections {
   /** The same for packets that leave by one port. */
   private static final int MAX_UNICAST_ONLY_LEAVING = 30;
 
-  /** A sample from egress refutes the operator's word for ten minutes, as a rate is remembered. */
-  private static final int REFUTED_MS = 600_000;
+  /**
+   * Chosen by judgement: what a sample shows of the router's configuration is taken to hold for ten
+   * minutes, as its sampling rate is.
+   */
+  private static final int REMEMBERED_MS = 600_000;
 
   /** Where a sample was taken. */
   public enum Direction {
@@ -63,11 +64,14 @@ public final class SampleDirections {
     UNKNOWN
   }
 
+  /** An Ethernet port that is beneath a subinterface or bundle. */
+  private record Link(long lower, long upper) {}
+
   private static final class Port {
     boolean isEthernet;
 
-    /** The Ethernet ports that are known to be beneath it. */
-    final Set<Long> beneath = new HashSet<>();
+    /** Until then, some Ethernet port is known to be beneath it. */
+    long linkedUntilMs = Long.MIN_VALUE;
 
     long ingressRate;
 
@@ -83,6 +87,8 @@ public final class SampleDirections {
   private final EdgeInterfaces edges;
   private final PortBalances balances;
   private final Map<Long, Port> ports = new HashMap<>();
+  private final Map<Link, Long> linkedUntilMs = new HashMap<>();
+  private long nowMs;
   private boolean namedAnInput;
   private boolean reliedOnWord;
   private long refutedUntilMs = Long.MIN_VALUE;
@@ -99,6 +105,7 @@ public final class SampleDirections {
   /** Forgets every port, since an agent may number them anew when it restarts. */
   public void restart() {
     ports.clear();
+    linkedUntilMs.clear();
   }
 
   public void counted(PortCounters counters) {
@@ -113,16 +120,17 @@ public final class SampleDirections {
    *     egress
    */
   public Direction of(
-      FlowSample sample, PacketRecords packet, long nowMs, BooleanSupplier onlyIngress) {
+      FlowSample sample, PacketRecords packet, long arrivalMs, BooleanSupplier onlyIngress) {
+    nowMs = arrivalMs;
     long input = sample.input();
     namedAnInput |= sample.inputPort() != 0;
-    Side side = sideOf(sample, nowMs, onlyIngress);
+    Side side = sideOf(sample, onlyIngress);
     if (side == Side.INPUT) {
       balances.sampled(sample, packet.mostBytes());
     } else if (side == Side.UNKNOWN) {
       balances.mayHaveSampled(sample);
     } else if (sample.wasTakenAtItsOutput()) {
-      refutedUntilMs = nowMs + REFUTED_MS;
+      refutedUntilMs = nowMs + REMEMBERED_MS;
       if (reliedOnWord) {
         reliedOnWord = false;
         return Direction.REFUTING;
@@ -146,16 +154,15 @@ public final class SampleDirections {
     };
   }
 
-  private Side sideOf(FlowSample sample, long nowMs, BooleanSupplier onlyIngress) {
+  private Side sideOf(FlowSample sample, BooleanSupplier onlyIngress) {
     long sampler = sample.sampler();
     Port input = port(sample.input());
-    if (isEthernet(sampler)
+    if (!input.isEthernet
         && sample.inputPort() != 0
-        && !input.isEthernet
         && !sample.wasTakenAtItsOutput()
-        && isEthernet(sample.output())
-        && input.beneath.add(sampler)) {
-      balances.isBeneath(sampler, sample.input());
+        && isEthernet(sampler)
+        && isEthernet(sample.output())) {
+      link(sampler, sample.input());
     }
     boolean atInput = isAt(sampler, sample.input());
     boolean atOutput = isAt(sampler, sample.output());
@@ -183,13 +190,25 @@ public final class SampleDirections {
     return isIndex(index) && port(index).isEthernet;
   }
 
+  private void link(long lower, long upper) {
+    if (linkedUntilMs.size() >= MAX_PORTS) {
+      // Those still in use appear anew.
+      restart();
+    }
+    port(upper).linkedUntilMs = nowMs + REMEMBERED_MS;
+    linkedUntilMs.put(new Link(lower, upper), nowMs + REMEMBERED_MS);
+    balances.isBeneath(lower, upper);
+  }
+
   private boolean isAt(long sampler, long index) {
-    return isIndex(sampler) && (sampler == index || port(index).beneath.contains(sampler));
+    return isIndex(sampler)
+        && (sampler == index
+            || nowMs < linkedUntilMs.getOrDefault(new Link(sampler, index), Long.MIN_VALUE));
   }
 
   /** Whether this output may be a subinterface or bundle of any port, for all that is known. */
   private boolean mayBeAbove(long output) {
-    return output != 0 && !port(output).isEthernet && port(output).beneath.isEmpty();
+    return output != 0 && !port(output).isEthernet && nowMs >= port(output).linkedUntilMs;
   }
 
   /** A device's own packets come in by no port, so a port's sampler sees them only leaving. */
