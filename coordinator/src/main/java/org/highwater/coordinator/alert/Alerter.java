@@ -20,7 +20,6 @@ import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.route.RouteWatch;
 import org.highwater.core.catalog.Fleet;
-import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.alert.Destination;
 import org.highwater.state.alert.RuleOwnership;
@@ -71,7 +70,6 @@ public final class Alerter implements AutoCloseable {
   private final Fleet fleet;
   private final DeliveryQueue.Meters meters;
   private final Notices notices = new Notices();
-  private final PeakTraffic peaks = new PeakTraffic();
   private final AtomicBoolean woken = new AtomicBoolean();
   private final WebhookClient webhooks;
   private final RouteWatch routes;
@@ -121,7 +119,6 @@ public final class Alerter implements AutoCloseable {
       MeterRegistry metrics) {
     Alerter alerter = new Alerter(name, state, log, clusterTimeMs, knowsTime, fleet, metrics);
     PeriodicTask.start(alerter.thread, POLL_MS, alerter::poll);
-    PeriodicTask.start(alerter.thread, Epochs.LENGTH_MS, alerter::notePeaks);
     return alerter;
   }
 
@@ -156,16 +153,6 @@ public final class Alerter implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
-  }
-
-  /** Whether it leads or not, since a new leader needs the last minutes too. */
-  private void notePeaks() {
-    for (Fleet.Device device : fleet.devices()) {
-      TrafficStats stats = device.stats();
-      if (stats != null) {
-        peaks.note(device.id(), stats);
-      }
-    }
   }
 
   private void poll() {
@@ -213,7 +200,7 @@ public final class Alerter implements AutoCloseable {
     notices.expire(Epochs.at(nowMs));
     Set<Long> queries = rules.stream().map(AlertRule::getQuery).collect(Collectors.toSet());
     if (reader == null || !reader.isCurrent(state.answers(), queries)) {
-      reader = new AnswerReader(state.answers(), notices, fleet::devices, peaks, queries);
+      reader = new AnswerReader(state.answers(), notices, queries);
     }
     for (AlertDestination destination : destinations) {
       deliveryTo(destination)
@@ -318,8 +305,6 @@ public final class Alerter implements AutoCloseable {
   private static boolean isWorthSaving(AlertProgress saved, AlertProgress now) {
     return now.getFinished() != saved.getFinished()
         || now.getNextEpoch() >= saved.getNextEpoch() + QUIET_EPOCHS
-        || PeakTraffic.from(now.getPeaksList())
-            .hasRisenAbove(PeakTraffic.from(saved.getPeaksList()), now.getNextEpoch())
         || !now.getRefusalsMap().equals(saved.getRefusalsMap())
         || !now.getDeliveryError().equals(saved.getDeliveryError())
         || !firing(now.getTracksList()).equals(firing(saved.getTracksList()))

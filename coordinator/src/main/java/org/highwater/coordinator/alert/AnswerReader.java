@@ -4,14 +4,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.catalog.Fleet;
-import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.model.StreamEntry;
+import org.highwater.state.model.SwitchRoster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,22 +43,12 @@ final class AnswerReader {
   private final long lastPosition;
   private final LinkedHashMap<Long, Block> blocks = new LinkedHashMap<>();
   private final LinkedHashMap<Name, Parsed> parsed = new LinkedHashMap<>();
-  private final Supplier<List<Fleet.Device>> fleet;
-  private final PeakTraffic peaks;
-  private @Nullable Map<Integer, Fleet.Device> devices;
   private long parsedBytes;
 
   /**
    * @param queries those that have rules
    */
-  AnswerReader(
-      AnswerState answers,
-      Notices notices,
-      Supplier<List<Fleet.Device>> fleet,
-      PeakTraffic peaks,
-      Set<Long> queries) {
-    this.peaks = peaks;
-    this.fleet = fleet;
+  AnswerReader(AnswerState answers, Notices notices, Set<Long> queries) {
     this.notices = notices;
     this.answers = answers;
     this.queries = queries;
@@ -85,16 +73,8 @@ final class AnswerReader {
     return notices.of(query);
   }
 
-  @Nullable TrafficStats statsOf(int id) {
-    if (devices == null) {
-      devices = fleet.get().stream().collect(Collectors.toMap(Fleet.Device::id, device -> device));
-    }
-    Fleet.Device device = devices.get(id);
-    return device == null ? null : device.stats();
-  }
-
-  PeakTraffic peaks() {
-    return peaks;
+  SwitchRoster roster() {
+    return answers.roster;
   }
 
   boolean mayBeRevised(long epoch) {

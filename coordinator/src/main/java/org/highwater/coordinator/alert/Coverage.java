@@ -18,7 +18,6 @@ import org.highwater.core.query.Threshold;
 record Coverage(
     Query query,
     long epoch,
-    boolean late,
     DeviceSet contributors,
     DeviceSet ofLastEpoch,
     List<DeviceSet> gaps,
@@ -30,7 +29,6 @@ record Coverage(
     return new Coverage(
         query,
         answer.epoch(),
-        answer.late(),
         answer.contributors(),
         answer.contributorsOfLastEpoch(),
         List.copyOf(answer.gaps().values()),
@@ -38,14 +36,9 @@ record Coverage(
         answer.total() == null ? 0 : (double) answer.total() / epochs);
   }
 
-  /** How many of these switches it counts. One that is in half of a window is a half. */
-  double countOf(DeviceSet switches) {
-    return contributors.intersect(switches).size()
-        - gaps.stream().mapToDouble(gap -> gap.intersect(switches).size()).sum() / epochs;
-  }
-
-  boolean hasSameSwitchesAs(Coverage other) {
-    return gaps.isEmpty() && other.gaps.isEmpty() && contributors.equals(other.contributors);
+  /** The contributors that count in every epoch that it spans. */
+  DeviceSet whole() {
+    return gaps.stream().reduce(contributors, DeviceSet::minus);
   }
 
   /** An edit can change what the total is a total of. */

@@ -12,11 +12,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
@@ -24,6 +23,8 @@ import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
 import org.highwater.state.message.AlertTrack;
 import org.highwater.state.message.OpenEpoch;
+import org.highwater.state.message.RosterEntry;
+import org.highwater.state.model.SwitchRoster;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,16 +32,17 @@ import org.jspecify.annotations.Nullable;
  * each epoch its {@link AlertTracker} takes as final.
  *
  * <p>An answer is final once it lacks nobody who is awaited, or once no revision is due any more.
- * The awaited switches are those of the previous final answer and of any revision since. So a
- * switch whose exporter is 20 s behind is waited for in every epoch, and one that has died is
- * waited for once. Until then an epoch is open: its answer can raise a key's alert, but resolves
- * nothing and is not called degraded. A revision of a final epoch can still raise a key's alert.
+ * The {@link SwitchRoster} says which switches are in service, and whether their reports may take
+ * 40 or 100 s. Of those, the ones that take part in this query are awaited: the contributors of the
+ * previous final answer and of any revision since. So a switch whose exporter is 20 s behind is
+ * waited for in every epoch, and one that has died is waited for once. Until then an epoch is open:
+ * its answer can raise a key's alert, but resolves nothing and is not called degraded. A revision
+ * of a final epoch can still raise a key's alert.
  *
  * <p>For a window all of this goes by its last epoch, since only reports of that epoch revise it.
  *
- * <p>The order of publication is the same on every coordinator, and no clock is read, so any
- * coordinator can carry on from {@link #progress} with the same result. Only the proof of a share
- * may come later for one that has not heard an absent switch's statistics.
+ * <p>The order of publication and the roster are the same on every coordinator, and no clock is
+ * read, so any coordinator can carry on from {@link #progress} with the same result.
  */
 final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare.History {
 
@@ -53,10 +55,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
     @Nullable Coverage coverage(long epoch, int revision);
 
-    /** Of the switch's last sealed epoch. */
-    @Nullable TrafficStats statsOf(int device);
-
-    PeakTraffic peaks();
+    SwitchRoster roster();
   }
 
   private record Revision(long epoch, int number) {}
@@ -64,7 +63,6 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   private final AlertRule rule;
   private final AlertTracker tracker;
   private final Answers stored;
-  private final PeakTraffic savedPeaks;
   private final long firstEpoch;
   private final long lastEpoch;
   private final NavigableMap<Long, Integer> finalRevisions = new TreeMap<>();
@@ -76,7 +74,6 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   private final Map<Long, Set<String>> alarmingKeys = new HashMap<>();
 
   private @Nullable DeviceSet awaited;
-  private long lateRevisionEpoch;
 
   /**
    * @param lastEpoch of the rule or of its query, whichever ends first
@@ -86,11 +83,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     this.rule = rule;
     this.tracker = new AlertTracker(rule, query, from, this);
     this.stored = stored;
-    this.savedPeaks = PeakTraffic.from(from.getPeaksList());
     this.firstEpoch = rule.getFirstEpoch();
     this.lastEpoch = lastEpoch;
-    lateRevisionEpoch =
-        Math.max(from.getLateRevisionEpoch(), rule.getAwaitsExports() ? firstEpoch : 0);
     from.getRevisedEpochsList().forEach(one -> noteFinal(one.getEpoch(), one.getRevision()));
     from.getOpenEpochsList()
         .forEach(open -> openRevisions.put(open.getEpoch(), open.getRevision()));
@@ -98,8 +92,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   /** The first epoch whose answer is not final yet. */
-  @Override
-  public long nextEpoch() {
+  long nextEpoch() {
     return tracker.nextEpoch();
   }
 
@@ -108,10 +101,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   AlertProgress.Builder progress() {
-    AlertProgress.Builder progress =
-        tracker.progress().toBuilder()
-            .setLateRevisionEpoch(lateRevisionEpoch)
-            .addAllPeaks(savedPeaks.save(nextEpoch()));
+    AlertProgress.Builder progress = tracker.progress().toBuilder();
     openRevisions.forEach(
         (epoch, revision) ->
             progress.addOpenEpochs(OpenEpoch.newBuilder().setEpoch(epoch).setRevision(revision)));
@@ -137,14 +127,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   List<Alert> accept(Answer answer) {
     proofs.clear();
     alarmingKeys.clear();
-    if (answer.total() != null && answer.revision() == 0 && !answer.missing().isEmpty()) {
-      savePeaksOfAbsentSwitches(answer);
-    }
     if (answer.revision() > 0 && awaited != null) {
       awaited = awaited.plus(reporters(answer));
-    }
-    if (answer.revision() > 0 && showsSlowExports(newestEpoch() - answer.epoch())) {
-      lateRevisionEpoch = Math.max(lateRevisionEpoch, answer.epoch());
     }
     if (answer.epoch() < nextEpoch()) {
       noteFinal(answer.epoch(), answer.revision());
@@ -206,7 +190,8 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
 
   /** Whether a revision could still add a switch to one of the last answers. */
   private boolean lacksSwitchesAtTheEnd() {
-    for (long epoch = lastEpoch; epoch >= lastEpoch - openEpochs(); epoch--) {
+    long oldestEpoch = lastEpoch - openEpochs();
+    for (long epoch = lastEpoch; epoch >= oldestEpoch; epoch--) {
       Answer answer = epoch < nextEpoch() ? latestFinal(epoch) : open(epoch);
       if (answer != null && !answer.missingInLastEpoch().isEmpty()) {
         return true;
@@ -276,36 +261,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     Coverage own = stored.coverage(answer.epoch(), answer.revision());
     return own == null
         ? key -> false
-        : WholeNetworkShare.provedBy(answer, own, this, rule.getAbsent());
-  }
-
-  @Override
-  public @Nullable TrafficStats statsOf(int device) {
-    return stored.statsOf(device);
-  }
-
-  @Override
-  public long peakAfter(long epoch, int device, Measure.Kind measure) {
-    return Math.max(
-        heardPeaksWith(device).after(epoch, device, measure),
-        savedPeaks.after(epoch, device, measure));
-  }
-
-  private PeakTraffic heardPeaksWith(int device) {
-    TrafficStats newest = stored.statsOf(device);
-    if (newest != null) {
-      stored.peaks().note(device, newest);
-    }
-    return stored.peaks();
-  }
-
-  /** No answer shows these switches' traffic, and they may restart with every coordinator. */
-  private void savePeaksOfAbsentSwitches(Answer answer) {
-    coverageOf(nextEpoch() - 1).stream()
-        .map(Coverage::contributors)
-        .reduce(answer.missing(), DeviceSet::minus)
-        .stream()
-        .forEach(device -> savedPeaks.copy(device, heardPeaksWith(device)));
+        : WholeNetworkShare.provedBy(answer, own, this, stored.roster());
   }
 
   @Override
@@ -337,7 +293,7 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
   }
 
   private boolean isFinal(Answer answer) {
-    return unheard(answer).isEmpty()
+    return entriesOfUnheard(answer).allMatch(RevisionFollower::isOutOfService)
         || (awaited != null && !awaited.isEmpty() && unheard(answer).intersect(awaited).isEmpty())
         || openRevisions.lastKey() >= answer.epoch() + openEpochs();
   }
@@ -353,18 +309,26 @@ final class RevisionFollower implements AlertTracker.Evidence, WholeNetworkShare
     return answer.missingInLastEpoch().minus(answer.leftOut());
   }
 
-  /** A revision does if it took over the usual wait, or if revisions have lagged for that long. */
-  private boolean showsSlowExports(long lateEpochs) {
-    int usual = Epochs.revisableEpochs(0);
-    return lateEpochs >= usual
-        || (lateEpochs > 0 && finalRevisions.tailMap(nextEpoch() - usual).size() >= usual);
+  /** How long a revision is waited for. It is longer while an answer lacks a router's exports. */
+  private int openEpochs() {
+    boolean awaitsExports =
+        Stream.of(open(nextEpoch()), latest(newestEpoch()))
+            .filter(Objects::nonNull)
+            .flatMap(this::entriesOfUnheard)
+            .filter(entry -> !isOutOfService(entry))
+            .anyMatch(entry -> entry.getWaitsForExports() || entry.getStarting());
+    return awaitsExports ? Epochs.MAX_REVISABLE_EPOCHS : Epochs.revisableEpochs(0);
   }
 
-  /** How long a revision is waited for: longer while slow exports have lately needed that. */
-  private int openEpochs() {
-    return lateRevisionEpoch > 0 && nextEpoch() <= lateRevisionEpoch + Epochs.MAX_REVISABLE_EPOCHS
-        ? Epochs.MAX_REVISABLE_EPOCHS
-        : Epochs.revisableEpochs(0);
+  /** A switch that no tick has named yet is taken to be prompt. */
+  private Stream<RosterEntry> entriesOfUnheard(Answer answer) {
+    return unheard(answer).stream()
+        .mapToObj(device -> stored.roster().at(device, newestEpoch()))
+        .map(entry -> Objects.requireNonNullElse(entry, RosterEntry.getDefaultInstance()));
+  }
+
+  private static boolean isOutOfService(RosterEntry entry) {
+    return entry.getState() == RosterEntry.State.OUT_OF_SERVICE;
   }
 
   private void noteFinal(long epoch, int revision) {

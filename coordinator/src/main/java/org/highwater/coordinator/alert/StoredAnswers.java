@@ -3,14 +3,14 @@ package org.highwater.coordinator.alert;
 import java.util.LinkedHashMap;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
+import org.highwater.state.model.SwitchRoster;
 import org.jspecify.annotations.Nullable;
 
 /** One query's answers. It remembers their coverage, so that looking back parses each only once. */
 final class StoredAnswers {
   /** One look back reads two revisions of each epoch, and must not push out its own first. */
-  private static final int MAX_REMEMBERED = 3 * WholeNetworkShare.MAX_LOOK_BACK_EPOCHS;
+  private static final int MAX_REMEMBERED = 3 * WholeNetworkShare.LOOK_BACK_EPOCHS;
 
   private record Name(long epoch, int revision) {}
 
@@ -25,13 +25,8 @@ final class StoredAnswers {
       }
 
       @Override
-      public @Nullable TrafficStats statsOf(int device) {
-        return reader.statsOf(device);
-      }
-
-      @Override
-      public PeakTraffic peaks() {
-        return reader.peaks();
+      public SwitchRoster roster() {
+        return reader.roster();
       }
 
       @Override

@@ -1,29 +1,37 @@
 package org.highwater.coordinator.alert;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNullElse;
+
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Measure;
 import org.highwater.core.time.Epochs;
-import org.highwater.state.message.AbsentSwitches;
+import org.highwater.state.message.RosterEntry;
+import org.highwater.state.message.RosterEntry.State;
+import org.highwater.state.model.SwitchRoster;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which keys of an answer have their share of the whole network, and not just of its
  * contributors.
  *
- * <p>A switch that the answer lacks is taken to carry what it last did, and none of it for the key.
- * Its statistics say how much that is. Failing those, the totals of recent answers bound it. One
- * that has been silent for five minutes is out of service and carries nothing, as admission takes
- * it. If a switch may be in service and nothing shows its traffic, no key has a proved share.
- * journal/shares-of-the-whole-network.md has the alternatives.
+ * <p>A switch that the answer lacks is taken to carry what the {@link SwitchRoster} says, and none
+ * of it for the key. That figure is old for a late switch, so traffic that the contributors have
+ * lost since its last report is taken to have moved there. journal/shares-of-the-whole-network.md
+ * has the alternatives.
  */
 final class WholeNetworkShare {
   /** The query's answers, as far as the rule has read them. */
@@ -34,220 +42,203 @@ final class WholeNetworkShare {
     List<Coverage> coverageOf(long epoch);
 
     @Nullable Answer latest(long epoch);
-
-    /** An earlier epoch that has no answer will never get one. */
-    long nextEpoch();
-
-    /** Of the switch's last sealed epoch; null if this coordinator has heard none. */
-    @Nullable TrafficStats statsOf(int device);
-
-    /** The most that the switch has stated for a later epoch; 0 if it has stated nothing. */
-    long peakAfter(long epoch, int device, Measure.Kind measure);
   }
 
-  /** Bounds the reading after a long outage. By judgement: the longest window, and 12 minutes. */
-  static final int MAX_LOOK_BACK_EPOCHS = 204;
+  /** A switch that is still in service has reported within so many epochs, outages apart. */
+  static final int LOOK_BACK_EPOCHS = TrafficStats.SILENT_EPOCHS + TrafficStats.MAX_FRESH_EPOCHS;
 
   /** Traffic that nothing bounds. No key has a share of it. */
   private static final double UNKNOWN = Double.POSITIVE_INFINITY;
 
   private final Answer answer;
-  private final History history;
   private final Coverage own;
+  private final History history;
+  private final SwitchRoster roster;
 
-  /** Newest first, beginning with the answer's own. */
-  private final List<Coverage> recent = new ArrayList<>();
+  /** Filled only on demand, since each entry reads the keys of two earlier answers. */
+  private final Map<Coverage, Predicate<ListedKey>> risenKeys = new HashMap<>();
 
-  /** The recent epochs in which a switch had its chance to report: an outage is no silence. */
-  private int watchedEpochs;
+  /** A late switch's first reports may still be on their way to a query's first answers. */
+  private final boolean isQueryNew;
 
-  /** A switch that has stated nothing after this epoch has been silent for five minutes. */
-  private long silentAfterEpoch;
-
-  private WholeNetworkShare(Answer answer, Coverage own, History history) {
+  private WholeNetworkShare(Answer answer, Coverage own, History history, SwitchRoster roster) {
     this.answer = answer;
-    this.history = history;
     this.own = own;
-    recent.add(own);
-    int reach = TrafficStats.SILENT_EPOCHS + own.epochs() - 1;
-    long oldest = answer.epoch() - MAX_LOOK_BACK_EPOCHS;
-    silentAfterEpoch = answer.epoch() - TrafficStats.SILENT_EPOCHS;
-    for (long epoch = answer.epoch() - 1; watchedEpochs < reach && epoch >= oldest; epoch--) {
-      List<Coverage> revisions = history.coverageOf(epoch);
-      if (!revisions.isEmpty()) {
-        recent.addAll(revisions.reversed());
-        boolean isOutage =
-            revisions.getFirst().late() || revisions.getLast().contributors().isEmpty();
-        watchedEpochs += isOutage ? 0 : 1;
-      } else if (epoch < history.nextEpoch()) {
-        break;
-      }
-      if (watchedEpochs < TrafficStats.SILENT_EPOCHS) {
-        silentAfterEpoch = Math.min(silentAfterEpoch, epoch - 1);
-      }
-    }
+    this.history = history;
+    this.roster = roster;
+    isQueryNew = history.coverageOf(answer.epoch() - Epochs.MAX_REVISABLE_EPOCHS - 1).isEmpty();
   }
 
-  /**
-   * Accepts every key of an absolute threshold, since more switches can only add to it.
-   *
-   * @param absent stands in for the answers that a new query does not have yet
-   */
+  /** Accepts every key of an absolute threshold, since more switches can only add to it. */
   static Predicate<ListedKey> provedBy(
-      Answer answer, Coverage own, History history, AbsentSwitches absent) {
+      Answer answer, Coverage own, History history, SwitchRoster roster) {
     DeviceSet lacking = own.gaps().stream().reduce(answer.missing(), DeviceSet::plus);
     return own.totalPerEpoch() == 0 || lacking.isEmpty()
         ? key -> true
-        : new WholeNetworkShare(answer, own, history).despite(lacking, absent);
+        : new WholeNetworkShare(answer, own, history, roster).despite(lacking);
   }
 
-  private Predicate<ListedKey> despite(DeviceSet lacking, AbsentSwitches absent) {
-    DeviceSet strangers =
-        recent.stream().map(Coverage::contributors).reduce(lacking, DeviceSet::minus);
-    DeviceSet known = lacking.minus(strangers);
-    double restPerEpoch = own.totalPerEpoch() + trafficOfStrangers(strangers, absent);
-    double stated =
-        statedTrafficOf(known.minus(own.contributors()))
-            + own.gaps().stream().mapToDouble(this::statedTrafficOf).sum() / own.epochs();
-    double wholePerEpoch = Math.max(restPerEpoch + stated, lastTotalWithLateOnesOf(known));
-    Predicate<ListedKey> byStats = key -> hasShareOf(wholePerEpoch, key);
-    // Statistics count all of a switch's traffic, so they only bound what a filter matches.
-    return stated < UNKNOWN && own.sumsAllTraffic()
-        ? byStats
-        : byStats.or(byTotals(known, restPerEpoch));
+  private Predicate<ListedKey> despite(DeviceSet lacking) {
+    // One that was left out for want of samples has next to none of a filter's traffic.
+    DeviceSet absent = own.sumsAllTraffic() ? lacking : lacking.minus(answer.leftOut());
+    double whole = own.totalPerEpoch() + trafficOf(absent);
+    Predicate<ListedKey> proved = key -> hasShareOf(whole, key);
+    DeviceSet late =
+        those(
+            answer.missingInLastEpoch().minus(answer.leftOut()),
+            entry ->
+                entry.getState() == State.LATE
+                    || (entry.getState() == State.GONE && entry.getWaitsForExports()));
+    for (Map.Entry<Coverage, DeviceSet> last : lastWith(late, Coverage::ofLastEpoch).entrySet()) {
+      proved = proved.and(despiteMoveTo(last.getValue(), last.getKey(), absent, whole));
+    }
+    return proved;
   }
 
   /**
-   * What the contributors have lost since a late switch's last revision may have moved to that
-   * switch, and its next revision will tell. This is 0 if no such revision is due.
+   * The roster counts all of a switch's traffic. What a filter matches of it is also at most the
+   * total of the last answer that had the switch.
    */
-  private double lastTotalWithLateOnesOf(DeviceSet switches) {
-    DeviceSet left = switches.minus(own.ofLastEpoch()).minus(answer.leftOut());
-    double total = 0;
-    for (int age = 1; age <= Epochs.MAX_REVISABLE_EPOCHS && !left.isEmpty(); age++) {
-      List<Coverage> revisions = history.coverageOf(answer.epoch() - age);
-      if (revisions.isEmpty()) {
-        continue;
-      }
-      Coverage latest = revisions.getLast();
-      DeviceSet late = latest.ofLastEpoch().minus(revisions.getFirst().ofLastEpoch());
-      if (!left.intersect(late).isEmpty() && latest.sumsSameTrafficAs(own)) {
-        total = Math.max(total, latest.totalPerEpoch());
-      }
-      left = left.minus(latest.ofLastEpoch());
+  private double trafficOf(DeviceSet absent) {
+    if (own.sumsAllTraffic()) {
+      return statedTrafficOf(absent);
     }
-    return total;
-  }
-
-  /** Of switches that are in no recent answer. */
-  private double trafficOfStrangers(DeviceSet strangers, AbsentSwitches absent) {
-    DeviceSet noted =
-        answer.epoch() > absent.getEpoch() + TrafficStats.SILENT_EPOCHS
-            ? DeviceSet.EMPTY
-            : DeviceSet.parse(absent.getSwitches());
-    if (watchedEpochs <= Epochs.MAX_REVISABLE_EPOCHS && !noted.containsAll(strangers)) {
-      // Their first reports may still be on their way.
-      return UNKNOWN;
+    double traffic = 0;
+    DeviceSet left = absent;
+    DeviceSet inService = those(absent, entry -> entry.getState() != State.OUT_OF_SERVICE);
+    for (Map.Entry<Coverage, DeviceSet> last : lastWith(inService, Coverage::whole).entrySet()) {
+      traffic += Math.min(statedTrafficOf(last.getValue()), last.getKey().totalPerEpoch());
+      left = left.minus(last.getValue());
     }
-    // One that was left out for want of samples has next to none of a filter's traffic.
-    DeviceSet unseen = own.sumsAllTraffic() ? strangers : strangers.minus(answer.leftOut());
-    double stated = unseen.stream().mapToDouble(this::peakOf).sum();
-    return Math.max(stated, noted.intersect(strangers).isEmpty() ? 0 : absent.getTrafficPerEpoch());
+    return traffic + statedTrafficOf(left);
   }
 
-  private double peakOf(int device) {
-    return history.peakAfter(silentAfterEpoch, device, own.query().measure().kind());
+  /** Per epoch. A switch that is in half of a window lacks half of its traffic. */
+  private double statedTrafficOf(DeviceSet absent) {
+    return absent.minus(own.contributors()).stream().mapToDouble(this::statedTrafficOf).sum()
+        + own.gaps().stream()
+                .flatMapToInt(gap -> gap.intersect(absent).stream())
+                .mapToDouble(this::statedTrafficOf)
+                .sum()
+            / own.epochs();
   }
 
-  private double statedTrafficOf(DeviceSet switches) {
-    return switches.stream().mapToDouble(this::statedTrafficOf).sum();
-  }
-
-  /** A switch whose input has failed states too little, but does not contribute to that epoch. */
   private double statedTrafficOf(int device) {
-    TrafficStats stats = history.statsOf(device);
-    if (stats == null
-        || recent.stream()
-            .noneMatch(one -> one.epoch() == stats.epoch() && one.ofLastEpoch().contains(device))) {
+    RosterEntry entry = roster.at(device, answer.epoch());
+    if (entry == null) {
+      return UNKNOWN;
+    } else if (entry.getState() == State.OUT_OF_SERVICE) {
+      if (!own.contributors().contains(device)) {
+        return 0;
+      }
+    } else if (entry.getStarting() && isQueryNew) {
       return UNKNOWN;
     }
-    return trafficIn(stats);
+    return own.query().measure().kind() == Measure.Kind.BYTES
+        ? entry.getBytes()
+        : entry.getPackets();
   }
 
-  private double trafficIn(TrafficStats stats) {
-    return own.query().measure().kind() == Measure.Kind.BYTES ? stats.bytes() : stats.packets();
+  /** Holds a key to the traffic that may have moved to these late switches since they reported. */
+  private Predicate<ListedKey> despiteMoveTo(
+      DeviceSet switches, Coverage last, DeviceSet absent, double whole) {
+    // A later fall came when they had long stopped reporting, and is not theirs.
+    long untilEpoch = last.epoch() + Epochs.MAX_REVISABLE_EPOCHS + own.epochs() - 1;
+    List<Coverage> until = untilEpoch < own.epoch() ? history.coverageOf(untilEpoch) : List.of();
+    Coverage after = until.stream().findFirst().filter(own::sumsSameTrafficAs).orElse(own);
+    double moved =
+        last.totalPerEpoch()
+            - after.totalPerEpoch()
+            - trafficOf(absent.intersect(last.contributors()));
+    if (!(moved > 0)) {
+      return key -> true;
+    }
+    return key ->
+        hasShareOf(whole + moved, key)
+            || risenKeys
+                .computeIfAbsent(last, _ -> provedByRise(switches, last, whole, moved))
+                .test(key);
   }
 
-  private Predicate<ListedKey> byTotals(DeviceSet known, double restPerEpoch) {
-    Predicate<ListedKey> proved = key -> true;
-    double unseenPerEpoch = 0;
-    DeviceSet left = known;
-    for (Coverage fullest; (fullest = fullestWith(left)) != null; ) {
-      unseenPerEpoch += trafficInGapsOf(fullest, left);
-      left = left.minus(fullest.contributors());
-      if (!fullest.equals(own)) {
-        unseenPerEpoch += fallSince(fullest);
-        proved = proved.and(hasShareOnTopOf(fullest));
+  /**
+   * A key that has doubled since that answer does not owe its share to the fall alone. For such a
+   * key, the listed keys that have gone are taken to have ended. If the switches are gone, so that
+   * no revision will tell, all of the fall is.
+   */
+  private Predicate<ListedKey> provedByRise(
+      DeviceSet switches, Coverage last, double whole, double moved) {
+    boolean areGone = those(switches, entry -> entry.getState() == State.LATE).isEmpty();
+    double rest = areGone ? 0 : Math.max(0, moved - fallOfKeysSince(last));
+    return hasDoubledSince(last).and(key -> hasShareOf(whole + rest, key));
+  }
+
+  private double fallOfKeysSince(Coverage last) {
+    Answer then = history.latest(last.epoch());
+    Map<List<Object>, Double> now = byKey(answer, ListedKey::estimate);
+    return then == null
+        ? 0
+        : then.keys().stream()
+            .mapToDouble(
+                key ->
+                    key.estimate() / last.epochs()
+                        - now.getOrDefault(key.key(), 0.0) / own.epochs())
+            .filter(fall -> fall > 0)
+            .sum();
+  }
+
+  /** The answer with the least total has the lowest threshold, and so bounds a key best. */
+  private Predicate<ListedKey> hasDoubledSince(Coverage last) {
+    Answer then =
+        LongStream.range(last.epoch(), own.epoch())
+            .mapToObj(history::coverageOf)
+            .filter(revisions -> !revisions.isEmpty())
+            .map(List::getLast)
+            .filter(other -> other.ofLastEpoch().containsAll(own.ofLastEpoch()))
+            .filter(other -> other.query().filter().equals(own.query().filter()))
+            .min(Comparator.comparingDouble(Coverage::totalPerEpoch))
+            .map(other -> history.latest(other.epoch()))
+            .orElse(null);
+    if (then == null) {
+      return key -> false;
+    }
+    Map<List<Object>, Double> listed = byKey(then, ListedKey::upper);
+    double unlisted =
+        requireNonNullElse(then.unlistedUpper(), (1 + then.epsilon()) * then.threshold());
+    return key ->
+        key.lower() / own.epochs()
+            >= 2 * listed.getOrDefault(key.key(), unlisted) / then.spannedEpochs();
+  }
+
+  private static Map<List<Object>, Double> byKey(Answer answer, ToDoubleFunction<ListedKey> value) {
+    return answer.keys().stream()
+        .collect(Collectors.toMap(ListedKey::key, value::applyAsDouble, Math::max));
+  }
+
+  /** Groups switches by the newest earlier answer that counts them. Some may be in none. */
+  private Map<Coverage, DeviceSet> lastWith(
+      DeviceSet switches, Function<Coverage, DeviceSet> counted) {
+    Map<Coverage, DeviceSet> groups = new LinkedHashMap<>();
+    DeviceSet left = switches;
+    for (int age = 1; age <= LOOK_BACK_EPOCHS && !left.isEmpty(); age++) {
+      List<Coverage> revisions = history.coverageOf(own.epoch() - age);
+      if (!revisions.isEmpty() && revisions.getLast().sumsSameTrafficAs(own)) {
+        DeviceSet found = left.intersect(counted.apply(revisions.getLast()));
+        if (!found.isEmpty()) {
+          groups.put(revisions.getLast(), found);
+          left = left.minus(found);
+        }
       }
     }
-    // Any that are left were last seen before an edit, in a total of other traffic.
-    double wholePerEpoch = left.isEmpty() ? restPerEpoch + unseenPerEpoch : UNKNOWN;
-    return proved.and(key -> hasShareOf(wholePerEpoch, key));
+    return groups;
   }
 
-  /** What even the fullest window lacks of these switches. All of its total may be theirs. */
-  private double trafficInGapsOf(Coverage fullest, DeviceSet switches) {
-    Map<Integer, Long> gapsBySwitch =
-        fullest.gaps().stream()
-            .flatMap(gap -> gap.intersect(switches).stream().boxed())
-            .collect(Collectors.groupingBy(device -> device, Collectors.counting()));
-    double stated = 0;
-    long most = 0;
-    for (Map.Entry<Integer, Long> gaps : gapsBySwitch.entrySet()) {
-      stated += statedTrafficOf(gaps.getKey()) * gaps.getValue() / fullest.epochs();
-      most = Math.max(most, gaps.getValue());
+  private DeviceSet those(DeviceSet switches, Predicate<RosterEntry> wanted) {
+    BitSet ids = new BitSet();
+    for (int device : switches.stream().toArray()) {
+      RosterEntry entry = roster.at(device, answer.epoch());
+      ids.set(device, entry != null && wanted.test(entry));
     }
-    return Math.min(stated, fullest.totalPerEpoch() * most / (fullest.epochs() - most));
-  }
-
-  /** The newest of the answers that count most of these switches; null if none counts any. */
-  private @Nullable Coverage fullestWith(DeviceSet switches) {
-    DeviceSet enrolled = answer.contributors().plus(answer.missing());
-    return recent.stream()
-        .filter(other -> other.countOf(switches) > 0 && other.sumsSameTrafficAs(own))
-        .max(
-            Comparator.<Coverage>comparingDouble(other -> other.countOf(switches))
-                .thenComparingDouble(other -> other.countOf(enrolled))
-                .thenComparingLong(Coverage::epoch))
-        .orElse(null);
-  }
-
-  /** What went out of the total with the switches that the answer lacks. */
-  private double fallSince(Coverage fullest) {
-    double least =
-        recent.stream()
-            .filter(other -> other.epoch() >= fullest.epoch() && other.hasSameSwitchesAs(own))
-            .filter(own::sumsSameTrafficAs)
-            .mapToDouble(Coverage::totalPerEpoch)
-            .reduce(own.totalPerEpoch(), Math::min);
-    // A switch that has joined since hides as much of the fall as it carries.
-    double joined = statedTrafficOf(own.contributors().minus(fullest.contributors()));
-    return Math.max(0, fullest.totalPerEpoch() - Math.max(0, least - joined));
-  }
-
-  /** A key that grows just as a switch goes hides that fall, by as much as it has grown. */
-  private Predicate<ListedKey> hasShareOnTopOf(Coverage fullest) {
-    Answer then = history.latest(fullest.epoch());
-    Map<List<Object>, Double> before =
-        then == null
-            ? Map.of()
-            : then.keys().stream()
-                .collect(Collectors.toMap(ListedKey::key, ListedKey::estimate, Math::min));
-    return key -> {
-      double growth =
-          key.estimate() / own.epochs() - before.getOrDefault(key.key(), 0.0) / fullest.epochs();
-      return hasShareOf(fullest.totalPerEpoch() + growth, key);
-    };
+    return DeviceSet.copyOf(ids);
   }
 
   private boolean hasShareOf(double totalPerEpoch, ListedKey key) {

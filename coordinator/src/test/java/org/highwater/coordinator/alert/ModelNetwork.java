@@ -3,19 +3,24 @@ package org.highwater.coordinator.alert;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.Threshold;
+import org.highwater.core.time.Epochs;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.submit.RosterKeeper;
 
 /** Exact answers about four switches' traffic, for a rule that changes leader at every answer. */
 final class ModelNetwork {
@@ -36,7 +41,7 @@ final class ModelNetwork {
           .setHoldDownEpochs(12)
           .setLastEpoch(Long.MAX_VALUE);
 
-  /** Whether the leader has heard the switches' statistics. One that has just started has not. */
+  /** Whether the leader keeps the statistics of a switch that has left. A new leader has none. */
   boolean hasStats;
 
   final List<Alert> alerts = new ArrayList<>();
@@ -46,6 +51,12 @@ final class ModelNetwork {
   private final Map<Long, DeviceSet> reported = new HashMap<>();
   private final Map<Long, Integer> revisions = new HashMap<>();
   private final Traffic traffic;
+  private final Map<Integer, Device> devices = new HashMap<>();
+  private final Set<Integer> heardSinceTick = new HashSet<>();
+  private final Set<Integer> killed = new HashSet<>();
+  private RosterKeeper keeper = new RosterKeeper();
+  private DeviceSet revisedSinceTick = DeviceSet.EMPTY;
+  private long highestEpoch = -1;
   private AlertProgress progress;
 
   ModelNetwork(String having, Traffic traffic) {
@@ -86,12 +97,16 @@ final class ModelNetwork {
   }
 
   void report(long epoch, DeviceSet switches, boolean late) {
+    if (reported.containsKey(epoch)) {
+      revisedSinceTick = revisedSinceTick.plus(switches);
+    } else if (!late) {
+      tick(epoch);
+    }
+    highestEpoch = Math.max(highestEpoch, epoch);
     reported.merge(epoch, switches, DeviceSet::plus);
     Answer answer = answer(epoch, revisions.merge(epoch, 1, Integer::sum) - 1, late);
     published.add(answer);
-    if (hasStats) {
-      switches.stream().forEach(device -> noteStats(device, epoch));
-    }
+    switches.stream().forEach(device -> noteStats(device, epoch));
     RevisionFollower follower = follower();
     if (epoch < rule.getFirstEpoch()) {
       follower.acceptEarlier(epoch, answer.revision());
@@ -99,6 +114,45 @@ final class ModelNetwork {
       alerts.addAll(follower.accept(answer));
     }
     progress = follower.progress().build();
+  }
+
+  /** The tick before this epoch's first answer. */
+  private void tick(long epoch) {
+    RosterKeeper.Sight sight =
+        new RosterKeeper.Sight(
+            ALL.stream().mapToObj(this::device).toList(),
+            () -> devices.values().stream().map(Device::stats).toList(),
+            revisedSinceTick,
+            epoch);
+    published.roster.apply(keeper.review(published.roster, sight), highestEpoch + 1);
+    revisedSinceTick = DeviceSet.EMPTY;
+    heardSinceTick.clear();
+  }
+
+  /**
+   * A prompt switch that misses an epoch has left. A router's listener stays until it is killed.
+   */
+  private Device device(int id) {
+    Device last = devices.get(id);
+    if (last == null) {
+      return new Device(id, !killed.contains(id), null, 0, 0, 0, 0, null, Map.of(), "", 0);
+    }
+    if (heardSinceTick.contains(id) || (last.waitsForExports() && !killed.contains(id))) {
+      return last;
+    }
+    TrafficStats stats = hasStats ? last.stats() : null;
+    return new Device(id, false, null, 0, 0, 0, 0, stats, Map.of(), last.problem(), 0);
+  }
+
+  void kill(int device) {
+    killed.add(device);
+  }
+
+  /** The switch stated this much just before the query began, and then left. */
+  void leftBeforeTheQuery(int device, long bytes) {
+    ALL.stream().filter(other -> other != device).forEach(other -> noteStats(other, -1));
+    noteStats(device, -1, bytes, "");
+    heardSinceTick.remove(device);
   }
 
   /** As a forced start does. */
@@ -112,16 +166,22 @@ final class ModelNetwork {
   }
 
   private void noteStats(int device, long epoch) {
-    noteStats(device, epoch, traffic.at(device, epoch).values().stream().reduce(0L, Long::sum));
+    long bytes = traffic.at(device, epoch).values().stream().reduce(0L, Long::sum);
+    noteStats(device, epoch, bytes, "");
   }
 
   /** As a coordinator that has restarted. */
   void forgetStats() {
-    published.stats.clear();
-    published.peaks = new PeakTraffic();
+    devices.clear();
+    keeper = new RosterKeeper();
   }
 
+  /** A switch that states nothing here has lost its input. */
   void noteStats(int device, long epoch, long bytes) {
+    noteStats(device, epoch, bytes, bytes == 0 ? "its exports were lost" : "");
+  }
+
+  private void noteStats(int device, long epoch, long bytes, String problem) {
     TrafficStats stats =
         new TrafficStats(
             device,
@@ -143,8 +203,12 @@ final class ModelNetwork {
             TrafficStats.Input.DIRECT,
             0,
             false);
-    published.stats.merge(device, stats, (old, fresh) -> old.epoch() > epoch ? old : fresh);
-    published.peaks().note(device, published.stats.get(device));
+    int delayMs = (int) Math.max(0, highestEpoch - epoch) * Epochs.LENGTH_MS;
+    devices.merge(
+        device,
+        new Device(device, true, null, 0, 0, 0, 0, stats, Map.of(), problem, delayMs),
+        (old, fresh) -> old.stats().epoch() > epoch ? old : fresh);
+    heardSinceTick.add(device);
   }
 
   /** Each alert's epoch, key and state. */

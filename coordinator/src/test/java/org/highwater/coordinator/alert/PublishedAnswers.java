@@ -5,13 +5,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import org.highwater.core.answer.Answer;
-import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.query.Query;
+import org.highwater.state.message.RosterChange;
+import org.highwater.state.message.RosterEntry;
+import org.highwater.state.message.SavedRoster;
+import org.highwater.state.model.SwitchRoster;
 
 /** A query's answers, in memory. */
 final class PublishedAnswers implements RevisionFollower.Answers {
-  PeakTraffic peaks = new PeakTraffic();
-  final Map<Integer, TrafficStats> stats = new HashMap<>();
+  final SwitchRoster roster = new SwitchRoster(SavedRoster.getDefaultInstance());
   private final Map<List<Long>, Answer> answers = new HashMap<>();
   private final LongFunction<Query> versionAt;
 
@@ -20,13 +22,13 @@ final class PublishedAnswers implements RevisionFollower.Answers {
   }
 
   @Override
-  public TrafficStats statsOf(int device) {
-    return stats.get(device);
+  public SwitchRoster roster() {
+    return roster;
   }
 
-  @Override
-  public PeakTraffic peaks() {
-    return peaks;
+  /** Puts a switch on the roster, from the first epoch on. */
+  void enter(RosterEntry.Builder entry) {
+    roster.apply(RosterChange.newBuilder().addEntries(entry).build(), 0);
   }
 
   void add(Answer answer) {

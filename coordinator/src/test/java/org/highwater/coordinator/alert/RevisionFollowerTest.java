@@ -20,6 +20,7 @@ import org.highwater.core.query.Threshold;
 import org.highwater.language.QueryText;
 import org.highwater.state.message.AlertProgress;
 import org.highwater.state.message.AlertRule;
+import org.highwater.state.message.RosterEntry;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -63,6 +64,10 @@ class RevisionFollowerTest {
         estimate > threshold
             ? List.of(new ListedKey(List.of(53), estimate, estimate, estimate))
             : List.of());
+  }
+
+  private static RosterEntry.Builder lateSwitch() {
+    return RosterEntry.newBuilder().setDevice(1).setState(RosterEntry.State.LATE);
   }
 
   private RevisionFollower follower(Query query, AlertProgress from) {
@@ -158,13 +163,15 @@ class RevisionFollowerTest {
   @Test
   void soItIsIfTheyComeNinetySecondsLate() {
     delayEpochs = 18;
+    published.enter(lateSwitch().setWaitsForExports(true));
     assertThat(newsOf(ABSOLUTE, ".".repeat(50), ".".repeat(22) + "xxxxxx" + ".".repeat(22)))
         .containsExactly("41 key firing", "47 key resolved");
   }
 
   @Test
   void aNewRuleOfAFleetWithSlowExportsIsNotDegradedAcrossChangesOfLeader() {
-    AlertRule rule = RULE.toBuilder().setFirstEpoch(100).setAwaitsExports(true).build();
+    AlertRule rule = RULE.toBuilder().setFirstEpoch(100).build();
+    published.enter(lateSwitch().setWaitsForExports(true));
     AlertProgress progress = AlertProgress.newBuilder().setNextEpoch(100).build();
     for (long now = 100; now < 200; now++) {
       RevisionFollower leader =
@@ -192,6 +199,7 @@ class RevisionFollowerTest {
 
   @Test
   void aLargeShareOfTheFewPromptSwitchesRaisesNothing() {
+    published.enter(lateSwitch().setBytes(900));
     assertThat(newsOf(SHARE, "xxxxxxxxxxxxxxxx", "................")).isEmpty();
   }
 
@@ -323,6 +331,7 @@ class RevisionFollowerTest {
   @Property
   void aFollowerRebuiltAtEveryAnswerSaysTheSameAndPairsItsAlerts(@ForAll long seed) {
     Random random = new Random(seed);
+    published.enter(lateSwitch().setBytes(900));
     Query query = random.nextBoolean() ? ABSOLUTE : SHARE;
     RevisionFollower lasting = follower(query, AlertProgress.getDefaultInstance());
     RevisionFollower rebuilt = follower(query, AlertProgress.getDefaultInstance());

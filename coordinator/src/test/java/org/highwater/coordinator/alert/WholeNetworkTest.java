@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.highwater.core.answer.DeviceSet;
-import org.highwater.state.message.AbsentSwitches;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,6 +83,84 @@ class WholeNetworkTest {
     assertThat(network.news()).containsExactly(start + " 53 firing");
   }
 
+  @ParameterizedTest
+  @CsvSource({"30%, false", "30%, true", "30% OF matched, true", "30% OVER 20s, true"})
+  void aRouterThatDiesJustAfterTrafficMovedToItRaisesNoBystander(String having, boolean killed) {
+    ModelNetwork network = reroutedAt30(having, epoch -> 20);
+    reportWithALateRouter(network, 31);
+    if (killed) {
+      network.kill(1);
+    }
+    network.report(32, 89, WITHOUT_BUSIEST);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @Test
+  void aKeyThatBeginsJustAfterUnlistedTrafficMovedToALateRouterWaitsForThatRouter() {
+    ModelNetwork network = reroutedAt30("30%", epoch -> epoch < 31 ? 0 : 100);
+    reportWithALateRouter(network, 50);
+    assertThat(network.news()).isEmpty();
+  }
+
+  @Test
+  void aFloodThatMovesToALateRouterRaisesNoBystander() {
+    ModelNetwork network =
+        new ModelNetwork(
+            "30%",
+            (device, epoch) ->
+                device == (epoch < 30 ? 2 : 1)
+                    ? Map.of(80, 4_000L)
+                    : Map.of(BACKGROUND, 10L, 53, device == 0 ? 200L : 0));
+    reportWithALateRouter(network, 50);
+    assertThat(network.news()).containsExactly("0 80 firing");
+  }
+
+  /** A flood of 10,000 ends with epoch 29, and one of 1,500 on port 53 begins two epochs later. */
+  private static ModelNetwork withASecondFlood(int portOfTheFirst) {
+    return new ModelNetwork(
+        "30%",
+        (device, epoch) ->
+            switch (device) {
+              case 0 -> Map.of(53, epoch > 30 && epoch < 39 ? 1_500L : 0);
+              case 1 -> Map.of(BACKGROUND, 50L);
+              case 2 -> Map.of(portOfTheFirst, epoch < 30 ? 10_000L : 0);
+              default -> Map.of(BACKGROUND, 1_000L);
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"healthy", "silent", "killed"})
+  void aFloodThatFollowsALargerOneFiresAtOnceWhateverBecomesOfASmallRouter(String router) {
+    ModelNetwork network = withASecondFlood(80);
+    reportWithALateRouter(network, router.equals("healthy") ? 31 : 29);
+    if (router.equals("killed")) {
+      network.kill(1);
+    }
+    network.report(router.equals("healthy") ? 32 : 30, 32, WITHOUT_BUSIEST);
+    assertThat(network.news()).contains("31 53 firing");
+  }
+
+  @Test
+  void aFloodThatFollowsAnUnlistedOneFiresOnceTheRouterIsGone() {
+    ModelNetwork network = withASecondFlood(BACKGROUND);
+    reportWithALateRouter(network, 29);
+    network.kill(1);
+    network.report(30, 38, WITHOUT_BUSIEST);
+    assertThat(network.news()).containsExactly("32 53 firing");
+  }
+
+  @Test
+  void aShareOfANarrowFilterIsNotHeldToAllOfADeadSwitchsTraffic() {
+    ModelNetwork network =
+        new ModelNetwork(
+            "30% OF matched",
+            (device, epoch) -> Map.of(BACKGROUND, 10L, 53, device == 0 && epoch > 14 ? 40L : 0));
+    network.report(0, 9, "0-3");
+    network.noteStats(1, 10, 1_000_000);
+    network.report(10, 20, WITHOUT_BUSIEST);
+    assertThat(network.news()).containsExactly("15 53 firing");
+  }
+
   private static ModelNetwork reroutedAt30(String having, LongUnaryOperator bytesOfKey) {
     return new ModelNetwork(
         having,
@@ -135,7 +212,7 @@ class WholeNetworkTest {
       String having, int back, boolean hasStats) {
     ModelNetwork network = network(having, epoch -> 50);
     network.hasStats = hasStats;
-    network.rule.setAbsent(AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(400));
+    network.leftBeforeTheQuery(1, 400);
     network.report(0, back - 1, WITHOUT_BUSIEST);
     network.report(back, 80, "0-3");
     assertThat(network.news()).isEmpty();
@@ -148,7 +225,7 @@ class WholeNetworkTest {
         new ModelNetwork(
             "30%", (device, epoch) -> device == 0 ? Map.of(53, 400L) : Map.of(BACKGROUND, 400L));
     network.hasStats = hasStats;
-    network.rule.setAbsent(AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(400));
+    network.leftBeforeTheQuery(1, 400);
     network.report(0, 9, "0,2-3");
     network.report(10, 30, "0-1,3");
     assertThat(network.news()).isEmpty();
@@ -294,10 +371,9 @@ class WholeNetworkTest {
 
   @ParameterizedTest
   @CsvSource({"0, true", "400, false"})
-  void aNewQueryGoesByWhatTheFleetKnewOfAnAbsentSwitch(double traffic, boolean fires) {
+  void aNewQueryGoesByWhatTheFleetKnewOfAnAbsentSwitch(long traffic, boolean fires) {
     ModelNetwork network = network("30%", epoch -> 20);
-    network.rule.setAbsent(
-        AbsentSwitches.newBuilder().setSwitches("1").setTrafficPerEpoch(traffic));
+    network.leftBeforeTheQuery(1, traffic);
     network.report(0, 0, WITHOUT_BUSIEST);
     assertThat(network.news()).hasSize(fires ? 1 : 0);
   }

@@ -1,7 +1,6 @@
 package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.BitSet;
 import java.util.List;
 import org.highwater.coordinator.alert.Payloads;
 import org.highwater.coordinator.api.call.ArrayReply;
@@ -13,12 +12,7 @@ import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.RequestBody;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.RouteRules;
-import org.highwater.core.answer.DeviceSet;
-import org.highwater.core.catalog.Fleet;
-import org.highwater.core.flow.TrafficStats;
-import org.highwater.core.query.Measure;
 import org.highwater.core.query.QueryIds;
-import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AlertState;
 import org.highwater.state.message.AbsentSwitches;
 import org.highwater.state.message.AlertProgress;
@@ -99,33 +93,11 @@ final class Alerts {
     if (body.json().has("succeeds")) {
       rule.setSucceeds(numberOf(body.text("succeeds")));
     }
-    describeFleet(rule, query);
+    // Without it the log would compare rules as its first release did.
+    rule.setAbsent(AbsentSwitches.getDefaultInstance());
     AlertRule saved =
         backend.change(call, Command.newBuilder().setAddAlertRule(rule)).getAlertRule();
     return Reply.json(view(saved)).withStatus(201);
-  }
-
-  /** Adds what the rule needs to know of the fleet until answers show it. */
-  private void describeFleet(AlertRule.Builder rule, StoredQuery query) {
-    List<Fleet.Device> devices = backend.fleet().devices();
-    long epoch = Epochs.at(backend.fleet().clusterTimeMs());
-    boolean inBytes = query.planned().query().measure().kind() == Measure.Kind.BYTES;
-    BitSet absent = new BitSet();
-    double traffic = 0;
-    for (Fleet.Device device : devices) {
-      TrafficStats stats = device.stats();
-      absent.set(device.id(), !device.connected());
-      if (!device.connected() && stats != null && stats.isRecentIn(epoch)) {
-        traffic += inBytes ? stats.bytes() : stats.packets();
-      }
-    }
-    rule.setAwaitsExports(
-            devices.stream().anyMatch(each -> each.sourceDelayMs() > Epochs.LATE_REPORT_MS))
-        .setAbsent(
-            AbsentSwitches.newBuilder()
-                .setSwitches(DeviceSet.copyOf(absent).toString())
-                .setEpoch(epoch)
-                .setTrafficPerEpoch(traffic));
   }
 
   Reply removeRule(Call call) {
