@@ -92,7 +92,7 @@ export function someIds(list, most = 12) {
 export const titleOf = (saved) => saved.name?.trim() || saved.id;
 
 /** A key as the API's `key` parameter takes it: with commas, or as JSON if a label would not survive that. */
-export const keyText = (key) => (key.some((part) => typeof part === 'string' && /^\d+$|[,"[]/.test(part)) ? JSON.stringify(key) : key.join(','));
+export const keyText = (key) => (!key.length || key.some((part) => typeof part === 'string' && /^\d+$|[,"[]/.test(part)) ? JSON.stringify(key) : key.join(','));
 
 export function partsOf(text) {
   try {
@@ -112,5 +112,5 @@ function partLabel(part, field) {
   return (field === 'proto' && PROTOCOLS.get(String(part))) || part;
 }
 
-export const keyLabel = (text, fields) => partsOf(text).map((part, i) => partLabel(part, fields[i])).join('\u00a0· ');
+export const keyLabel = (text, fields) => partsOf(text).map((part, i) => partLabel(part, fields[i])).join('\u00a0· ') || 'total';
 export const words = (name) => name.replaceAll('_', ' ').replace(/^./, (first) => first.toUpperCase());

@@ -15,6 +15,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,11 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** With a key of one's own, the call can also be repeated after it was unavailable. */
   public SavedQuery submit(Query query, String idempotencyKey) {
+    return submit(QueryRequest.of(query), idempotencyKey);
+  }
+
+  /** The same for a query that may leave its threshold or its epsilon for admission to choose. */
+  public SavedQuery submit(QueryRequest query, @Nullable String idempotencyKey) {
     return SavedQuery.of(
         call(new Request("POST", "/v1/queries", QueryJson.write(query), idempotencyKey)));
   }
@@ -87,6 +93,12 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** With a key of one's own, the call can also be repeated after it was unavailable. */
   public List<BatchResult> submitAll(List<Query> queries, @Nullable String idempotencyKey) {
+    return submitRequests(queries.stream().map(QueryRequest::of).toList(), idempotencyKey);
+  }
+
+  /** The same for queries that may leave their thresholds or epsilons for admission to choose. */
+  public List<BatchResult> submitRequests(
+      List<QueryRequest> queries, @Nullable String idempotencyKey) {
     ObjectNode body = JsonNodeFactory.instance.objectNode();
     body.putArray("queries").addAll(queries.stream().map(QueryJson::write).toList());
     Request batch = new Request("POST", "/v1/queries/batch", body, idempotencyKey);
@@ -102,6 +114,13 @@ public final class HighwaterClient implements AutoCloseable {
 
   /** What admission would say and what the query would cost. Saves nothing. */
   public JsonNode explain(Query query) {
+    return explain(QueryRequest.of(query));
+  }
+
+  /**
+   * The same, with the threshold and the epsilon that admission would choose if they are left out.
+   */
+  public JsonNode explain(QueryRequest query) {
     return call(Request.post("/v1/queries/explain", QueryJson.write(query)));
   }
 

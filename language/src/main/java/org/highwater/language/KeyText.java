@@ -18,6 +18,9 @@ import org.highwater.core.query.Query;
  * of the query could list, or that could mean two keys, gives nothing.
  */
 public final class KeyText {
+  /** How a person reads and spells the empty key. */
+  public static final String TOTAL = "total";
+
   /** Far above the longest key. It bounds the search for the ends of labels. */
   private static final int MAX_CHARS = 400;
 
@@ -25,6 +28,9 @@ public final class KeyText {
 
   /** Commas or spaces set the parts apart. */
   public static Optional<List<Object>> parse(Query query, String text) {
+    if (query.key().isEmpty()) {
+      return text.isBlank() || text.equals(TOTAL) ? Optional.of(List.of()) : Optional.empty();
+    }
     if (text.length() > MAX_CHARS) {
       return Optional.empty();
     }
@@ -50,7 +56,9 @@ public final class KeyText {
 
   /** What to tell somebody whose text was no key. */
   public static String expectedBy(Query query) {
-    return "must give one value for each of " + query.key() + ", with commas between them";
+    return query.key().isEmpty()
+        ? "must be " + TOTAL + ", since the query has no other key"
+        : "must give one value for each of " + query.key() + ", with commas between them";
   }
 
   /** Empty if the text does not have the key's parts. */

@@ -13,6 +13,7 @@ import org.highwater.core.query.Measure;
 import org.highwater.core.query.Negations;
 import org.highwater.core.query.Prefix;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Range;
 import org.highwater.core.query.Threshold;
 
@@ -20,18 +21,28 @@ import org.highwater.core.query.Threshold;
 final class Printer {
   private Printer() {}
 
-  static String print(Query query) {
-    StringBuilder text = new StringBuilder("SELECT ").append(fields(query.key()));
+  static String print(QueryRequest request) {
+    Query query = request.draft();
+    String measure = measure(query.measure());
+    StringBuilder text = new StringBuilder("SELECT ");
+    if (query.key().isEmpty()) {
+      text.append(measure);
+    } else {
+      text.append(fields(query.key())).append(request.leavesThreshold() ? " BY " + measure : "");
+    }
     List<String> conditions = conditions(query.filter());
     if (!conditions.isEmpty()) {
       text.append(" WHERE ").append(String.join(" AND ", conditions));
     }
-    text.append(" HAVING ").append(measure(query.measure()));
-    text.append(" > ").append(threshold(query));
+    if (!request.leavesThreshold()) {
+      text.append(" HAVING ").append(measure).append(" > ").append(threshold(query));
+    }
     if (query.hasWindow()) {
       text.append(" OVER ").append(Amounts.duration(query.windowSeconds()));
     }
-    text.append(" WITHIN ").append(Amounts.percent(query.epsilon()));
+    if (!request.leavesEpsilon()) {
+      text.append(" WITHIN ").append(Amounts.percent(query.epsilon()));
+    }
     if (query.delta() != Query.DEFAULT_DELTA) {
       text.append(" DELTA ").append(Amounts.plain(query.delta()));
     }
@@ -63,7 +74,7 @@ final class Printer {
       }
       words.add(part);
     }
-    return String.join(" ", words);
+    return words.isEmpty() ? KeyText.TOTAL : String.join(" ", words);
   }
 
   private static String fields(List<KeyPart> parts) {

@@ -6,8 +6,10 @@ import java.util.Optional;
 import org.antlr.v4.runtime.CharStreams;
 import org.antlr.v4.runtime.CommonTokenStream;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.list.ColumnValue;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.grammar.QueryLanguageLexer;
 import org.highwater.language.grammar.QueryLanguageParser;
 
@@ -28,7 +30,12 @@ public final class QueryText {
 
   /** The same, with conditions that may name switches. */
   public static Query parse(String text, DeviceNames names) {
-    return Translation.toQuery(parser(text).single().query(), names);
+    return Translation.read(parser(text).single().query(), names, QueryJson::parse);
+  }
+
+  /** The same for a query that may leave out WITHIN, and a sum its HAVING. */
+  public static QueryRequest parseRequest(String text, DeviceNames names) {
+    return Translation.read(parser(text).single().query(), names, QueryJson::parseRequest);
   }
 
   /** Any number of queries, separated by semicolons. */
@@ -38,17 +45,30 @@ public final class QueryText {
 
   public static List<Query> parseAll(String text, DeviceNames names) {
     return parser(text).script().query().stream()
-        .map(query -> Translation.toQuery(query, names))
+        .map(query -> Translation.<Query>read(query, names, QueryJson::parse))
+        .toList();
+  }
+
+  /** As {@link #parseRequest}, for any number of them. */
+  public static List<QueryRequest> parseRequests(String text, DeviceNames names) {
+    return parser(text).script().query().stream()
+        .map(query -> Translation.read(query, names, QueryJson::parseRequest))
         .toList();
   }
 
   /** One line, which {@link #parse} reads back to an equal query. */
   public static String print(Query query) {
-    return Printer.print(query);
+    return print(QueryRequest.of(query));
+  }
+
+  /** One line, which {@link #parseRequest} reads back to an equal request. */
+  public static String print(QueryRequest request) {
+    return Printer.print(request);
   }
 
   /**
    * A key for a person to read, with protocols and switches by name: {@code 6 (fra-edge-1) udp 53}.
+   * The empty key reads {@code total}.
    */
   public static String printKey(Query query, List<?> parts, Map<Integer, String> deviceNames) {
     return Printer.key(query.key(), parts, deviceNames);

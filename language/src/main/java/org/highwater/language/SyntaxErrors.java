@@ -62,16 +62,17 @@ final class SyntaxErrors extends BaseErrorListener {
 
   /** What people bring along from SQL and from other filter languages. */
   private static Optional<String> habit(Token found, List<String> expected) {
+    boolean followsThreshold = expected.contains("WITHIN") && !expected.contains("HAVING");
     boolean isOtherUnit =
-        expected.contains("WITHIN")
+        followsThreshold
             && found.getText().matches("(?i)[kmgt]?(b|[bps]{2,4}|bits?|bytes?|packets?)(/s|/sec)?");
     if (isOtherUnit || found.getType() == QueryLanguageParser.RATE_UNIT) {
       return Optional.of(Amounts.RATE_HINT);
     }
-    if (expected.contains("WITHIN") && found.getText().equals(",")) {
+    if (followsThreshold && found.getText().equals(",")) {
       return Optional.of("Write numbers without commas, like 2000 or 0.5%.");
     }
-    if (expected.contains("WITHIN") && found.getText().equals("*")) {
+    if (followsThreshold && found.getText().equals("*")) {
       return Optional.of(
           "Arithmetic and baselines are not supported: write one number, rate or share.");
     }
@@ -84,13 +85,16 @@ final class SyntaxErrors extends BaseErrorListener {
           case "GROUP" -> "Leave out GROUP BY: the fields after SELECT are the key.";
           case "ORDER" -> "Leave it out: an answer lists the largest keys first.";
           case "LIMIT" -> "Put it after WITHIN, as in WITHIN 10% LIMIT 20.";
+          case "WITHIN" ->
+              "Put LIMIT, DELTA, EARLY and NAMED after WITHIN, and WITHIN after the threshold.";
+          case "TOP" -> "Write LIMIT, as in SELECT dst_ip BY SUM(bytes) LIMIT 20.";
           case "OVER" -> "Put it after the threshold, as in > 1 Gbps OVER 1m WITHIN 10%.";
           case "*" ->
               expected.contains("DISTINCT")
                   ? "To count packets, write SUM(packets)."
                   : "Name a field, such as src_ip.";
           case "SUM", "COUNT" ->
-              "Put the measure after HAVING only: SELECT src_ip HAVING SUM(bytes) > 1G.";
+              "Put the measure after HAVING or BY: SELECT src_ip BY SUM(bytes) LIMIT 20.";
           case "'", "\"" ->
               expected.contains(VALUE)
                   ? "Write values without quotes."
@@ -108,12 +112,13 @@ final class SyntaxErrors extends BaseErrorListener {
   }
 
   private static String example(List<String> expected, List<String> rules) {
-    if (expected.contains("WITHIN")) {
-      return "After the threshold, say how accurate the answer must be, as in WITHIN 10%.";
-    }
+
     if (expected.contains("HAVING")) {
       return "Separate fields with commas and conditions with AND, then add a threshold,"
           + " as in HAVING SUM(bytes) > 1%.";
+    }
+    if (expected.contains("WITHIN")) {
+      return "After the threshold, you may say how accurate the answer must be, as in WITHIN 10%.";
     }
     if (rules.contains("condition")) {
       return "A condition reads like proto = tcp or dst_port IN (53, 8000-8080).";

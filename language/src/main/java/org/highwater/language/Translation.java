@@ -8,20 +8,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
 import org.antlr.v4.runtime.tree.TerminalNode;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Measure;
-import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.language.grammar.QueryLanguageParser;
+import org.highwater.language.grammar.QueryLanguageParser.AggregateContext;
 import org.highwater.language.grammar.QueryLanguageParser.AmountContext;
-import org.highwater.language.grammar.QueryLanguageParser.DistinctContext;
-import org.highwater.language.grammar.QueryLanguageParser.MeasureContext;
 import org.highwater.language.grammar.QueryLanguageParser.OptionContext;
 import org.highwater.language.grammar.QueryLanguageParser.QueryContext;
+import org.highwater.language.grammar.QueryLanguageParser.RankingContext;
 import org.highwater.language.grammar.QueryLanguageParser.WordsContext;
 
 /**
@@ -32,6 +34,8 @@ final class Translation {
   private static final String COLUMN_HINT =
       "Write SELECT dst_ip HAVING SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps.";
 
+  private static final String EPSILON_HINT = "Write a percentage, as in WITHIN 10%.";
+
   private record Origin(Token token, String suggestion) {}
 
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -39,11 +43,15 @@ final class Translation {
 
   private Translation() {}
 
-  static Query toQuery(QueryContext query, DeviceNames names) {
+  /**
+   * @param reader a method of {@link QueryJson}
+   */
+  static <T> T read(
+      QueryContext query, DeviceNames names, BiFunction<JsonNode, DeviceNames, T> reader) {
     Translation translation = new Translation();
     translation.add(query, names);
     try {
-      return QueryJson.parse(translation.json);
+      return reader.apply(translation.json, DeviceNames.NONE);
     } catch (InvalidQueryException e) {
       // Only a list that is too long has no word of its own.
       Origin origin =
@@ -53,21 +61,31 @@ final class Translation {
   }
 
   private void add(QueryContext query, DeviceNames names) {
-    addFields(json.putArray("key"), "key", query.key);
+    ArrayNode key = json.putArray("key");
+    if (query.key != null) {
+      addFields(key, "key", query.key);
+    }
     if (query.source != null) {
       oneOf(query.source, "text", List.of("traffic"));
     }
     json.set("filter", WhereClause.toJson(query.condition(), names));
-    addMeasure(query.measure());
+    addMeasure(query);
     if (query.duration() != null) {
       json.put("window_seconds", Amounts.parseSeconds(query.duration()));
       origins.put("window_seconds", new Origin(query.duration().start, Amounts.WINDOW_HINT));
     }
-    addThreshold(query.otherwise == null ? query.threshold : query.otherwise, query.basis);
+    origins.put(
+        "threshold", new Origin(query.end, "Add one, as in HAVING COUNT(DISTINCT dst_ip) > 2000."));
+    if (query.threshold != null) {
+      addThreshold(query.otherwise == null ? query.threshold : query.otherwise, query.basis);
+    }
     if (query.otherwise != null) {
       addColumn(query.threshold);
     }
-    json.put("epsilon", amount(query.epsilon, "epsilon", "Write a percentage, as in WITHIN 10%."));
+    origins.put("epsilon", new Origin(query.end, EPSILON_HINT));
+    if (query.epsilon != null) {
+      json.put("epsilon", amount(query.epsilon, "epsilon", EPSILON_HINT));
+    }
     query.option().forEach(this::addOption);
   }
 
@@ -112,8 +130,38 @@ final class Translation {
     }
   }
 
-  private void addMeasure(MeasureContext measure) {
-    if (measure instanceof DistinctContext distinct) {
+  /** The measure may be named after SELECT, BY and HAVING, and must be the same everywhere. */
+  private void addMeasure(QueryContext query) {
+    List<ParserRuleContext> named =
+        Stream.<ParserRuleContext>concat(
+                Stream.ofNullable(query.aggregate()),
+                Stream.concat(
+                        query.ranking().stream().map(RankingContext::measure),
+                        Stream.ofNullable(query.measure()))
+                    .map(measure -> measure.aggregate() == null ? measure : measure.aggregate()))
+            .toList();
+    if (named.isEmpty()) {
+      throw new QueryTextException(
+          "measure",
+          query.key.stop,
+          "the query does not say what to count",
+          "Add BY SUM(bytes), or a threshold as in HAVING SUM(bytes) > 1%.");
+    }
+    for (ParserRuleContext measure : named) {
+      JsonNode earlier = json.get("measure");
+      addMeasure(measure);
+      if (earlier != null && !earlier.equals(json.get("measure"))) {
+        throw new QueryTextException(
+            "measure",
+            measure.start,
+            "a query has only one measure",
+            "Write the same one in both places, or add a second query.");
+      }
+    }
+  }
+
+  private void addMeasure(ParserRuleContext measure) {
+    if (measure instanceof AggregateContext distinct && distinct.words() != null) {
       addFields(
           json.putObject("measure").putArray("distinct"), "measure.distinct", distinct.words());
     } else {

@@ -23,7 +23,10 @@ class RoundTripTest {
   private static ObjectNode anyQuery(Random random) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     json.put("name", pick(random, "", "a", "it's", "''", "-- ; select", "größe \uD83C\uDF0A"));
-    addFields(json.putArray("key"), random);
+    ArrayNode key = json.putArray("key");
+    if (random.nextInt(8) > 0) {
+      addFields(key, random);
+    }
     ObjectNode threshold = json.putObject("threshold");
     boolean distinct = random.nextBoolean();
     if (distinct) {

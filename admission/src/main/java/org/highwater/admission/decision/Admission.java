@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -35,6 +36,7 @@ import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.process.PeriodicTask;
@@ -167,6 +169,18 @@ public final class Admission implements AutoCloseable {
   /** Saves nothing. Takes about a millisecond, but may block, so keep it off an event loop. */
   public Verdict assess(Proposal proposal, Catalog catalog) {
     return policy.assess(proposal, catalog);
+  }
+
+  /**
+   * Fills in the threshold and the epsilon that a request leaves out. The result is still to be
+   * assessed.
+   *
+   * @param replaces the number of the query that is edited
+   * @param maxShare the largest part of any budget that the caller's quota has left
+   */
+  public Query choose(
+      QueryRequest request, OptionalLong replaces, double maxShare, Catalog catalog) {
+    return policy.choose(request, replaces, maxShare, catalog);
   }
 
   /** As {@link #assess}, for a query that may take the room which is kept for follow-ups. */

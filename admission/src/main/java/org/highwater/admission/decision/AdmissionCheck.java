@@ -242,6 +242,22 @@ final class AdmissionCheck {
     return quotaCost().shareOf(limits::of);
   }
 
+  /** The same for one budget. */
+  double share(Budget budget) {
+    return (double) quotaCost().toArray()[budget.ordinal()] / limits.of(budget);
+  }
+
+  /** The part of a budget that no standing query holds, where this one is tightest. */
+  double freePart(Budget budget) {
+    return Math.max(
+        0, 1 - standing.held.all().at(budget, tightestPlace(budget)) / limits.of(budget));
+  }
+
+  /** As {@link FilteredTraffic#atLeast}. */
+  double leastMatchingTraffic() {
+    return matching.atLeast();
+  }
+
   Cost quotaCost() {
     return added.highest().max(alone.highest());
   }

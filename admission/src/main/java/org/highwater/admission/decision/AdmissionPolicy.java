@@ -35,6 +35,7 @@ import org.highwater.core.list.PrefixList;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.jspecify.annotations.Nullable;
 
 /** Admission's decisions, with no thread or clock of its own. Safe for any thread. */
@@ -144,6 +145,14 @@ public final class AdmissionPolicy {
 
   public Verdict assess(Proposal proposal, Catalog catalog) {
     return verdictOf(check(proposal, catalog, null), proposal, catalog);
+  }
+
+  /** As {@link Admission#choose}. */
+  public Query choose(
+      QueryRequest request, OptionalLong replaces, double maxShare, Catalog catalog) {
+    return request.isComplete()
+        ? request.draft()
+        : QueryChoice.of(request, check(request.draft(), replaces, catalog, null), maxShare);
   }
 
   /** Whether other queries must leave room for the follow-ups of incidents from now on. */

@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.DoubleFunction;
-import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 import org.highwater.admission.Shortage;
 import org.highwater.admission.decision.DeviceExclusion.Narrowed;
@@ -29,10 +28,6 @@ import org.highwater.core.query.Threshold;
  * narrow margin is made only if there is no other.
  */
 final class CounterOffers {
-  private static final int[] ROUND_DIGITS = {10, 12, 15, 20, 25, 30, 40, 50, 60, 80};
-  private static final double LOOSEST_EPSILON = 0.9;
-  private static final double LARGEST_SHARE = 0.9;
-  private static final double LARGEST_ABSOLUTE = 1e18;
 
   /** An offer leaves some room, so that it still fits after the next epoch's sample. */
   private static final double OFFERED_PART = 0.9;
@@ -140,15 +135,17 @@ final class CounterOffers {
   }
 
   private OptionalDouble epsilon() {
-    return least(roundNumbers(query.epsilon(), LOOSEST_EPSILON), query::withEpsilon);
+    return least(
+        RoundNumbers.between(query.epsilon(), RoundNumbers.LOOSEST_EPSILON), query::withEpsilon);
   }
 
   private OptionalDouble threshold() {
     double stated = query.threshold().stated();
     return least(
         switch (query.threshold()) {
-          case Threshold.Absolute _ -> roundNumbers(Math.max(stated, 1), LARGEST_ABSOLUTE);
-          case Threshold.Share _ -> roundNumbers(stated, LARGEST_SHARE);
+          case Threshold.Absolute _ ->
+              RoundNumbers.between(Math.max(stated, 1), RoundNumbers.LARGEST_ABSOLUTE);
+          case Threshold.Share _ -> RoundNumbers.between(stated, RoundNumbers.LARGEST_SHARE);
         },
         query::withThreshold);
   }
@@ -175,7 +172,8 @@ final class CounterOffers {
     List<Double> candidates = whole;
     for (int round = 0; round < MAX_NARROW_SEARCHES; round++) {
       OptionalDouble found =
-          search(candidates, value -> fits(base.loosenedAt(loosened.apply(value), watched)));
+          RoundNumbers.firstThat(
+              candidates, value -> fits(base.loosenedAt(loosened.apply(value), watched)));
       AdmissionCheck full =
           found.isEmpty() ? null : base.loosened(loosened.apply(found.getAsDouble()));
       if (full == null || fits(full)) {
@@ -185,7 +183,7 @@ final class CounterOffers {
       candidates =
           candidates.subList(candidates.indexOf(found.getAsDouble()) + 1, candidates.size());
     }
-    return search(candidates, value -> fits(base.loosened(loosened.apply(value))));
+    return RoundNumbers.firstThat(candidates, value -> fits(base.loosened(loosened.apply(value))));
   }
 
   private boolean fits(AdmissionCheck fit) {
@@ -194,42 +192,5 @@ final class CounterOffers {
 
   private boolean isWithinQuota(AdmissionCheck fit) {
     return fit.share() <= OFFERED_PART * maxShare;
-  }
-
-  private static OptionalDouble search(List<Double> candidates, DoublePredicate fits) {
-    int bad = -1;
-    int good = -1;
-    for (int stride = 4; good < 0; stride += stride / 2) {
-      int next = Math.min(candidates.size() - 1, bad + stride);
-      if (next == bad) {
-        return OptionalDouble.empty();
-      } else if (fits.test(candidates.get(next))) {
-        good = next;
-      } else {
-        bad = next;
-      }
-    }
-    while (good - bad > 1) {
-      int middle = (good + bad) / 2;
-      if (fits.test(candidates.get(middle))) {
-        good = middle;
-      } else {
-        bad = middle;
-      }
-    }
-    return OptionalDouble.of(candidates.get(good));
-  }
-
-  private static List<Double> roundNumbers(double above, double most) {
-    List<Double> numbers = new ArrayList<>();
-    for (int power = (int) Math.max(-18, Math.log10(above) - 2); power < 18; power++) {
-      for (int digits : ROUND_DIGITS) {
-        double number = BigDecimal.valueOf(digits, -power).doubleValue();
-        if (number > above && number <= most) {
-          numbers.add(number);
-        }
-      }
-    }
-    return numbers;
   }
 }

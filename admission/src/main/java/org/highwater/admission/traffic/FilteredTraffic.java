@@ -63,6 +63,9 @@ public final class FilteredTraffic {
   /** So many rows give a part to within 1%. */
   private static final int ENOUGH_ROWS = 4_096;
 
+  /** So many rows of like sizes give a part to within a seventh. */
+  private static final int TELLING_ROWS = 50;
+
   private static final int ACK = 0x10;
   private static final int SYN_RST_ACK = 0x16;
 
@@ -389,6 +392,18 @@ public final class FilteredTraffic {
     return query.measure().isDistinct() || isShareOfOtherTraffic(query) || total <= 0
         ? 0
         : Math.min(networkKeyDomain, envelope.mostKeys(query));
+  }
+
+  /**
+   * What the last epoch's matching traffic is unlikely to be below. The estimate follows the
+   * busiest recent epoch, and a filter's part of it is sampled. It is 0 if too few rows match to
+   * tell.
+   */
+  public double atLeast() {
+    if (matchingRows == null) {
+      return seen ? 0.8 * total : 0;
+    }
+    return rows >= TELLING_ROWS ? total / 2 : 0;
   }
 
   /**

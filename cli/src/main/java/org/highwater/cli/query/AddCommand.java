@@ -16,7 +16,7 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.ProblemException;
 import org.highwater.client.SavedQuery;
 import org.highwater.core.json.DeviceNames;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +29,7 @@ import picocli.CommandLine.Option;
         "Submit a query, or all those in a file. Each is answered every 5 seconds until it is cancelled.",
     footerHeading = "%nExample:%n",
     footer = {
+      "  highwater query add --watch 'SELECT dst_ip BY SUM(bytes) LIMIT 20'",
       "  highwater query add --watch --name superspreaders \\",
       "    'SELECT src_ip HAVING COUNT(DISTINCT dst_ip) > 2000 WITHIN 25%%'"
     })
@@ -48,16 +49,19 @@ final class AddCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
-    List<Query> all = query.readAll(DeviceNames.of(client::deviceNames));
+    List<QueryRequest> all = query.readAll(DeviceNames.of(client::deviceNames));
     if (all.size() > 1 && query.name == null) {
       return addAll(all, client, output);
     }
-    Query wanted = query.only(all);
+    QueryRequest wanted = query.only(all);
     SavedQuery saved = Saving.once(key, output, used -> client.submit(wanted, used));
     String sentence =
         "Added %s. Its first answer is for epoch %d, which closes at %s."
             .formatted(
                 saved.id(), saved.firstEpoch(), Figures.time(Epochs.closeMs(saved.firstEpoch())));
+    if (!wanted.isComplete()) {
+      output.note("Admission chose: " + saved.json().path("text").asText());
+    }
     if (watch) {
       output.note(sentence);
       new Watch(client, output, List.of(saved), AnswerPrinter.DEFAULT_TOP)
@@ -70,8 +74,8 @@ final class AddCommand extends RemoteCommand {
     return 0;
   }
 
-  private int addAll(List<Query> all, HighwaterClient client, Output output) {
-    List<BatchResult> results = Saving.once(key, output, used -> client.submitAll(all, used));
+  private int addAll(List<QueryRequest> all, HighwaterClient client, Output output) {
+    List<BatchResult> results = Saving.once(key, output, used -> client.submitRequests(all, used));
     ObjectNode report = object();
     ArrayNode rows = report.putArray("results");
     List<SavedQuery> added = new ArrayList<>();

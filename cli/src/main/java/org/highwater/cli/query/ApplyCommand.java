@@ -21,7 +21,7 @@ import org.highwater.client.HighwaterClient;
 import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.DeviceNames;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -54,7 +54,7 @@ final class ApplyCommand extends RemoteCommand {
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
-    Map<String, Query> wanted = read(DeviceNames.of(client::deviceNames));
+    Map<String, QueryRequest> wanted = read(DeviceNames.of(client::deviceNames));
     JsonNode caller = client.call(Request.get("/v1/me"));
     String owner = caller.path("owner").asText();
     DryRun forecast = new DryRun(client, caller);
@@ -113,10 +113,10 @@ final class ApplyCommand extends RemoteCommand {
   }
 
   /** All files are read and checked before anything changes. */
-  private Map<String, Query> read(DeviceNames names) throws IOException {
-    Map<String, Query> wanted = new LinkedHashMap<>();
+  private Map<String, QueryRequest> read(DeviceNames names) throws IOException {
+    Map<String, QueryRequest> wanted = new LinkedHashMap<>();
     for (Path file : files) {
-      for (Query query : QuerySources.read(file, names)) {
+      for (QueryRequest query : QuerySources.read(file, names)) {
         if (query.name().isEmpty()) {
           throw QuerySources.malformed(
               file + ": this query needs a name: " + QueryText.print(query));

@@ -14,6 +14,7 @@ import org.highwater.client.ProblemException;
 import org.highwater.client.Request;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.route.RouteAction;
 import org.highwater.core.time.Epochs;
@@ -27,17 +28,24 @@ import org.jspecify.annotations.Nullable;
  * @param kept the standing query that is as wanted, or can be edited to be; null if there is none
  * @param stale the other standing queries with that name
  */
-record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
+record Change(@Nullable QueryRequest wanted, @Nullable JsonNode kept, List<JsonNode> stale) {
   /** The guarantees allow clocks to differ by this much. */
   private static final long CLOCK_MARGIN_MS = 250;
 
-  static Change of(@Nullable Query wanted, List<JsonNode> standing) {
+  static Change of(@Nullable QueryRequest wanted, List<JsonNode> standing) {
     JsonNode kept =
-        find(standing, query -> query.equals(wanted))
-            .or(() -> find(standing, query -> wanted != null && query.canBeEditedTo(wanted)))
+        find(standing, query -> isAsWanted(query, wanted))
+            .or(
+                () ->
+                    find(standing, query -> wanted != null && query.canBeEditedTo(wanted.draft())))
             .orElse(null);
     return new Change(
         wanted, kept, standing.stream().filter(query -> !query.equals(kept)).toList());
+  }
+
+  /** What the file leaves out stays as admission chose it. */
+  private static boolean isAsWanted(Query standing, @Nullable QueryRequest wanted) {
+    return wanted != null && wanted.completedLike(standing).equals(standing);
   }
 
   private static Optional<JsonNode> find(List<JsonNode> standing, Predicate<Query> test) {
@@ -51,7 +59,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
   }
 
   boolean isEdit() {
-    return kept != null && !QueryJson.parse(kept.path("query")).equals(wanted);
+    return kept != null && !isAsWanted(QueryJson.parse(kept.path("query")), wanted);
   }
 
   boolean isNeeded() {
@@ -103,7 +111,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
     }
     // Nothing is changed for a replacement that must be refused.
     rulesToMove(client, owner);
-    JsonNode successor = kept == null ? client.submit(wanted).json() : kept;
+    JsonNode successor = kept == null ? client.submit(wanted, null).json() : kept;
     String id = successor.path("id").asText();
     long fromEpoch =
         isEdit()
@@ -126,7 +134,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
 
   /** Returns once the old queries can be cancelled with no epoch unanswered or unwatched. */
   private void moveRules(HighwaterClient client, String owner, String id, long fromEpoch) {
-    long fullEpoch = fromEpoch + requireNonNull(wanted).windowEpochs() - 1;
+    long fullEpoch = fromEpoch + requireNonNull(wanted).draft().windowEpochs() - 1;
     long watchedEpoch = fromEpoch - 1;
     long raisedEpoch = watchedEpoch;
     for (JsonNode rule : rulesToMove(client, owner)) {
@@ -142,7 +150,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
     // The old rules' alerts are resolved only after the new rules can have raised them. A key may
     // not reach its threshold until the new window is full, and a share awaits every switch once.
     long provedEpoch =
-        switch (wanted.threshold()) {
+        switch (wanted.draft().threshold()) {
           case Threshold.Absolute _ -> raisedEpoch;
           case Threshold.Share _ -> raisedEpoch + Epochs.MAX_REVISABLE_EPOCHS + 1;
         };
@@ -183,7 +191,7 @@ record Change(@Nullable Query wanted, @Nullable JsonNode kept, List<JsonNode> st
         if (wanted != null
             && to.path("name").equals(rule.path("destination"))
             && action.name().equalsIgnoreCase(to.path("kind").asText())) {
-          List<String> objections = action.objectionsTo(wanted);
+          List<String> objections = action.objectionsTo(wanted.draft());
           if (!objections.isEmpty()) {
             throw new CommandException(
                 describe(rule)

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.QueryJson;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,7 +25,7 @@ final class ConvertCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Query query = argument.read(DeviceNames.NONE);
+    QueryRequest query = argument.read(DeviceNames.NONE);
     spec.commandLine().getOut().println(json ? QueryJson.write(query) : QueryText.print(query));
     return 0;
   }

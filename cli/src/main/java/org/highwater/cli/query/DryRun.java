@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
 import org.highwater.core.json.QueryJson;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 
 /**
  * Foretells which of a series of changes would be refused. Admission assesses each beside the
@@ -32,7 +32,7 @@ final class DryRun {
    * @throws CommandException if the next change would be refused
    */
   void rehearse(Change change) {
-    Query wanted = change.wanted();
+    QueryRequest wanted = change.wanted();
     JsonNode kept = change.kept();
     if (wanted != null && (kept == null || change.isEdit())) {
       JsonNode explained =

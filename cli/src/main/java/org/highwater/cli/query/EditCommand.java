@@ -1,7 +1,5 @@
 package org.highwater.cli.query;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.stream.Collectors;
@@ -15,6 +13,7 @@ import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.time.Epochs;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +30,8 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExample:%n",
     footer = "  highwater query edit floods --threshold '12 Gbps'")
 final class EditCommand extends RemoteCommand {
+  private static final String AUTO = "auto";
+
   @Parameters(index = "0", paramLabel = "ID", description = "The query's id or name.")
   String idOrName;
 
@@ -39,10 +40,14 @@ final class EditCommand extends RemoteCommand {
   @Option(
       names = "--threshold",
       paramLabel = "TEXT",
-      description = "As after > in a query, such as '12 Gbps' or 1%%.")
+      description =
+          "As after > in a query, such as '12 Gbps' or 1%%. With auto, admission chooses.")
   String threshold;
 
-  @Option(names = "--within", paramLabel = "TEXT", description = "As after WITHIN, such as 10%%.")
+  @Option(
+      names = "--within",
+      paramLabel = "TEXT",
+      description = "As after WITHIN, such as 10%%. With auto, admission chooses.")
   String within;
 
   @Option(names = "--delta", paramLabel = "CHANCE", description = "As after DELTA, such as 1e-9.")
@@ -99,10 +104,10 @@ final class EditCommand extends RemoteCommand {
     }
     ObjectNode clauses = QueryJson.patchTo(clauses(present, names));
     if (threshold != null) {
-      patch.set("threshold", clauses.get("threshold"));
+      patch.set("threshold", threshold.equals(AUTO) ? null : clauses.get("threshold"));
     }
     if (within != null) {
-      patch.set("epsilon", clauses.get("epsilon"));
+      patch.set("epsilon", within.equals(AUTO) ? null : clauses.get("epsilon"));
     }
     if (where != null) {
       patch.set("filter", clauses.get("filter"));
@@ -115,8 +120,8 @@ final class EditCommand extends RemoteCommand {
   }
 
   /** A query that is given without a name keeps the one that it has. */
-  private static ObjectNode patchTo(Query wanted, Query present) {
-    if (!present.canBeEditedTo(wanted)) {
+  private static ObjectNode patchTo(QueryRequest wanted, Query present) {
+    if (!present.canBeEditedTo(wanted.draft())) {
       throw QuerySources.malformed(
           "a query's key, measure, window and EARLY cannot be edited; use 'query add' for a new one");
     }
@@ -128,7 +133,7 @@ final class EditCommand extends RemoteCommand {
    * The options, read as clauses of a query with the same key, measure and window, and stand-ins
    * for the rest.
    */
-  private Query clauses(Query present, DeviceNames names) {
+  private QueryRequest clauses(Query present, DeviceNames names) {
     String measure =
         switch (present.measure().kind()) {
           case BYTES -> "SUM(bytes)";
@@ -138,12 +143,16 @@ final class EditCommand extends RemoteCommand {
     String text =
         "SELECT %s\n%s\nHAVING %s > %s\nOVER %ds WITHIN %s"
             .formatted(
-                present.key().stream().map(KeyPart::toString).collect(Collectors.joining(", ")),
+                present.key().isEmpty()
+                    ? measure
+                    : present.key().stream()
+                        .map(KeyPart::toString)
+                        .collect(Collectors.joining(", ")),
                 where == null || where.isBlank() ? "" : "WHERE " + where,
                 measure,
-                requireNonNullElse(threshold, "1"),
+                threshold == null || threshold.equals(AUTO) ? "1" : threshold,
                 present.windowSeconds(),
-                requireNonNullElse(within, "10%"));
+                within == null || within.equals(AUTO) ? "10%" : within);
     return QuerySources.parse(text, "", names).get(0);
   }
 }

@@ -5,7 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.QueryJson;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -26,19 +26,19 @@ final class QueryArgument {
       description = "Give the query this name.")
   String name;
 
-  Query read(DeviceNames names) throws IOException {
+  QueryRequest read(DeviceNames names) throws IOException {
     return only(readAll(names));
   }
 
   /** As they were written, whatever {@code --name} says. */
-  List<Query> readAll(DeviceNames names) throws IOException {
+  List<QueryRequest> readAll(DeviceNames names) throws IOException {
     if ((source == null) == (file == null)) {
       throw QuerySources.malformed("give either a query, in quotes, or --file");
     }
     return file == null ? QuerySources.parse(source, "", names) : QuerySources.read(file, names);
   }
 
-  Query only(List<Query> queries) {
+  QueryRequest only(List<QueryRequest> queries) {
     if (queries.size() != 1) {
       throw QuerySources.malformed(
           "expected one query but found " + queries.size() + "; 'query apply' takes many");

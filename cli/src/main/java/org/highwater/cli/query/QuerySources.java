@@ -13,7 +13,7 @@ import org.highwater.cli.remote.ExitCodes;
 import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import org.highwater.language.QueryTextException;
 
@@ -22,22 +22,22 @@ final class QuerySources {
   private QuerySources() {}
 
   /** {@code -} is standard input. */
-  static List<Query> read(Path file, DeviceNames names) throws IOException {
+  static List<QueryRequest> read(Path file, DeviceNames names) throws IOException {
     return parse(TextFiles.read(file), file + ": ", names);
   }
 
   /**
    * @param origin what an error's message starts with
    */
-  static List<Query> parse(String source, String origin, DeviceNames names) {
-    List<Query> queries = new ArrayList<>();
+  static List<QueryRequest> parse(String source, String origin, DeviceNames names) {
+    List<QueryRequest> queries = new ArrayList<>();
     try {
       if (!source.matches("(?s)\\s*[\\[{].*")) {
-        return QueryText.parseAll(source, names);
+        return QueryText.parseRequests(source, names);
       }
       JsonNode json = QueryJson.readTree(source.getBytes(UTF_8));
       for (JsonNode query : json.isArray() ? json : List.of(json)) {
-        queries.add(QueryJson.parse(query, names));
+        queries.add(QueryJson.parseRequest(query, names));
       }
       return queries;
     } catch (QueryTextException e) {

@@ -3,6 +3,7 @@ package org.highwater.cli.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.highwater.cli.exit.CommandException;
@@ -20,7 +21,9 @@ final class WantedKey {
   private final Query query;
   private final String text;
 
-  /** Empty if the text could not be split into the key's parts. */
+  /** Whether the text could be split into the key's parts. */
+  private final boolean isSplit;
+
   private final List<Predicate<Object>> parts = new ArrayList<>();
 
   private final List<String> doubts = new ArrayList<>();
@@ -28,7 +31,9 @@ final class WantedKey {
   WantedKey(HighwaterClient client, Query query, String text) {
     this.query = query;
     this.text = text;
-    for (Object value : KeyText.parse(query, text).orElse(List.of())) {
+    Optional<List<Object>> parsed = KeyText.parse(query, text);
+    isSplit = parsed.isPresent();
+    for (Object value : parsed.orElse(List.of())) {
       KeyPart part = query.key().get(parts.size());
       List<String> labels = part.isLabel() ? labels(client, part.list()) : List.of();
       if (!part.isLabel() || labels.contains(value.toString())) {
@@ -41,7 +46,7 @@ final class WantedKey {
       }
     }
     // Only the listed keys can show where one label of a table's row ends and the next begins.
-    if (parts.isEmpty() && query.key().stream().filter(KeyPart::isLabel).count() < 2) {
+    if (!isSplit && query.key().stream().filter(KeyPart::isLabel).count() < 2) {
       throw malformed();
     }
   }
@@ -51,15 +56,14 @@ final class WantedKey {
    */
   boolean matches(List<Object> key, String shown) {
     // A comma in a label may have split the text in the wrong place.
-    boolean isUnclear = parts.isEmpty() || !doubts.isEmpty();
+    boolean isUnclear = !isSplit || !doubts.isEmpty();
     return (isUnclear ? looksAlike(text, shown) : text.equals(shown))
-        || (!parts.isEmpty()
-            && IntStream.range(0, key.size()).allMatch(i -> parts.get(i).test(key.get(i))));
+        || (isSplit && IntStream.range(0, key.size()).allMatch(i -> parts.get(i).test(key.get(i))));
   }
 
   /** For when no answer listed it. Throws unless one could have. */
   void requirePossible() {
-    if (parts.isEmpty()) {
+    if (!isSplit) {
       throw malformed();
     } else if (!doubts.isEmpty()) {
       throw new CommandException(

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,9 +14,13 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.highwater.cli.exit.CommandException;
 import org.highwater.client.HighwaterClient;
+import org.highwater.core.json.DeviceNames;
+import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -48,6 +53,19 @@ class ChangeTest {
     assertThat(requests).containsSubsequence(SUBMIT, WAIT, CANCEL);
   }
 
+  @Test
+  void whatAFileLeavesOutIsNoChangeButWhatItGivesIs() {
+    List<JsonNode> standing =
+        List.of(JsonNodeFactory.instance.objectNode().set("query", QueryJson.write(WANTED)));
+    Function<String, String> action =
+        text -> Change.of(QueryText.parseRequest(text, DeviceNames.NONE), standing).action();
+
+    assertThat(action.apply("SELECT dst_ip BY SUM(bytes)")).isEqualTo("keep");
+    assertThat(action.apply("SELECT dst_ip HAVING SUM(bytes) > 1%")).isEqualTo("keep");
+    assertThat(action.apply("SELECT dst_ip HAVING SUM(bytes) > 2%")).isEqualTo("replace");
+    assertThat(action.apply("SELECT dst_ip BY SUM(bytes) LIMIT 5")).isEqualTo("replace");
+  }
+
   private void replaceWhileARuleIsAddedTo(String query) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
@@ -55,7 +73,10 @@ class ChangeTest {
     server.start();
     URI address = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     try (var client = HighwaterClient.connect(List.of(address), "t")) {
-      new Change(WANTED, null, List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
+      new Change(
+              QueryRequest.of(WANTED),
+              null,
+              List.of(JsonNodeFactory.instance.objectNode().put("id", "q-1")))
           .carryOut(client, "desk");
     } finally {
       server.stop(0);

@@ -80,7 +80,7 @@ record Alert(AlertRule rule, Query query, AlertTrack track, boolean firing, long
 
   /** Tracks that version 0.1.0 saved have only the joined key. */
   List<String> keyParts() {
-    return track.getKeyPartsCount() > 0
+    return track.getKeyPartsCount() > 0 || query.key().isEmpty()
         ? track.getKeyPartsList()
         : List.of(track.getKey().split(" "));
   }

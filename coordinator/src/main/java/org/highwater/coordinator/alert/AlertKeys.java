@@ -6,6 +6,7 @@ import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.Query;
+import org.highwater.language.KeyText;
 
 /** How alerts name one query's keys. */
 public final class AlertKeys {
@@ -22,6 +23,9 @@ public final class AlertKeys {
 
   /** The parts with spaces between them. Only two labels could then be read in two ways. */
   public String of(List<?> parts) {
+    if (parts.isEmpty()) {
+      return KeyText.TOTAL;
+    }
     if (parts.size() == 1) {
       return String.valueOf(parts.get(0));
     }

@@ -43,6 +43,10 @@ record Sighting(
    * @param alerts the query's, by key
    */
   static List<Sighting> allIn(Answer answer, Query asked, Map<String, List<IncidentAlert>> alerts) {
+    // A total has no target, so its alerts begin no incident.
+    if (asked.key().isEmpty()) {
+      return List.of();
+    }
     // A window that is still filling is as long as what it covers.
     Query query = asked.withWindowEpochs(answer.coveredEpochs());
     AlertKeys keys = new AlertKeys(query);

@@ -968,12 +968,12 @@ components:
         application/json:
           schema:
             type: object
-            description: Each field is as in Query, and is replaced whole. Null removes it.
+            description: Each field is as in Query, and is replaced whole. Null removes it, or has a threshold or an epsilon chosen again.
             additionalProperties: false
             properties:
               name: {type: [string, "null"]}
-              threshold: {$ref: "#/components/schemas/Threshold"}
-              epsilon: {type: number}
+              threshold: {oneOf: [{$ref: "#/components/schemas/Threshold"}, {type: "null"}]}
+              epsilon: {type: [number, "null"]}
               delta: {type: [number, "null"]}
               filter: {type: [object, "null"]}
               limit: {type: [integer, "null"]}
@@ -1219,7 +1219,8 @@ components:
         trouble: {type: string, description: "Why delivery is stuck, if it is."}
     Query:
       type: object
-      required: [key, measure, threshold, epsilon]
+      description: Admission chooses an epsilon that is left out, and a sum's threshold. Replies always have both. An empty key asks for a total.
+      required: [key, measure]
       properties:
         name: {type: string}
         key: {type: array, items: {type: string, examples: [src_ip, dst_ip/24, dst_ip/24/56, dst_ip@customers, device, in_if, src_as, dst_as, out_if]}}
@@ -1265,7 +1266,11 @@ components:
     Forms:
       type: object
       required: [query, text]
-      properties: {query: {$ref: "#/components/schemas/Query"}, text: {type: string}}
+      properties:
+        query: {$ref: "#/components/schemas/Query"}
+        text: {type: string}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number}
     Envelope:
       type: object
       description: The matching traffic an epoch up to which answers are promised to be ok. It may grow, and never shrinks.
@@ -1299,6 +1304,8 @@ components:
         from_epoch: {type: integer, description: "Its first epoch. Of several versions with the same one, the newest is answered."}
         name: {type: string}
         query: {$ref: "#/components/schemas/Query"}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number}
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
@@ -1321,6 +1328,8 @@ components:
               from_epoch: {type: integer}
               saved_at_ms: {type: integer}
               query: {$ref: "#/components/schemas/Query"}
+              threshold: {$ref: "#/components/schemas/Threshold"}
+              epsilon: {type: number}
               text: {type: string}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
         id: {type: string}
@@ -1329,6 +1338,8 @@ components:
         owner: {type: string}
         submitted_at_ms: {type: integer}
         query: {$ref: "#/components/schemas/Query"}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number}
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
@@ -1356,6 +1367,8 @@ components:
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
         detail: {type: string}
         query: {$ref: "#/components/schemas/Query"}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number}
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
@@ -1412,6 +1425,10 @@ components:
               lower: {type: number}
               upper: {type: number}
               threshold: {type: number, description: "Only with by_label: the key's own."}
+              rank:
+                type: array
+                description: "Only with a limit: the best and the worst that its true rank can be, which is 1 plus the number of strictly larger keys. The worst is null if unlisted keys may be larger. Answers that were stored before there were ranks lack it."
+                items: {type: [integer, "null"]}
     PrefixList:
       type: object
       required: [name, version, owner, saved_at_ms, first_epoch, prefixes, labels, bytes, queries]
@@ -1641,6 +1658,8 @@ components:
         kept_for_cheaper: {type: number, description: "Free beyond what is available, but only for cheaper queries."}
         offer: {$ref: "#/components/schemas/Offer"}
         query: {$ref: "#/components/schemas/Query"}
+        threshold: {$ref: "#/components/schemas/Threshold"}
+        epsilon: {type: number}
         text: {type: string}
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}

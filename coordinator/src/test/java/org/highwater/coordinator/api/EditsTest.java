@@ -70,7 +70,7 @@ class EditsTest extends TwoNodes {
             "colour",
             "1",
             "threshold",
-            "null",
+            "{}",
             "epsilon",
             "2",
             "filter",

@@ -25,6 +25,7 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.core.query.ListColumn;
 import org.highwater.core.query.Measure;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Threshold;
 import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
@@ -121,25 +122,48 @@ public final class QueryJson {
 
   /** The same, with a filter that may name switches. */
   public static Query parse(JsonNode json, DeviceNames names) {
+    QueryRequest request = parseRequest(json, names);
+    if (!request.isComplete()) {
+      throw new InvalidQueryException(
+          request.leavesThreshold() ? "threshold" : "epsilon", "is required");
+    }
+    return request.draft();
+  }
+
+  /** The same for a query that may leave out its epsilon, and a sum its threshold. */
+  public static QueryRequest parseRequest(JsonNode json, DeviceNames names) {
     Checks.object(json, "", FIELDS);
     String name = name(json.get("name"));
-    List<KeyPart> key = keyParts(json.get("key"), "key");
+    boolean isTotal = json.path("key").isArray() && json.get("key").isEmpty();
+    List<KeyPart> key = isTotal ? List.of() : keyParts(json.get("key"), "key");
     Measure measure = measure(json.get("measure"));
     Filter filter = FilterJson.parse(json.get("filter"), names);
-    Threshold threshold = threshold(json.get("threshold"), key, measure);
-    return new Query(
-        name,
-        key,
-        measure,
-        filter,
-        threshold,
-        Checks.fraction(json.get("epsilon"), "epsilon"),
-        Checks.isAbsent(json.get("delta"))
-            ? Query.DEFAULT_DELTA
-            : Checks.fraction(json.get("delta"), "delta"),
-        windowEpochs(json.get("window_seconds")),
-        limit(json.get("limit"), threshold),
-        early(json.get("early"), measure, threshold));
+    boolean leavesThreshold = Checks.isAbsent(json.get("threshold"));
+    boolean leavesEpsilon = Checks.isAbsent(json.get("epsilon"));
+    if (leavesThreshold && measure.isDistinct()) {
+      throw new InvalidQueryException("threshold", "is required for a distinct count");
+    }
+    Threshold threshold =
+        leavesThreshold
+            ? Threshold.shareOfMatched(QueryRequest.USEFUL_SHARE)
+            : threshold(json.get("threshold"), key, measure);
+    Query draft =
+        new Query(
+            name,
+            key,
+            measure,
+            filter,
+            threshold,
+            leavesEpsilon
+                ? QueryRequest.USEFUL_EPSILON
+                : Checks.fraction(json.get("epsilon"), "epsilon"),
+            Checks.isAbsent(json.get("delta"))
+                ? Query.DEFAULT_DELTA
+                : Checks.fraction(json.get("delta"), "delta"),
+            windowEpochs(json.get("window_seconds")),
+            limit(json.get("limit"), threshold),
+            early(json.get("early"), measure, threshold));
+    return new QueryRequest(draft, leavesThreshold, leavesEpsilon);
   }
 
   private static int windowEpochs(JsonNode node) {
@@ -182,11 +206,12 @@ public final class QueryJson {
   }
 
   /**
-   * The query with each field of the patch in place of its own. A null removes the field.
+   * The query with each field of the patch in place of its own. A null removes the field, which
+   * leaves a threshold or an epsilon to be chosen again.
    *
    * @throws InvalidQueryException naming the first field at fault
    */
-  public static Query patched(Query query, JsonNode patch, DeviceNames names) {
+  public static QueryRequest patched(Query query, JsonNode patch, DeviceNames names) {
     for (String field : FIELDS) {
       if (patch.has(field) && !EDITABLE.contains(field)) {
         throw new InvalidQueryException(field, "cannot be edited; submit a new query instead");
@@ -195,12 +220,17 @@ public final class QueryJson {
     Checks.object(patch, "", EDITABLE);
     ObjectNode json = write(query);
     json.setAll((ObjectNode) patch);
-    return parse(json, names);
+    return parseRequest(json, names);
   }
 
   /** The patch that turns any query with the same key and measure into this one. */
   public static ObjectNode patchTo(Query query) {
-    ObjectNode json = write(query);
+    return patchTo(QueryRequest.of(query));
+  }
+
+  /** The same, with a null for what the request leaves out. */
+  public static ObjectNode patchTo(QueryRequest request) {
+    ObjectNode json = write(request);
     ObjectNode patch = STRICT.createObjectNode();
     EDITABLE.forEach(field -> patch.set(field, json.get(field)));
     return patch;
@@ -290,10 +320,7 @@ public final class QueryJson {
   }
 
   private static Threshold threshold(JsonNode node, List<KeyPart> key, Measure measure) {
-    Checks.object(
-        Checks.required(node, "threshold"),
-        "threshold",
-        List.of("absolute", "by_label", "share", "of"));
+    Checks.object(node, "threshold", List.of("absolute", "by_label", "share", "of"));
     JsonNode of = node.get("of");
     if (node.hasNonNull("absolute") == node.hasNonNull("share")) {
       throw new InvalidQueryException("threshold", "must have either absolute or share");
@@ -384,6 +411,15 @@ public final class QueryJson {
       json.put("early", true);
     }
     return json;
+  }
+
+  /** The form that {@link #parseRequest} reads back to an equal request. */
+  public static ObjectNode write(QueryRequest request) {
+    ObjectNode json = write(request.draft());
+    if (request.leavesThreshold()) {
+      json.remove("threshold");
+    }
+    return request.leavesEpsilon() ? json.without("epsilon") : json;
   }
 
   private static void add(ArrayNode list, List<KeyPart> parts) {

@@ -6,7 +6,8 @@ import org.highwater.core.time.Epochs;
 
 /**
  * A heavy-hitter query: which keys have a measure above the threshold in a window, among the
- * traffic that passes the filter? {@code name} may be empty.
+ * traffic that passes the filter? {@code name} may be empty. So may {@code key}, for a total: its
+ * one key is all that traffic.
  *
  * @param epsilon the accuracy asked for, relative to the threshold
  * @param delta the chance allowed that anything in one answer is wrong

@@ -57,7 +57,7 @@ class QueryJsonTest {
           'colour':1                                 | colour
           'name':7                                   | name
           'name':'a\\u001b[2J'                       | name
-          'key':[]                                   | key
+          'key':null                                 | key
           'key':'src_ip'                             | key
           'key':['vlan']                             | key[0]
           'key':['src_ip/33']                        | key[0]

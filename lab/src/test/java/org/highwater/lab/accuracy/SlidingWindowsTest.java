@@ -82,6 +82,22 @@ class SlidingWindowsTest {
     run.assertAllOkAndRight();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SUM(bytes) HAVING SUM(bytes) > 1000",
+        "COUNT(DISTINCT src_ip) HAVING COUNT(DISTINCT src_ip) > 400"
+      })
+  void aTotalSlidesWithItsWindow(String total) {
+    WindowRun run = new WindowRun("SELECT " + total + " OVER 15s WITHIN 20%", 2e5, 3);
+    for (int epoch = 0; epoch < 6; epoch++) {
+      assertThat(run.play(crowd(epoch, 700)).keys())
+          .extracting(Answer.ListedKey::key)
+          .containsExactly(List.of());
+    }
+    run.assertAllOkAndRight();
+  }
+
   /** One source stays under every pane's floor but one, and is still within its interval. */
   @ParameterizedTest
   @ValueSource(strings = {"6000000", "5%", "5% OF matched"})

@@ -37,6 +37,14 @@ class SimulationTest {
 
   @Test
   @Tag("slow")
+  void totalsAndRanksKeepEveryPromiseThroughSeededFaults() {
+    assertThat(
+            Sweep.run(1, 10, Scenario.TOTALS_AND_RANKS, KINDS, THREADS, failure -> {}).failures())
+        .isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
   void windowsKeepEveryPromiseThroughSeededFaults() {
     assertThat(Sweep.run(1, 30, Scenario.WINDOWS, KINDS, THREADS, failure -> {}).failures())
         .isEmpty();

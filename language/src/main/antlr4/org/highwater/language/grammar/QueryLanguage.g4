@@ -4,19 +4,22 @@ grammar QueryLanguage;
 
 options { caseInsensitive = true; }
 
-single : query ';'? EOF ;
+single : query EOF ;
 
-script : (query (';' query?)*)? EOF ;
+script : (query ';'*)* EOF ;
 
 query
-    : SELECT key=words
-      (FROM source=WORD)?
-      (WHERE condition (AND condition)*)?
-      HAVING measure ('>' | '>=') threshold=amount (ELSE otherwise=amount)? (OF basis=WORD)?
+  : SELECT (key=words ranking? | aggregate)
+    (FROM source=WORD)?
+    (WHERE condition (AND condition)* ranking?)?
+    (HAVING measure ('>' | '>=') threshold=amount (ELSE otherwise=amount)? (OF basis=WORD)?)?
     (OVER duration)?
-    WITHIN epsilon=amount
+    (WITHIN epsilon=amount)?
     option*
+    end=(';' | EOF) // Inside this rule, so that a mistake's message lists every clause that could come.
   ;
+
+ranking : BY measure ;
 
 duration : WORD WORD? ;
 
@@ -40,15 +43,14 @@ value : low=WORD ('-' high=WORD)? | STRING ;
 
 flag : NOT? WORD ;
 
-measure
-    : SUM '(' WORD ')'                                           # sum
-    | WORD                                                       # bareSum
-    | COUNT '(' DISTINCT words ')'                               # distinct
-    ;
+measure : aggregate | WORD ;
+
+aggregate : SUM '(' WORD ')' | COUNT '(' DISTINCT words ')' ;
 
 amount : WORD (percent='%' | RATE_UNIT)? ;
 
 SELECT : 'select' ;
+BY : 'by' ;
 FROM : 'from' ;
 WHERE : 'where' ;
 AND : 'and' ;

@@ -18,6 +18,7 @@ import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.plan.KeyThresholds;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.model.AdmissionCodec;
@@ -43,16 +44,17 @@ final class Assessment {
   Assessment(
       Backend backend,
       Supplier<Admission> admission,
-      Query query,
+      QueryRequest request,
       OptionalLong replaces,
       Allowance allowance,
       Catalog catalog) {
-    requireLists(query, catalog);
+    requireLists(request.draft(), catalog);
     this.backend = backend;
     this.allowance = allowance;
     this.catalog = catalog;
-    proposal = new Proposal(query, replaces, allowance.maxShare());
     this.admission = admission.get();
+    Query query = this.admission.choose(request, replaces, allowance.maxShare(), catalog);
+    proposal = new Proposal(query, replaces, allowance.maxShare());
     verdict = this.admission.assess(proposal, catalog);
     // An edit by an unlimited token does not take a query out of its owner's quota.
     share =

@@ -23,7 +23,7 @@ import org.highwater.coordinator.api.query.BatchResult.Refused;
 import org.highwater.coordinator.api.query.BatchResult.Saved;
 import org.highwater.core.flow.Hashing;
 import org.highwater.core.json.DeviceNames;
-import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.machine.BatchDraft;
 import org.highwater.state.machine.Outcomes;
 import org.highwater.state.message.Outcome;
@@ -128,7 +128,7 @@ public final class Batch {
         if (earlier.isPresent()) {
           result = earlier.get();
         } else {
-          Query query = parse(index);
+          QueryRequest query = parse(index);
           admission =
               admission == null
                   ? backend.admissionWithFreshStats().forBatch(draft.catalog())
@@ -199,7 +199,7 @@ public final class Batch {
                 + cause.getMessage());
   }
 
-  private Query parse(int index) {
+  private QueryRequest parse(int index) {
     int limit = backend.config().api().maxRequestBytes();
     if (bodies.get(index).length > limit) {
       throw new Problem(Problem.Kind.TOO_LARGE, "at most " + limit + " bytes");
@@ -207,7 +207,8 @@ public final class Batch {
     return QueryBody.parseJson(call.withBody(bodies.get(index)), names);
   }
 
-  private BatchResult assess(Query query, String key, BatchDraft draft, Admission admission) {
+  private BatchResult assess(
+      QueryRequest query, String key, BatchDraft draft, Admission admission) {
     Assessment.requireDiskRoom(backend);
     Assessment assessment =
         new Assessment(

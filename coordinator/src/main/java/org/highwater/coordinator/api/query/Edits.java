@@ -15,6 +15,7 @@ import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.planner.Planner;
 import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Edit;
 import org.highwater.state.message.Outcome;
@@ -63,7 +64,7 @@ public final class Edits {
         throw new Problem(
             Problem.Kind.UNAVAILABLE, "nothing was saved: other changes kept coming first");
       }
-      Query query = patched(call, stored);
+      Query query = patched(call, stored, catalog);
       // The log refuses an edit that is not allowed, and puts that in the audit log.
       Optional<Assessment> assessment =
           stored.isStanding() && stored.mayBeChangedBy(call.token())
@@ -88,12 +89,13 @@ public final class Edits {
   public Reply explain(Call call) {
     backend.catchUp();
     StoredQuery stored = find(call);
-    Query query = patched(call, stored);
+    Catalog catalog = backend.state().catalog();
+    Query query = patched(call, stored, catalog);
     if (!stored.isStanding()) {
       throw new Problem(Problem.Kind.CONFLICT, QueryIds.of(stored.number()) + " is cancelled");
     }
     return Reply.json(
-        assess(call, stored, query, backend.state().catalog())
+        assess(call, stored, query, catalog)
             .map(Assessment::explanation)
             .orElseGet(() -> QueryViews.fitsInPlaceOf(stored.newest(), query)));
   }
@@ -113,7 +115,7 @@ public final class Edits {
         new Assessment(
             backend,
             backend::admissionWithFreshStats,
-            query,
+            QueryRequest.of(query),
             OptionalLong.of(stored.number()),
             allowance,
             catalog);
@@ -144,10 +146,19 @@ public final class Edits {
                                     + ", which is past retention")))));
   }
 
-  private Query patched(Call call, StoredQuery stored) {
-    Query query =
+  private Query patched(Call call, StoredQuery stored, Catalog catalog) {
+    QueryRequest request =
         QueryBody.patch(
             call, stored.newest().query(), DeviceNames.of(backend.state()::deviceNames));
+    Query query = request.draft();
+    if (!request.isComplete() && stored.isStanding()) {
+      Assessment.requireLists(query, catalog);
+      double maxShare = backend.state().queries().allowanceOf(call.token(), stored).maxShare();
+      query =
+          backend
+              .admissionWithFreshStats()
+              .choose(request, OptionalLong.of(stored.number()), maxShare, catalog);
+    }
     new RouteRules(backend.state()).checkEdit(stored, query, call.token());
     return query;
   }

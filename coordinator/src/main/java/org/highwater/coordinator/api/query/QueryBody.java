@@ -14,6 +14,7 @@ import org.highwater.core.json.DeviceNames;
 import org.highwater.core.json.InvalidQueryException;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.language.QueryText;
 import org.highwater.language.QueryTextException;
 
@@ -21,16 +22,16 @@ import org.highwater.language.QueryTextException;
 final class QueryBody {
   private QueryBody() {}
 
-  static Query parse(Call call, DeviceNames names) {
+  static QueryRequest parse(Call call, DeviceNames names) {
     return wellFormed(() -> read(call, names));
   }
 
   /** Whatever its type is said to be. */
-  static Query parseJson(Call call, DeviceNames names) {
+  static QueryRequest parseJson(Call call, DeviceNames names) {
     return wellFormed(() -> readJson(call, names));
   }
 
-  private static Query wellFormed(Supplier<Query> reading) {
+  private static QueryRequest wellFormed(Supplier<QueryRequest> reading) {
     try {
       return reading.get();
     } catch (QueryTextException e) {
@@ -48,7 +49,7 @@ final class QueryBody {
   }
 
   /** The query as the body of an edit would leave it. */
-  static Query patch(Call call, Query present, DeviceNames names) {
+  static QueryRequest patch(Call call, Query present, DeviceNames names) {
     try {
       return QueryJson.patched(present, QueryJson.readTree(call.body()), names);
     } catch (InvalidQueryException e) {
@@ -56,26 +57,27 @@ final class QueryBody {
     }
   }
 
-  private static Query read(Call call, DeviceNames names) {
+  private static QueryRequest read(Call call, DeviceNames names) {
     String type = String.valueOf(call.headers().get("Content-Type")).toLowerCase(Locale.ROOT);
     if (type.startsWith("text/plain")) {
       String text = text(call.body());
       // Some clients label every string as plain text.
       if (!text.stripLeading().startsWith("{")) {
-        return QueryText.parse(text, names);
+        return QueryText.parseRequest(text, names);
       }
     }
     return readJson(call, names);
   }
 
-  private static Query readJson(Call call, DeviceNames names) {
+  private static QueryRequest readJson(Call call, DeviceNames names) {
     JsonNode json = QueryJson.readTree(call.body());
     if (json == null || !json.has("text")) {
-      return QueryJson.parse(json, names);
+      return QueryJson.parseRequest(json, names);
     }
-    Query query = QueryText.parse(RequestBody.of(call, "text", "name").text("text"), names);
+    QueryRequest query =
+        QueryText.parseRequest(RequestBody.of(call, "text", "name").text("text"), names);
     return json.has("name")
-        ? QueryJson.parse(QueryJson.write(query).<JsonNode>set("name", json.get("name")))
+        ? QueryJson.parseRequest(QueryJson.write(query).set("name", json.get("name")), names)
         : query;
   }
 

@@ -166,8 +166,11 @@ public final class QueryViews {
     return json;
   }
 
+  /** The threshold and the epsilon stand out, since admission may have chosen them. */
   private static ObjectNode forms(Query query) {
-    return Json.object().put("text", QueryText.print(query)).set("query", QueryJson.write(query));
+    ObjectNode written = QueryJson.write(query);
+    ObjectNode json = Json.object().put("text", QueryText.print(query)).set("query", written);
+    return json.put("epsilon", query.epsilon()).set("threshold", written.get("threshold"));
   }
 
   private static ObjectNode price(Query query, Envelope envelope, Cost cost) {

@@ -9,8 +9,8 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.json.DeviceNames;
-import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryIds;
+import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
 import org.highwater.state.message.Receipt;
@@ -37,7 +37,7 @@ public final class Submissions {
    */
   public Reply submit(Call call) {
     String key = call.idempotencyKey();
-    Query query;
+    QueryRequest query;
     try {
       query = parse(call);
     } catch (Problem malformed) {
@@ -58,7 +58,7 @@ public final class Submissions {
       if (earlier.isPresent()) {
         return repeated(earlier.get(), query, bodyDigest(call));
       }
-      if (Assessment.lacksLists(query, catalog) && round == 0) {
+      if (Assessment.lacksLists(query.draft(), catalog) && round == 0) {
         backend.catchUp();
         continue;
       }
@@ -87,7 +87,7 @@ public final class Submissions {
         Problem.Kind.UNAVAILABLE, "nothing was saved: other queries kept taking the room");
   }
 
-  private Query parse(Call call) {
+  private QueryRequest parse(Call call) {
     return QueryBody.parse(call, deviceNames(backend));
   }
 
@@ -100,7 +100,7 @@ public final class Submissions {
         });
   }
 
-  private Assessment assess(Call call, Query query, Catalog catalog) {
+  private Assessment assess(Call call, QueryRequest query, Catalog catalog) {
     Allowance allowance = backend.state().queries().allowanceOf(call.token());
     return new Assessment(
         backend, backend::admissionWithFreshStats, query, OptionalLong.empty(), allowance, catalog);
@@ -118,7 +118,7 @@ public final class Submissions {
   }
 
   public Reply explain(Call call) {
-    Query query = parse(call);
+    QueryRequest query = parse(call);
     backend.catchUp();
     return Reply.json(assess(call, query, backend.state().catalog()).explanation());
   }
@@ -132,8 +132,8 @@ public final class Submissions {
         .build();
   }
 
-  private Reply repeated(StoredQuery earlier, Query query, long bodyDigest) {
-    if (!earlier.first().isRepeatedBy(query, bodyDigest)) {
+  private Reply repeated(StoredQuery earlier, QueryRequest query, long bodyDigest) {
+    if (!earlier.first().isRepeatedBy(query.completedLike(earlier.first().query()), bodyDigest)) {
       throw new Problem(
           Problem.Kind.CONFLICT, "this Idempotency-Key was used for a different query");
     }

@@ -65,6 +65,12 @@ public final class Operator {
       }
       timeline.after(1_500, this::saveListAndItsQuery);
     }
+    if (cluster.scenario == Scenario.TOTALS_AND_RANKS) {
+      for (Question standing :
+          List.of(Question.TOTAL, Question.TOTAL_OVER_A_WINDOW, Question.RANKS_OVER_A_WINDOW)) {
+        timeline.after(1_500, () -> submit(standing, false));
+      }
+    }
     if (cluster.scenario == Scenario.CHANGES) {
       timeline.after(1_500, () -> submit(Question.SOURCES_OVER_A_WINDOW, false));
       timeline.after(1_500, this::saveListAndItsQuery);

@@ -48,7 +48,14 @@ public enum Question {
   SOURCES_BY_LABEL(
       "'key':['src_ip'],'measure':'bytes','epsilon':0.2,"
           + "'threshold':{'absolute':30000,'by_label':'src_ip@sources.limit'}"),
-  LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'epsilon':0.1");
+  LABELS("'key':['src_ip@sources'],'measure':'bytes','threshold':{'share':0.1},'epsilon':0.1"),
+  TOTAL("'key':[],'measure':'bytes','threshold':{'absolute':1000},'epsilon':0.25"),
+  TOTAL_OVER_A_WINDOW(
+      "'key':[],'measure':'bytes','threshold':{'share':0.005,'of':'matched'},'epsilon':0.25,"
+          + "'window_seconds':15"),
+  RANKS_OVER_A_WINDOW(
+      "'key':['src_ip'],'measure':'bytes','threshold':{'share':0.01},'epsilon':0.25,'limit':10,"
+          + "'window_seconds':15");
 
   static final String LIST = "sources";
   private static final int LISTED_SOURCES = 8;
@@ -108,7 +115,10 @@ public enum Question {
     }
     boolean byPort = this == UDP_PORTS || this == TCP_PORTS;
     for (Traffic.Flow flow : flows) {
-      if (this == LABELS) {
+      if (this == TOTAL || this == TOTAL_OVER_A_WINDOW) {
+        values.addTo(0, flow.bytes());
+        total += flow.bytes();
+      } else if (this == LABELS) {
         String label = labels.get(flow.source());
         if (label != null) {
           values.addTo(Long.parseLong(label), flow.bytes());
@@ -130,6 +140,9 @@ public enum Question {
   }
 
   public static long keyOf(List<Object> parts) {
+    if (parts.isEmpty()) {
+      return 0;
+    }
     long key = 0;
     for (String part : parts.get(0).toString().split("\\.", -1)) {
       key = key << 8 | Long.parseLong(part);

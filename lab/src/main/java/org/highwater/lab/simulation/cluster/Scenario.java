@@ -35,7 +35,10 @@ public enum Scenario {
    * The standard load in three sites. Each pair of them has a round trip of its own, up to the
    * longest that a cluster can be configured for.
    */
-  SITES(1);
+  SITES(1),
+
+  /** The standard load, with totals and with ranks over a window among the queries. */
+  TOTALS_AND_RANKS(1);
 
   /** How many times its usual traffic a busy switch has in a storm. */
   final int stormFactor;
@@ -45,7 +48,11 @@ public enum Scenario {
   }
 
   public boolean hasStandardLoad() {
-    return this == STANDARD || this == WINDOWS || this == CHANGES || this == SITES;
+    return this == STANDARD
+        || this == WINDOWS
+        || this == CHANGES
+        || this == SITES
+        || this == TOTALS_AND_RANKS;
   }
 
   public boolean hasFloods() {

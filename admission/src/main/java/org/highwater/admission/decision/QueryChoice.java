@@ -1,0 +1,187 @@
+package org.highwater.admission.decision;
+
+import static org.highwater.core.query.QueryRequest.USEFUL_EPSILON;
+import static org.highwater.core.query.QueryRequest.USEFUL_SHARE;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.DoubleFunction;
+import org.highwater.core.budget.Budget;
+import org.highwater.core.query.Query;
+import org.highwater.core.query.QueryRequest;
+import org.highwater.core.query.Rates;
+import org.highwater.core.query.Threshold;
+
+/**
+ * Chooses the threshold or the epsilon that a request leaves out: the lowest round one that fits a
+ * small part of the budgets. A useful one may take more than that part, while there is room.
+ *
+ * <p>A query's cost and its keys' errors both follow the product of the two. So if both are left
+ * out, epsilon is the loosest useful one, and the threshold as low as that allows, which lists the
+ * most keys. journal/chosen-thresholds.md has the other rules that were tried.
+ */
+final class QueryChoice {
+  /**
+   * The part of an empty budget that a choice may take. It falls with the square of what is free.
+   */
+  private static final double SMALL_PART = 0.02;
+
+  /** A useful threshold that is not small must leave this part of each budget to other queries. */
+  private static final double KEPT_PART = 0.25;
+
+  /**
+   * To save room, a threshold rises to at most so many times the useful one: a tenth of the
+   * traffic.
+   */
+  private static final double MOST_TIMES_USEFUL = 20;
+
+  /** The part of its caller's remaining quota that a choice may take. */
+  private static final double SMALL_PART_OF_QUOTA = 0.1;
+
+  /** A choice leaves some room, so that it still fits after the next epoch's sample. */
+  private static final double USABLE_PART = 0.9;
+
+  /**
+   * Near the lowest threshold that samples support, switches must count finely, which is expensive.
+   */
+  private static final double MOST_TIMES_LOWEST = 4;
+
+  private static final double TIGHTEST_EPSILON = 0.05;
+
+  /** In bits or packets a second. */
+  private static final double HIGHEST_RATE = 1e15;
+
+  private final Query draft;
+  private final AdmissionCheck ofDraft;
+  private final double maxShare;
+
+  private QueryChoice(Query draft, AdmissionCheck ofDraft, double maxShare) {
+    this.draft = draft;
+    this.ofDraft = ofDraft;
+    this.maxShare = maxShare;
+  }
+
+  /**
+   * Returns the request's draft if nothing fits, so that its refusal names what is short.
+   *
+   * @param maxShare the largest part of any budget that the caller's quota has left
+   */
+  static Query of(QueryRequest request, AdmissionCheck ofDraft, double maxShare) {
+    QueryChoice choice = new QueryChoice(request.draft(), ofDraft, maxShare);
+    return (request.leavesThreshold() ? choice.threshold() : choice.epsilon())
+        .orElse(request.draft());
+  }
+
+  private Optional<Query> epsilon() {
+    Scale scale =
+        new Scale(draft::withEpsilon, RoundNumbers.LOOSEST_EPSILON, RoundNumbers.LOOSEST_EPSILON);
+    return scale.fits(USEFUL_EPSILON)
+        ? scale.lowestSmall(TIGHTEST_EPSILON, USEFUL_EPSILON)
+        : scale.lowestFitting(USEFUL_EPSILON).map(draft::withEpsilon);
+  }
+
+  /**
+   * A share needs no knowledge of the traffic. But routers' samples resolve a number of bytes or
+   * packets whatever the traffic is, and a share only while there is enough of it.
+   */
+  private Optional<Query> threshold() {
+    double useful = USEFUL_SHARE * ofDraft.leastMatchingTraffic() * draft.windowEpochs();
+    boolean isSampled = !ofDraft.inputs.within(draft.filter()).isEmpty();
+    if (useful == 0 && !isSampled) {
+      return threshold(
+          draft::withThreshold, USEFUL_SHARE, USEFUL_SHARE, MOST_TIMES_USEFUL * USEFUL_SHARE);
+    }
+    // Thresholds are shown as rates, so it is the rates that are round.
+    double perRate = Rates.perEpoch(draft.measure().kind(), draft.windowEpochs());
+    double oneAWindow = RoundNumbers.between(Math.nextDown(1 / perRate), HIGHEST_RATE).getFirst();
+    useful = Math.max(oneAWindow, useful / perRate);
+    return threshold(
+        rate -> draft.withThreshold(Threshold.absolute(rate * perRate)),
+        oneAWindow,
+        useful,
+        isSampled ? HIGHEST_RATE : MOST_TIMES_USEFUL * useful);
+  }
+
+  private Optional<Query> threshold(
+      DoubleFunction<Query> with, double least, double useful, double most) {
+    Scale scale =
+        new Scale(
+            with,
+            most,
+            switch (with.apply(most).threshold()) {
+              case Threshold.Absolute _ -> HIGHEST_RATE;
+              case Threshold.Share _ -> RoundNumbers.LARGEST_SHARE;
+            });
+    double round = RoundNumbers.between(Math.nextDown(least), useful).getLast();
+    if (scale.fits(round)) {
+      return scale.leavesRoom(round)
+          ? scale.lowestSmall(least, round)
+          : scale.lowestSmall(least, MOST_TIMES_USEFUL * useful);
+    }
+    return scale
+        .lowestFitting(round)
+        .flatMap(lowest -> scale.lowestSmall(lowest, MOST_TIMES_LOWEST * lowest));
+  }
+
+  /**
+   * The draft with each round value of one number, up to a highest. It costs less as that rises.
+   */
+  private final class Scale {
+    private final DoubleFunction<Query> with;
+    private final double most;
+
+    /** What the query costs at any value, such as its filter's entries, is not held against it. */
+    private final AdmissionCheck cheapest;
+
+    Scale(DoubleFunction<Query> with, double most, double loosest) {
+      this.with = with;
+      this.most = most;
+      cheapest = at(loosest);
+    }
+
+    private AdmissionCheck at(double value) {
+      return ofDraft.loosened(with.apply(value));
+    }
+
+    boolean fits(double value) {
+      return fits(at(value));
+    }
+
+    private boolean fits(AdmissionCheck check) {
+      return check.shortage(USABLE_PART) == null && check.share() <= USABLE_PART * maxShare;
+    }
+
+    boolean leavesRoom(double value) {
+      AdmissionCheck check = at(value);
+      return Budget.COSTED.stream()
+          .allMatch(
+              budget ->
+                  check.freePart(budget) - check.share(budget) >= KEPT_PART
+                      || isSmall(check, budget));
+    }
+
+    Optional<Double> lowestFitting(double above) {
+      return RoundNumbers.firstThat(RoundNumbers.between(above, most), this::fits).stream()
+          .boxed()
+          .findAny();
+    }
+
+    /** Returns the query at the highest of these values if it is small at none. */
+    Optional<Query> lowestSmall(double from, double to) {
+      List<Double> values = RoundNumbers.between(Math.nextDown(from), Math.min(most, to));
+      return Optional.of(
+          with.apply(RoundNumbers.firstThat(values, this::isSmall).orElse(values.getLast())));
+    }
+
+    private boolean isSmall(double value) {
+      AdmissionCheck check = at(value);
+      return Budget.COSTED.stream().allMatch(budget -> isSmall(check, budget)) && fits(check);
+    }
+
+    private boolean isSmall(AdmissionCheck check, Budget budget) {
+      double free = check.freePart(budget);
+      return check.share(budget) - cheapest.share(budget)
+          <= Math.min(SMALL_PART * free * free, SMALL_PART_OF_QUOTA * maxShare);
+    }
+  }
+}
