@@ -69,7 +69,7 @@ public record SourceOptions(
       boolean ipv4Only,
       Set<StatedFact> facts) {
     public static final Exports DEFAULTS =
-        new Exports(List.of(), false, 0, 0, false, 0, 512, 0, false);
+        new Exports(List.of(), false, 0, 0, false, 0, 512, 0, false, Set.of());
 
     public Exports {
       exporters = List.copyOf(exporters);
@@ -87,30 +87,6 @@ public record SourceOptions(
           "the largest packet must have from 1500 to 65535 bytes");
       require(streams >= 0, "the number of streams cannot be negative");
       require(bufferMegabytes >= 1, "the buffer must have at least 1 MB");
-    }
-
-    /** With no {@link StatedFact}. */
-    public Exports(
-        List<String> exporters,
-        boolean trustSilence,
-        int samplingRate,
-        int activeTimeoutMs,
-        boolean repeatsFlowStart,
-        int maxPacketBytes,
-        int bufferMegabytes,
-        int streams,
-        boolean ipv4Only) {
-      this(
-          exporters,
-          trustSilence,
-          samplingRate,
-          activeTimeoutMs,
-          repeatsFlowStart,
-          maxPacketBytes,
-          bufferMegabytes,
-          streams,
-          ipv4Only,
-          Set.of());
     }
 
     int largestPacketBytes() {

@@ -21,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -265,7 +266,7 @@ class LiveSourcesIT {
             List.of(),
             20_000,
             512,
-            new Exports(List.of(), true, 1, 0, false, 1_500, 1, 0, true));
+            new Exports(List.of(), true, 1, 0, false, 1_500, 1, 0, true, Set.of()));
     nowMs = 0;
     AtomicInteger clockReads = new AtomicInteger();
     // Version 9 is placed by its arrival, so any wait of the listener for a core would make its
@@ -361,7 +362,8 @@ class LiveSourcesIT {
   }
 
   private static ExportSource listenTo(Sources sources, String exporter) throws Exception {
-    Exports exports = new Exports(List.of(exporter), false, 0, 0, false, 1_500, 1, 1, false);
+    Exports exports =
+        new Exports(List.of(exporter), false, 0, 0, false, 1_500, 1, 1, false, Set.of());
     return (ExportSource)
         sources.open("sflow://127.0.0.1:0", new SourceOptions(0, List.of(), null, 512, exports));
   }

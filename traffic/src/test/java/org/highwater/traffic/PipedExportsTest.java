@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.highwater.traffic.Octets.big;
 
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.SourceOptions.Exports;
@@ -27,7 +28,7 @@ class PipedExportsTest extends DrivenPipe {
             List.of(),
             delayMs,
             8_192,
-            new Exports(List.of(), false, 1, 0, false, 9_216, 1, 0, false)));
+            new Exports(List.of(), false, 1, 0, false, 9_216, 1, 0, false, Set.of())));
     plainAt(1, 1_000);
   }
 

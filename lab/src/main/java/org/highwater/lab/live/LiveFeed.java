@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
@@ -118,7 +119,8 @@ public final class LiveFeed {
             usual.maxPacketBytes(),
             usual.bufferMegabytes(),
             0,
-            false);
+            false,
+            Set.of());
     return new SourceOptions(
         0, List.of(), exportDelayMs, SourceOptions.DEFAULT_QUEUE_RECORDS, unsampled);
   }

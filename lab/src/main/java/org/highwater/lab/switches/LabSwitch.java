@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.highwater.agent.SwitchSettings;
 import org.highwater.agent.process.SwitchProcess;
 import org.highwater.core.answer.DeviceSet;
@@ -132,7 +133,8 @@ public final class LabSwitch {
             InputSampling.STANDARD_PACKET_BYTES,
             SourceOptions.Exports.DEFAULTS.bufferMegabytes(),
             1,
-            false);
+            false,
+            Set.of());
     return new SourceOptions(0, List.of(), null, SourceOptions.DEFAULT_QUEUE_RECORDS, exports);
   }
 }

@@ -234,7 +234,8 @@ public final class Collector {
       gap = Counter.RECORDS_LATE;
     } else if (gap == null) {
       Doubt doubt = doubt();
-      if (doubt == null && expectsMore()) {
+      if (doubt == null
+          && exporters.awaited().anyMatch(each -> each.intake.expectsMore(drainedMs))) {
         return false;
       }
       doubt = doubt == null ? router.unmonitoredIngress() : doubt;
@@ -308,10 +309,6 @@ public final class Collector {
         .map(each -> new Doubt(Counter.FRAMES_UNWATCHED, each.id, router.delay.patienceMs()))
         .findFirst()
         .orElse(null);
-  }
-
-  private boolean expectsMore() {
-    return exporters.awaited().anyMatch(each -> each.intake.expectsMore(drainedMs));
   }
 
   private @Nullable Doubt firstDoubt(Function<StreamIntake, @Nullable Doubt> question) {

@@ -263,7 +263,6 @@ final class FlowIntake extends StreamIntake {
     super.skipped(flow.samplingRate());
     boolean timed = one.timeMs[0] >= 0;
     long endMs = timed ? Math.min(one.timeMs[0], arrival.latestMs()) : arrival.latestMs();
-
     long startMs = endMs - Math.clamp(flow.durationMs(), 0, FlowTimeouts.LONGEST_ABSENCE_MS);
     noteTransit(one, place, startMs, endMs);
     if (edgeTemplates.get(flow.template())
@@ -337,29 +336,24 @@ final class FlowIntake extends StreamIntake {
     timeouts.checkAge(startMs, endMs, arrival);
     edgeTemplates.set(flow.template());
     oldestStartMs = Math.min(oldestStartMs, startMs);
-    long lateMs = flow.laterMs();
-    if (place == Place.UNKNOWN_INTERFACE) {
-      boundUnknownInterface(one, startMs, endMs + lateMs, rate);
-      return;
-    }
-    if (place == Place.POSSIBLE_REPLIES) {
-      note(Counter.RECORDS_POSSIBLE_REPLIES);
-      boundWhole(one, startMs, endMs + lateMs, rate, Counter.RECORDS_POSSIBLE_REPLIES);
+    if (place != Place.EDGE) {
+      boundWhole(one, place, startMs, endMs + flow.laterMs(), rate);
       return;
     }
     // The same packets may have other times in a record from egress.
-    long errorMs = TimeBudget.CLOCK_ERROR_MS + lateMs;
+    int errorMs = TimeBudget.CLOCK_ERROR_MS + flow.laterMs();
     router.monitorsOf(id.sender()).sawEntering(one, startMs - errorMs, endMs + errorMs, rate);
     spread(one, flow, startMs, endMs);
   }
 
-  private void boundUnknownInterface(RecordBatch one, long startMs, long endMs, int rate) {
-    router.counters.add(Counter.RECORDS_UNKNOWN_INTERFACE);
-    boundWhole(one, startMs, endMs, rate, Counter.RECORDS_UNKNOWN_INTERFACE);
-  }
-
   /** It may have entered at the edge or not, so all of it is in the bound of each of its epochs. */
-  private void boundWhole(RecordBatch one, long startMs, long endMs, int rate, Counter why) {
+  private void boundWhole(RecordBatch one, Place place, long startMs, long endMs, int rate) {
+    Counter why = Counter.RECORDS_UNKNOWN_INTERFACE;
+    if (place == Place.POSSIBLE_REPLIES) {
+      why = Counter.RECORDS_POSSIBLE_REPLIES;
+      router.log.note(why, id, arrival.latestMs());
+    }
+    router.counters.add(why);
     losses.sampler(epochs.first(), rate);
     router.bound(Epochs.at(startMs), Epochs.at(endMs), one.packets[0], one.bytes[0], why);
   }
@@ -371,8 +365,10 @@ final class FlowIntake extends StreamIntake {
     router.carriesJumbos |= one.bytes[0] > one.packets[0] * InputSampling.STANDARD_PACKET_BYTES;
     int longestBytes =
         router.carriesJumbos ? settings.largestPacketBytes() : settings.knownPacketBytes();
+    // NetFlow v5, which has no templates, does not show which probe it comes from.
     boolean countsPadding =
-        router.countsPadding || (!router.isProbe && stream.mayComeFromSoftflowd());
+        router.countsPadding
+            || (!router.isProbe && flow.template() == 0 && stream.comesFromProbe());
     FlowBytes shown =
         FlowBytes.of(
             one,
@@ -383,7 +379,7 @@ final class FlowIntake extends StreamIntake {
     long bytes = shown.least() * rate;
     long doubtfulBytes = shown.doubtful() * rate;
     if (flow.laterMs() > 0 && Epochs.at(startMs) != Epochs.at(endMs + flow.laterMs())) {
-      spreadCoarsely(one, flow, startMs, endMs, bytes, doubtfulBytes);
+      spreadCoarsely(one, flow, startMs, endMs, shown);
       return;
     }
     if (Epochs.at(startMs) == Epochs.at(endMs)) {
@@ -413,13 +409,9 @@ final class FlowIntake extends StreamIntake {
 
   /** Counts what each open epoch has had for certain, and bounds what it may have had besides. */
   private void spreadCoarsely(
-      RecordBatch one,
-      ExportedFlow flow,
-      long startMs,
-      long endMs,
-      long bytes,
-      long doubtfulBytes) {
+      RecordBatch one, ExportedFlow flow, long startMs, long endMs, FlowBytes shown) {
     int rate = rateOf(flow.samplingRate());
+    long bytes = shown.least() * rate;
     long last = Epochs.at(endMs + flow.laterMs());
     CoarseSpread spread =
         new CoarseSpread(
@@ -434,16 +426,12 @@ final class FlowIntake extends StreamIntake {
       LongSummaryStatistics packets = spread.parts(one.packets[0] * rate, epoch);
       // A flow that need not have had a packet here is no item of a distinct count.
       long leastBytes = packets.getMin() == 0 ? 0 : spread.parts(bytes, epoch).getMin();
-      long mostBytes = spread.parts(bytes + doubtfulBytes, epoch).getMax();
+      long mostBytes = spread.parts(bytes + shown.doubtful() * rate, epoch).getMax();
       losses.flowEnds(epoch, endMs + flow.laterMs());
       losses.sampler(epoch, rate);
       losses.unplacedPart(epoch, packets.getMax() - packets.getMin(), mostBytes - leastBytes);
-      countPart(
-          one,
-          flow,
-          Epochs.startMs(epoch) + (++parts * 7_919) % Epochs.LENGTH_MS,
-          packets.getMin(),
-          leastBytes);
+      long timeMs = Epochs.startMs(epoch) + (++parts * 7_919) % Epochs.LENGTH_MS;
+      countPart(one, flow, timeMs, packets.getMin(), leastBytes);
     }
     note(Counter.RECORDS_COARSE_TIME);
   }
@@ -519,7 +507,6 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void declared(LossTotals totals) {
-
     long sentMs = exportMs != 0 ? Math.min(exportMs, arrival.earliestMs()) : arrival.earliestMs();
     long heldMs = totals.ofCachedFlows() ? timeouts.heldBeyondDelayMs() : 0;
     router.declaredLosses.take(id, totals, sentMs - heldMs, arrival.latestMs());
@@ -541,7 +528,7 @@ final class FlowIntake extends StreamIntake {
           .monitorsOf(id.sender())
           .sawEntering(one, nowMs - SAMPLE_HOLD_MS, nowMs + SAMPLE_HOLD_MS, Math.max(1, rate));
     } else if (fault == null) {
-      boundUnknownInterface(one, arrival.earliestMs() - samples.ageMs(one), nowMs, rate);
+      boundWhole(one, place, arrival.earliestMs() - samples.ageMs(one), nowMs, rate);
     } else {
       refuse(fault, rate);
     }
@@ -567,7 +554,6 @@ final class FlowIntake extends StreamIntake {
 
   @Override
   public void lose(Counter why) {
-
     spoil(why);
   }
 

@@ -85,7 +85,8 @@ final class FlowStallDetector {
       silenceMs = gapMs + (lastMs < settledMs + BACKLOG_MS ? silenceMs : 0);
       resumedMs = nowMs;
       usualGapMs = gapsMs.get();
-      long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestUsualGapMs());
+      long longestGapMs = Math.max(SHORTEST_SILENCE_MS / 2, 2 * usualGapMs);
+      long paceShowsMs = Math.min(BACKLOG_MS, SHORTEST_SILENCE_MS + longestGapMs);
       settledMs = nowMs + (gapMs > SCAN_SILENCE_MS ? BACKLOG_MS : paceShowsMs);
       scanWasLate = lateScan;
     }
@@ -157,10 +158,6 @@ final class FlowStallDetector {
     }
     agesMs.add(ageMs, lastMs);
     return false;
-  }
-
-  private long longestUsualGapMs() {
-    return Math.max(SHORTEST_SILENCE_MS / 2, 2 * usualGapMs);
   }
 
   /** A stall is no habit, or it would hide the next. One that keeps recurring becomes one. */

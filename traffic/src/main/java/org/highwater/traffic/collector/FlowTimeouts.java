@@ -104,8 +104,8 @@ final class FlowTimeouts {
   @Nullable Doubt holdsTooLong(long nowMs) {
     long knownIdleMs = statedIdleMs > 0 ? statedIdleMs : idledMs.get();
     boolean addUp = activeMs() + knownIdleMs > CollectorSettings.MAX_DELAY_MS;
-    return (addUp && !settings.states(StatedFact.CUTS_IDLE_FLOWS))
-            || heldForBothMs > nowMs - ExportDelay.RAISED_MS
+    boolean refuted = heldForBothMs > nowMs - ExportDelay.RAISED_MS;
+    return refuted || (addUp && !settings.states(StatedFact.CUTS_IDLE_FLOWS))
         ? new Doubt(Counter.EXPORTER_TIMEOUTS_ADD_UP, id, 0)
         : null;
   }

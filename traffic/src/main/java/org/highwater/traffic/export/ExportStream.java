@@ -52,11 +52,6 @@ public interface ExportStream {
     return false;
   }
 
-  /** Whether they are, and do not show which of the two it is. */
-  default boolean mayComeFromSoftflowd() {
-    return false;
-  }
-
   /** Whether its format has no place for IPv6, and no other stream of its router has had any. */
   default boolean cannotShowIpv6() {
     return false;

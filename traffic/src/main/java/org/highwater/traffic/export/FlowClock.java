@@ -114,7 +114,7 @@ final class FlowClock {
 
   /** Returns Unix time, or {@link ExportSink#NO_TIME} if the record does not say. */
   long endMs(DataRecord data) {
-    long absoluteMs = absoluteEndMs(data);
+    long absoluteMs = Stamp.END.ms(data);
     if (absoluteMs != ExportSink.NO_TIME) {
       return absoluteMs;
     }
@@ -135,7 +135,7 @@ final class FlowClock {
    */
   boolean isAhead(DataRecord data, long arrivalMs) {
     return exportMs > arrivalMs + TimeBudget.CLOCK_ERROR_MS
-        && (absoluteEndMs(data) != ExportSink.NO_TIME
+        && (Stamp.END.ms(data) != ExportSink.NO_TIME
             || (data.has(Element.END_UPTIME) && latestBootMs == Long.MAX_VALUE));
   }
 
@@ -178,8 +178,8 @@ final class FlowClock {
   /** {@link ExportSink#NO_TIME} if the record does not say. */
   static long durationMs(DataRecord data) {
     long durationMs = data.value(Element.DURATION_MS);
-    long startMs = absoluteStartMs(data);
-    long endMs = absoluteEndMs(data);
+    long startMs = Stamp.START.ms(data);
+    long endMs = Stamp.END.ms(data);
     if (startMs > 0 && endMs > 0) {
       durationMs = endMs - startMs;
     } else if (data.has(Element.START_UPTIME) && data.has(Element.END_UPTIME)) {
@@ -202,12 +202,12 @@ final class FlowClock {
 
   /** Whether its flows' times are relative to the router's boot. */
   static boolean isInUptime(DataRecord data) {
-    return data.has(Element.START_UPTIME) && absoluteStartMs(data) == ExportSink.NO_TIME;
+    return data.has(Element.START_UPTIME) && Stamp.START.ms(data) == ExportSink.NO_TIME;
   }
 
   /** The start as the record states it, so without the error of an estimated boot time. */
   static long startStamp(DataRecord data, long computedMs) {
-    long absoluteMs = absoluteStartMs(data);
+    long absoluteMs = Stamp.START.ms(data);
     if (absoluteMs != ExportSink.NO_TIME) {
       return absoluteMs;
     }
@@ -225,21 +225,19 @@ final class FlowClock {
     return seconds * 1000 + (((stamp & 0xffffffffL) * 1000) >>> 32);
   }
 
-  private static long absoluteStartMs(DataRecord data) {
-    return Stamp.START.msOr(Element.START_SECONDS, data);
-  }
-
-  private static long absoluteEndMs(DataRecord data) {
-    return Stamp.END.msOr(Element.END_SECONDS, data);
-  }
-
-  /** The elements that give one moment more finely than in seconds. */
-  private record Stamp(Element millis, Element micros, Element nanos) {
+  /** The elements that can give one moment. */
+  private record Stamp(Element millis, Element micros, Element nanos, Element seconds) {
     static final Stamp START =
-        new Stamp(Element.START_MS, Element.START_MICROS, Element.START_NANOS);
-    static final Stamp END = new Stamp(Element.END_MS, Element.END_MICROS, Element.END_NANOS);
+        new Stamp(
+            Element.START_MS, Element.START_MICROS, Element.START_NANOS, Element.START_SECONDS);
+    static final Stamp END =
+        new Stamp(Element.END_MS, Element.END_MICROS, Element.END_NANOS, Element.END_SECONDS);
     static final Stamp OBSERVED =
-        new Stamp(Element.OBSERVED_MS, Element.OBSERVED_MICROS, Element.OBSERVED_NANOS);
+        new Stamp(
+            Element.OBSERVED_MS,
+            Element.OBSERVED_MICROS,
+            Element.OBSERVED_NANOS,
+            Element.OBSERVED_SECONDS);
 
     boolean isFine(DataRecord data) {
       return data.has(millis) || data.has(micros) || data.has(nanos);
@@ -254,7 +252,7 @@ final class FlowClock {
           : ExportSink.NO_TIME;
     }
 
-    long msOr(Element seconds, DataRecord data) {
+    long ms(DataRecord data) {
       return isFine(data) || !data.has(seconds) ? fineMs(data) : data.value(seconds) * 1000;
     }
   }

@@ -9,7 +9,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.highwater.core.flow.Header;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.traffic.decode.Counter;
@@ -25,6 +24,7 @@ import org.highwater.traffic.ipfix.StampResolution;
 import org.highwater.traffic.ipfix.Template;
 import org.highwater.traffic.ipfix.Templates;
 import org.highwater.traffic.packet.FrameParser.Outcome;
+import org.highwater.traffic.packet.OtherProtocols;
 
 /**
  * IPFIX (RFC 7011) or NetFlow v9 (RFC 3954) from one observation domain. Its records are flows, or
@@ -41,26 +41,8 @@ final class FlowStream implements ExportStream {
   private static final int INGRESS = 0;
   private static final int EGRESS = 1;
 
-  /** The EtherTypes of ARP, LLDP and LACP, which cannot carry IP. */
-  private static final Set<Long> NOT_IP = Set.of(0x0806L, 0x88ccL, 0x8809L);
-
   /** A set is padded to a multiple of 4 bytes, and not always with zeros. */
   private static final int LONGEST_PADDING = 3;
-
-  /** The pairs of elements that count traffic in a record. */
-  private enum Counts {
-    FORWARD(Element.PACKETS, Element.BYTES),
-    REVERSE(Element.REVERSE_PACKETS, Element.REVERSE_BYTES),
-    OUT(Element.OUT_PACKETS, Element.OUT_BYTES);
-
-    final Element packets;
-    final Element bytes;
-
-    Counts(Element packets, Element bytes) {
-      this.packets = packets;
-      this.bytes = bytes;
-    }
-  }
 
   private final EdgeInterfaces edges;
   private final Counters counters;
@@ -292,7 +274,8 @@ final class FlowStream implements ExportStream {
       if (template.describesTraffic() || template.describesPackets()) {
         traffic = true;
         readTraffic(data, sink);
-      } else if (!template.describesEvents() && !NOT_IP.contains(data.value(Element.ETHER_TYPE))) {
+      } else if (!template.describesEvents()
+          && !OtherProtocols.includes((int) data.value(Element.ETHER_TYPE))) {
         // Flows by MAC address or label, or packets in a vendor's own element, are traffic too.
         sink.lose(Counter.SETS_UNUSABLE);
       }
@@ -329,8 +312,8 @@ final class FlowStream implements ExportStream {
     carriedFlows |= template.describesTraffic();
     carriedPackets |= !template.describesTraffic();
     if (template.describesTraffic() && template.isNotIp(data.bytes(), data.at())) {
-      long type = data.value(Element.ETHER_TYPE);
-      if (type == 0 || NOT_IP.contains(type)) {
+      int type = (int) data.value(Element.ETHER_TYPE);
+      if (type == 0 || OtherProtocols.includes(type)) {
         counters.add(Counter.FRAMES_NOT_IP);
       } else {
         sink.lose(Counter.SETS_UNUSABLE);
@@ -375,7 +358,7 @@ final class FlowStream implements ExportStream {
       }
       template.append(data.bytes(), data.at(), clock.endMs(data), one);
       facts.exportsIpv6 |= Header.isV6(one.header[0]);
-      sink.flow(one, describe(data, rate, FlowClock.durationMs(data), Counts.FORWARD, sink), place);
+      passFlow(data, rate, FlowClock.durationMs(data), Element.PACKETS, Element.BYTES, place, sink);
       readReverse(data, rate, leaving, sink);
       boundOutCounts(data, rate, sink);
     } else if (place != null && place != Place.TRANSIT && data.value(Element.PACKETS) > 1) {
@@ -437,7 +420,14 @@ final class FlowStream implements ExportStream {
       one.packets[0] = outPackets > 0 ? outPackets : Math.max(1, outBytes / SHORTEST_PACKET_BYTES);
       one.bytes[0] = outBytes;
       long durationMs = FlowClock.durationMs(data);
-      sink.flow(one, describe(data, rate, durationMs, Counts.OUT, sink), Place.POSSIBLE_REPLIES);
+      passFlow(
+          data,
+          rate,
+          durationMs,
+          Element.OUT_PACKETS,
+          Element.OUT_BYTES,
+          Place.POSSIBLE_REPLIES,
+          sink);
     }
   }
 
@@ -455,45 +445,42 @@ final class FlowStream implements ExportStream {
     }
     one.size = 0;
     data.template().appendReverse(data.bytes(), data.at(), endMs, one);
-    sink.flow(one, describe(data, rate, durationMs, Counts.REVERSE, sink), place);
+    passFlow(data, rate, durationMs, Element.REVERSE_PACKETS, Element.REVERSE_BYTES, place, sink);
   }
 
-  /** Completes the flow that was just appended, and gives the rest of what its record says. */
-  private ExportedFlow describe(
-      DataRecord data, int rate, long durationMs, Counts counts, ExportSink sink) {
+  /** Completes the flow that was just appended, whose counts are in these elements. */
+  private void passFlow(
+      DataRecord data,
+      int rate,
+      long durationMs,
+      Element packets,
+      Element bytes,
+      Place place,
+      ExportSink sink) {
     one.header[0] = Header.withoutFalsePorts(one.header[0]);
+    boolean isUptime = FlowClock.isInUptime(data);
     long endMs = one.timeMs[0];
     long start = FlowClock.startStamp(data, endMs - durationMs);
-    StampResolution resolution =
-        resolutions.computeIfAbsent(data.template().id, unused -> new StampResolution());
+    Template template = data.template();
+    StampResolution stamps = resolutions.computeIfAbsent(template.id, id -> new StampResolution());
+    boolean atExport = endMs >= clock.exportMs();
     if (durationMs != ExportSink.NO_TIME
-        && resolution.observe(
-            start,
-            start + durationMs,
-            FlowClock.isInUptime(data),
-            endMs >= clock.exportMs(),
-            sink.latestArrivalMs())) {
+        && stamps.observe(start, start + durationMs, isUptime, atExport, sink.latestArrivalMs())) {
       sink.lose(Counter.RECORDS_COARSE_TIME);
     }
-    int laterMs =
-        clock.placeEarliest(
-            one,
-            start,
-            FlowClock.isInUptime(data),
-            FlowClock.isInWholeSeconds(data) || resolution.isWholeSeconds());
+    boolean inSeconds = FlowClock.isInWholeSeconds(data) || stamps.isWholeSeconds();
+    int laterMs = clock.placeEarliest(one, start, isUptime, inSeconds);
     // pmacct gives later fragments the first one's ports, and softflowd gives up on long headers.
     boolean mayBeFragment =
-        !data.template().isPmaccts() && (!comesFromProbe || isUdpOverIpv4(one.header[0]));
-    return new ExportedFlow(
-        data.template().id,
-        durationMs,
-        rate,
-        start,
-        data.template().absentFields(counts != Counts.FORWARD),
-        mayBeFragment,
-        laterMs,
-        data.template().has32Bits(counts.bytes),
-        data.isAtMaximum(counts.packets) || data.isAtMaximum(counts.bytes));
+        !template.isPmaccts() && (!comesFromProbe || isUdpOverIpv4(one.header[0]));
+    int absent = template.absentFields(/* reverse= */ packets != Element.PACKETS);
+    boolean mayWrap = template.has32Bits(bytes);
+    boolean stuck = data.isAtMaximum(packets) || data.isAtMaximum(bytes);
+    sink.flow(
+        one,
+        new ExportedFlow(
+            template.id, durationMs, rate, start, absent, mayBeFragment, laterMs, mayWrap, stuck),
+        place);
   }
 
   /** No chain of headers can hide such a packet's ports from a probe. */

@@ -62,11 +62,6 @@ final class NetflowV5Stream implements ExportStream {
   }
 
   @Override
-  public boolean mayComeFromSoftflowd() {
-    return !routes;
-  }
-
-  @Override
   public boolean cannotShowIpv6() {
     return !facts.exportsIpv6;
   }

@@ -108,14 +108,10 @@ public final class Template {
     return mask(element) == 0xffff_ffffL;
   }
 
-  private boolean hasAddresses() {
-    return hasV4() || hasV6();
-  }
-
   /** Whether its records have all that a traffic record needs, the time apart. */
   public boolean describesTraffic() {
     return !options
-        && hasAddresses()
+        && (hasV4() || hasV6())
         && has(Element.PROTO)
         && has(Element.PACKETS)
         && has(Element.BYTES);

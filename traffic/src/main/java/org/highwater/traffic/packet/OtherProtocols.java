@@ -8,7 +8,7 @@ import static org.highwater.traffic.decode.Bytes.u8;
  * The protocols whose frames are known to be no part of the measured traffic. A frame of any other
  * type may be IP behind a vendor's tag, or a header that its exporter has mislabelled.
  */
-final class OtherProtocols {
+public final class OtherProtocols {
   /** Up to this, Ethernet's type is a length, and an LLC header follows (IEEE 802.3). */
   private static final int LONGEST_LLC_FRAME = 1_500;
 
@@ -19,9 +19,13 @@ final class OtherProtocols {
 
   /** Judges a frame of this EtherType, whose payload is {@code bytes[at, end)}. */
   static boolean includes(int type, byte[] bytes, int at, int end) {
-    if (type <= LONGEST_LLC_FRAME) {
-      return at + 2 <= end && includesLlc(bytes, at, end);
-    }
+    return type <= LONGEST_LLC_FRAME
+        ? at + 2 <= end && includesLlc(bytes, at, end)
+        : includes(type);
+  }
+
+  /** The same for an EtherType alone. */
+  public static boolean includes(int type) {
     return switch (type) {
       case 0x0806, 0x8035, 0x0842 -> true; // ARP, RARP or SLARP, wake-on-LAN
       case 0x8808, 0x8809, 0x88cc, 0x888e -> true; // pause, LACP, LLDP, 802.1X

@@ -58,10 +58,10 @@ final class RouterSurvey {
   boolean countsReplies;
 
   /** The longest that it has gone without stating the totals of losses that it has announced. */
-  long longestUnstatedLossesMs;
+  private long longestUnstatedLossesMs;
 
   /** Whether some total is of flows that it metered, and so covers only older traffic. */
-  boolean statesUnsentFlows;
+  private boolean statesUnsentFlows;
 
   private long lossesStatedMs = Long.MAX_VALUE;
 
@@ -137,6 +137,14 @@ final class RouterSurvey {
     return streams.values().stream()
         .mapToLong(each -> each.statedTimeoutMs)
         .reduce(repeatsFlowStart ? 0 : longestHoldMs, Math::max);
+  }
+
+  /** Whether an epoch cannot wait for the totals of losses that cover it. */
+  boolean statesLossesSeldom() {
+    long bothMs = holdMs() + longestIdleMs;
+    long heldMs = bothMs > CollectorSettings.MAX_DELAY_MS ? holdMs() : bothMs;
+    return longestUnstatedLossesMs + (statesUnsentFlows ? heldMs : 0)
+        > CollectorSettings.MAX_DELAY_MS;
   }
 
   /** Whether a rate in use has ever gone unconfirmed for longer than an epoch can wait. */

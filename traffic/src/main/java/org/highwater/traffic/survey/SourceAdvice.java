@@ -30,7 +30,10 @@ public final class SourceAdvice {
     lines.add("  exporters: [\"" + sender.getHostAddress() + "\"]");
     describeStreams(streams);
     describeInterfaces(router.interfaces);
-    describeRates(router.rates);
+    if (!router.rates.isEmpty() && router.rates.last() > 1) {
+      lines.add(
+          "  # The switch's certificate needs --max-sampling-rate " + router.rates.last() + ".");
+    }
     describeUnconfirmedRate(router);
     router.assumed.forEach(this::describeAssumption);
     List<StreamSurvey> ofFlows = streams.stream().filter(each -> each.carriesFlows).toList();
@@ -50,10 +53,7 @@ public final class SourceAdvice {
     } else if (router.hasOutCounts) {
       describeAssumption(StatedFact.OUT_COUNTS_ARE_FORWARDED);
     }
-    long coveredAfterMs =
-        router.longestUnstatedLossesMs
-            + (router.statesUnsentFlows ? CollectorSettings.holdMs(router.holdMs()) : 0);
-    if (coveredAfterMs > CollectorSettings.MAX_DELAY_MS) {
+    if (router.statesLossesSeldom()) {
       problems.add(Counter.EXPORTER_LOSSES_UNCONFIRMED);
     }
     if (streams.stream().anyMatch(each -> each.decoder.cannotShowIpv6())) {
@@ -121,15 +121,6 @@ public final class SourceAdvice {
               case CUTS_IDLE_FLOWS ->
                   "its active timeout exports idle flows too. If not, set the inactive one to 15 s.";
             });
-  }
-
-  private void describeRates(SortedSet<Integer> rates) {
-    if (!rates.isEmpty() && rates.last() > 1) {
-      lines.add(
-          "  # It samples, so the switch's certificate needs --max-sampling-rate "
-              + rates.last()
-              + ".");
-    }
   }
 
   private void describeUnconfirmedRate(RouterSurvey router) {
