@@ -1,6 +1,6 @@
 # I-109. Flows that are stamped by arrival can be in a later epoch
 
-**Open.** With `stamp_by_arrival`, flows count late by any delay that all exports share, even those that the active timeout cuts.
+**Fixed.** `stamp_by_arrival` is removed.
 
 ## How it showed
 
@@ -43,3 +43,7 @@ The first case is `MisleadingRecordsTest.aLostDatagramDoesNotMoveFlowsThatAreSta
 ## Cost
 
 Such a router is `missing` if no long flow comes promptly within 89 s, and for good if `active_timeout_ms` overstates its timeout. Up to 12 MB of its flows wait meanwhile.
+
+## How it ended
+
+Each fix to placing flows by their arrival moved the error elsewhere, so the setting and its code went, with the tests named above. Flows count by their own times, and a router without usable times is `missing`. `MiscountingExportersTest.cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing` and `uptimesOfZeroFiveMinutesAfterABootKeepTheSwitchMissing` hold that. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # I-27. A frame that was cut before its ports was counted with ports of 0
 
-**Open.** Ports that an exporter other than pmacct gives to later fragments, or leaves at 0 in UDP over IPv4, are believed.
+**Closed as a limit.** A router's ports are [taken as it gives them](../../docs/reference/input-limits.md).
 
 ## How it showed
 
@@ -71,3 +71,7 @@ The cost is that a flood of IPv6 or TCP fragments widens the bounds of queries o
 ## Why no more is possible
 
 No other exporter is known to do either, and nothing in a record shows it. The two pairs in `FlowExportLimitsTest` send equal bytes with different truths. Any record of two packets may hold a later fragment, so the only sound bound is all of every healthy router's traffic.
+
+## How it ended
+
+The rule under "Any exporter" did harm at sound routers ([I-877](I-877-fragments-degrade-port-queries.md)), and was withdrawn. `MiscountingExportersTest.aRoutersPortsOfZeroAreBelieved` and `aRoutersPortsAreBelievedForAllOfAFlowsPackets` replace the marked tests. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # I-32. An unsampled monitor's flows took another monitor's sampling rate
 
-**Open.** If an exporter states a sampler for the whole device and does not use it, and its records name no interface and are all alike, they are multiplied by that rate.
+**Fixed.** Records that name no sampler need `all_monitors_sample` or `sampling_rate`.
 
 ## How it showed
 
@@ -64,3 +64,7 @@ A second reader pointed out that the risk shows in any sampler that no record na
 
 The exporter itself says that the sampler is the whole device's, and its records have no interface, one family, one direction and one template for a protocol. Those are the bytes of the healthy router of [I-116](I-116-replaced-sampler.md), which must contribute with no setting.
 A record of 1,001 packets stands for 100,100 there, and for 1,001 here, so no `ok` answer fits both. `aMeterWithoutPortsMayStateOneSamplerForTheWholeDevice` and the marked `itsFlowsAreNotScaledIfItDoesNotUseThatSampler` play the same exports.
+
+## How it ended
+
+The exception for records that are all alike went, with `MonitorDetector`. `MiscountingExportersTest.aSamplerOfTheWholeDeviceScalesRecordsThatNameNoneOnlyIfThatIsStated` replaces the marked test. See [Stated facts about flows](../stated-facts-about-flows.md).

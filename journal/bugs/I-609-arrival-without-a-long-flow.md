@@ -1,6 +1,6 @@
 # I-609. Routers that are stamped by arrival were `missing` without a long flow
 
-**Open.** With `stamp_by_arrival` and only uptimes, a router is `missing` until its active timeout is stated and a flow has lasted about that long.
+**Fixed.** `stamp_by_arrival` is removed.
 
 ## How it showed
 
@@ -24,3 +24,7 @@ Uptimes of flows that all wait out the idle timeout are those of flows that are 
 ## Cost
 
 Such a router has about a fifth of its traffic in the bound.
+
+## How it ended
+
+Each fix to placing flows by their arrival moved the error elsewhere, so the setting and its code went, with the tests named above. Flows count by their own times, and a router without usable times is `missing`. `MiscountingExportersTest.cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing` and `uptimesOfZeroFiveMinutesAfterABootKeepTheSwitchMissing` hold that. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # I-683. A router with two long timeouts misses its first epochs
 
-**Open.** Without `cuts_idle_flows: true`, a healthy router whose timeouts add up to over 85 s is `missing` for up to a minute after its switch starts, or about 100 s after it reboots, and for as long as its active timeout cuts no idle flow.
+**Closed.** Such a router needs `cuts_idle_flows`, by design.
 
 ## How it showed
 
@@ -18,3 +18,7 @@ None is known. Until then, a router that holds a flood of that flow for both tim
 
 `HeldFlowsTest.aRouterThatCutsIdleFlowsCountsFromItsFirstEpoch` is marked. `aLatePacketIsNotTakenForAnActiveTimeoutThatCutsIdleFlows` is its twin.
 Two cases that passed before that fix, and that it had changed, are back and marked too: `oneThatTheActiveTimeoutEndedShowsThatItCutsIdleFlows` and `theyAlsoShowThatIdleFlowsAreCut`. Their flows all have one key, so a packet may have ended each record.
+
+## How it ended
+
+Traffic can no longer establish that fact, so `IdleCuts` went, and the router is `missing` without the line however long it runs. `HeldFlowsTest.onlyTheOperatorCanEstablishThatTheActiveTimeoutCutsIdleFlows` replaces the marked tests. See [Stated facts about flows](../stated-facts-about-flows.md).

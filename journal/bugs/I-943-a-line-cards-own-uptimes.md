@@ -1,6 +1,6 @@
 # I-943. By arrival, flows with a line card's own uptimes were in the wrong epoch
 
-**Fixed.**
+**Fixed.** `stamp_by_arrival` is removed.
 
 ## How it showed
 
@@ -22,3 +22,7 @@ A card that is off by so little that every record fits its header is still place
 ## Cost
 
 Such a router needs a stated timeout and a flow that reaches it ([I-609](I-609-arrival-without-a-long-flow.md)).
+
+## How it ended
+
+Each fix to placing flows by their arrival moved the error elsewhere, so the setting and its code went, with the tests named above. Flows count by their own times, and a router without usable times is `missing`. `MiscountingExportersTest.cardsWhoseUptimesCannotBeTheHeadersKeepTheSwitchMissing` and `uptimesOfZeroFiveMinutesAfterABootKeepTheSwitchMissing` hold that. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # I-975. A healthy router with an unnamed sampler needs a line
 
-**Open.** A router whose records name no sampler is `missing` until it gets the line `all_monitors_sample` that it prints, unless its sampler is stated for the whole device and its records name no interface.
+**Closed.** Such a router needs a stated fact, by design.
 
 ## How it showed
 
@@ -21,3 +21,7 @@ None is possible without multiplying an unsampled monitor's counts again. `Misco
 ## Cost
 
 One line for each such router.
+
+## How it ended
+
+A router is now promised to contribute once its switch has the facts that no export can show, and this is one. The six marked cases went. Their twins with the line remain. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # I-976. A punctual flow from a fault's last moment passes for a new stall
 
-**Open.** After a router's reboot, or a hold-up with `stamp_by_arrival`, a punctual long flow can pass for a new stall, so the router stays `missing` for up to one more active timeout.
+**Open.** After a router's reboot, a punctual long flow can pass for a new stall, so the router stays `missing` for up to one more active timeout.
 
 ## How it showed
 

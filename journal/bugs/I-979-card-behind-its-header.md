@@ -1,6 +1,6 @@
 # I-979. By arrival, a line card whose uptime is near its header's is placed by that header
 
-**Open.** With `stamp_by_arrival`, a NetFlow router is `missing` if its records' uptimes are between about 85 s and 31 minutes behind its header's, and a smaller offset that no record shows moves its flows by as much.
+**Closed as a limit.** A line card's uptime is [taken to be on its header's clock](../../docs/reference/input-limits.md).
 
 ## How it showed
 
@@ -21,3 +21,7 @@ None is possible from the records. An exporter with one clock, whose flows all w
 ## Cost
 
 None.
+
+## How it ended
+
+The error does not need `stamp_by_arrival`, which is removed: any NetFlow record is placed by its header. Refusing would exclude NetFlow. `MiscountingExportersTest.aLineCardsUptimesAreTakenToBeOnItsHeadersClock` tests the stated behaviour. See [Stated facts about flows](../stated-facts-about-flows.md).

@@ -1,6 +1,6 @@
 # K-27. Losses that a router states seldom are in no bound
 
-**Open.** If a router states its losses less often than every 85 s and is given `loses_nothing: true`, its first loss leaves answers too low until its next statement.
+**Fixed.** `loses_nothing` is removed.
 
 ## How it showed
 
@@ -32,3 +32,7 @@ Removing the line would close the rest, and leave every router that cannot state
 ## Cost
 
 Later revisions for such routers, and one line for those whose statements cannot come in time. One whose totals are turned off while its switch is stopped is `missing` for two hours without the line.
+
+## How it ended
+
+The setting was a forecast, and no check on it can come before the first loss. A router with totals of losses now always needs a statement that covers the epoch. `DeclaredLossesTest.totalsThatComeTooSeldomKeepTheSwitchMissing` and `lossesAfterAFirstOneAreNotTakenForNone` hold that. See [Stated facts about flows](../stated-facts-about-flows.md).
