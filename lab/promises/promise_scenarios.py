@@ -5,7 +5,7 @@
 
 Every answer that it prints has been counted again exactly. It exits with 1 if the promise was broken.
 """
-import argparse, json, os, re, shutil, signal, subprocess, sys, tempfile, time
+import argparse, base64, json, os, re, shutil, signal, subprocess, sys, tempfile, time
 from promise_recorder import STANDING, Recorder, address, count, devices, entries, labeller, now, records
 
 
@@ -316,7 +316,8 @@ class Scenario(Recorder):
         self.until(thief, "GET", "/v1/queries")
         self.signal([thief], signal.SIGKILL)
         serial = subprocess.check_output(["openssl", "x509", "-noout", "-serial", "-in", "%s/tls/%s.pem" % (self.lab, thief["name"])], text=True).strip()[7:]
-        self.until(honest[0], "PUT", "/v1/revocations/" + serial)
+        signature = subprocess.check_output(["openssl", "dgst", "-sha256", "-sign", "%s/tls/ca.key" % self.lab], input=b"highwater revoke %x" % int(serial, 16))
+        self.until(honest[0], "PUT", "/v1/revocations/" + serial, {"signature": base64.b64encode(signature).decode()})
         start = self.add("ingress", STANDING["ingress"])
         token = self.token
         self.found_alone(thief)

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.tls.Identity;
 import org.slf4j.Logger;
@@ -33,19 +34,18 @@ final class RevocationCheckingDialer implements Connection.Dialer {
     known = kept;
   }
 
-  /** Also closes the open connections that these certificates made. */
-  void add(Identity witness, Collection<BigInteger> serials) {
-    known.add(witness, serials);
-    closeRevoked();
+  Revocations heard() {
+    return known.heard();
   }
 
-  /** As {@link #add}, on the operator's word. */
+  /** Refuses these on the operator's word. */
   void configure(Collection<BigInteger> serials) {
     known.configure(serials);
     closeRevoked();
   }
 
-  private void closeRevoked() {
+  /** Closes the open connections whose certificates have been revoked since they were opened. */
+  void closeRevoked() {
     open.entrySet().removeIf(each -> closeIfRevoked(each.getKey(), each.getValue()));
   }
 

@@ -21,6 +21,7 @@ import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.ClockSteps;
 import org.highwater.core.time.Epochs;
@@ -41,7 +42,6 @@ import org.highwater.wire.message.StatsMessage;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Tuning;
 import org.highwater.wire.message.Upstream;
-import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -586,8 +586,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   @Override
-  public void hearRevocations(Identity witness, List<BigInteger> serials) {
-    revocations.add(witness, serials);
+  public Revocations revocations() {
+    return revocations.heard();
+  }
+
+  @Override
+  public void onRevocations() {
+    revocations.closeRevoked();
   }
 
   @Override

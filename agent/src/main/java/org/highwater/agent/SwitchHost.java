@@ -28,6 +28,7 @@ import org.highwater.wire.build.Build;
 import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.message.Software;
 import org.highwater.wire.tls.Credentials;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +122,10 @@ public final class SwitchHost implements AutoCloseable {
               clock,
               new SplittableRandom(secrets.nextLong()));
       node.keepRevocationsIn(
-          new KnownRevocations(settings.revocationsFile(), settings.revokedSerials()));
+          new KnownRevocations(
+              settings.revocationsFile(),
+              RevocationSignatures.verifier(settings.credentials().authority()),
+              settings.revokedSerials()));
       node.keepReceiptsIn(
           receiptFiles.computeIfAbsent(
               settings.revocationsFile().resolveSibling("switches.receipt"),

@@ -9,10 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
-import org.highwater.wire.tls.Identity;
+import org.highwater.core.revocation.Revocation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KnownRevocationsTest {
   private static final BigInteger A = BigInteger.valueOf(0xa1);
@@ -22,64 +21,30 @@ class KnownRevocationsTest {
   @TempDir Path directory;
 
   @Test
-  void oneCoordinatorsWordKeepsAnyNumberOutAfterARestart() throws IOException {
+  void signedRevocationsKeepCertificatesOutAfterARestart() throws IOException {
     KnownRevocations known = start();
-    known.add(holderOf(A), List.of(C, D));
+    known.heard().learn(List.of(signed(C), signed(D)));
     known.flush();
 
     assertThat(refusedBy(start())).containsExactly(C, D);
   }
 
+  /** K-39. */
   @Test
-  void whatAThiefSaidEndsWithItsRevocation() throws IOException {
+  void aThiefsWordCountsForNothingAndItsOwnRevocationHolds() throws IOException {
     KnownRevocations known = start();
-    known.add(holderOf(A), List.of(C, D));
+    known.heard().learn(List.of(Revocation.unsigned(C), new Revocation(D, signed(A).signature())));
+    known.heard().learn(List.of(signed(A)));
     known.flush();
 
-    assertThat(refusedBy(start(A))).containsExactly(A);
-  }
-
-  @Test
-  void itEndsWithoutARestartTooAndWhatOthersAlsoSaidStays() throws IOException {
-    KnownRevocations known = start();
-    known.add(holderOf(A), List.of(C, D));
-    known.add(holderOf(BigInteger.TWO), List.of(D));
-
-    known.configure(List.of(A));
-    known.flush();
-
-    assertThat(refusedBy(known)).containsExactly(A, D);
-    assertThat(refusedBy(start(A))).containsExactly(A, D);
-  }
-
-  @Test
-  void noCoordinatorVoidsTheWordOfAnother() throws IOException {
-    KnownRevocations known = start();
-    known.add(holderOf(C), List.of(D));
-    known.add(holderOf(A), List.of(C));
-    known.flush();
-
-    assertThat(refusedBy(start())).containsExactly(C, D);
-  }
-
-  /** A switch hears the same as in the test above. */
-  @Test
-  @ExpectedToFail(
-      value = "K-39: only the switch's own configuration voids a thief's word",
-      withExceptions = AssertionError.class)
-  void anHonestCoordinatorVoidsAThiefsWord() throws IOException {
-    KnownRevocations known = start();
-    known.add(holderOf(A), List.of(C));
-    known.add(holderOf(D), List.of(A));
-    known.flush();
-
+    assertThat(refusedBy(known)).containsExactly(A);
     assertThat(refusedBy(start())).containsExactly(A);
   }
 
   @Test
   void whatIsConfiguredIsRefusedButNotKept() throws IOException {
     KnownRevocations known = start(A);
-    known.add(holderOf(D), List.of(C));
+    known.heard().learn(List.of(signed(C)));
     known.flush();
 
     assertThat(refusedBy(known)).containsExactly(A, C);
@@ -87,10 +52,15 @@ class KnownRevocationsTest {
   }
 
   @Test
-  void linesThatNameAWitnessCountAndADamagedLineCostsOnlyItself() throws IOException {
-    Files.writeString(directory.resolve("revoked"), "c1 a1 a\n\0\na1 \nd1\n");
+  void anEarlierReleasesLinesStayRevokedButAreNotPassedOn() throws IOException {
+    Files.writeString(directory.resolve("revoked"), "c1 a1 a\n\0\na1 ?\nd1\n");
+    KnownRevocations known = start();
+    assertThat(refusedBy(known)).containsExactly(C, D);
+    known.heard().learn(List.of(signed(D)));
+    known.flush();
 
     assertThat(refusedBy(start())).containsExactly(C, D);
+    assertThat(start().heard().signed().list()).containsExactly(signed(D));
   }
 
   @Test
@@ -98,16 +68,17 @@ class KnownRevocationsTest {
     Path file = Files.createFile(directory.resolve("no-folder")).resolve("revoked");
 
     assertThatIOException()
-        .isThrownBy(() -> new KnownRevocations(file, List.of()))
+        .isThrownBy(() -> new KnownRevocations(file, any -> true, List.of()))
         .withMessageContaining("STATE_DIRECTORY");
   }
 
-  private static Identity holderOf(BigInteger serial) {
-    return new Identity(Identity.Role.COORDINATOR, "hw1", serial);
+  private static Revocation signed(BigInteger serial) {
+    return new Revocation(serial, serial.toString(16).repeat(48));
   }
 
   private KnownRevocations start(BigInteger... configured) throws IOException {
-    return new KnownRevocations(directory.resolve("revoked"), List.of(configured));
+    return new KnownRevocations(
+        directory.resolve("revoked"), one -> one.equals(signed(one.serial())), List.of(configured));
   }
 
   private static List<BigInteger> refusedBy(KnownRevocations known) {

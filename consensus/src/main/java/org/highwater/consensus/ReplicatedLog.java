@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.catalog.Receipts;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.TimeMemory;
 
 /** Orders commands across the coordinators and applies them to each one's state. */
@@ -56,6 +57,11 @@ public interface ReplicatedLog {
   /** What the switches are to be told of the log's end, and where what they remember goes. */
   default Receipts receipts() {
     return Receipts.NONE;
+  }
+
+  /** The revocations that this node exchanges with switches and keeps, in any cluster. */
+  default Revocations revocations() {
+    return Revocations.none();
   }
 
   /** What this machine remembers of the time across restarts of the process. */

@@ -3,7 +3,9 @@ package org.highwater.consensus;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
+import org.highwater.core.revocation.Revocation;
 
 /** What the log's commands are applied to. One thread calls it at a time. */
 public interface ReplicatedState {
@@ -52,6 +54,9 @@ public interface ReplicatedState {
 
   /** The serial numbers of the certificates that the state has as revoked. For any thread. */
   Set<BigInteger> revoked();
+
+  /** Those that came with a signature, as the same object until they change. For any thread. */
+  List<Revocation> signedRevocations();
 
   /** These are all that this node knows to be revoked, from any source. It must not block. */
   void onRevoked(Set<BigInteger> serials);

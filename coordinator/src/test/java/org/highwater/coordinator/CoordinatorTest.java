@@ -139,7 +139,7 @@ class CoordinatorTest {
         Files.writeString(
             directory.resolve("two.yaml"), all.substring(0, all.indexOf("  - name: c2")));
     try (var stopped = new StoppedCoordinator(CoordinatorConfig.load(two), Clock.SYSTEM)) {
-      stopped.recover(Secrets.sha256("founder"));
+      stopped.recover(Optional.empty(), Secrets.sha256("founder"));
     }
     return latestSnapshot();
   }

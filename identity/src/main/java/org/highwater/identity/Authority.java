@@ -3,6 +3,7 @@ package org.highwater.identity;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,10 +45,12 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.wire.config.PemFiles;
 import org.highwater.wire.disk.DurableFiles;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.highwater.wire.tls.Serials;
 
 /**
@@ -135,6 +138,11 @@ public final class Authority {
   /** Reads what {@link AuthorityCipher} encrypted for this authority. */
   public String decrypt(byte[] message) throws IOException {
     return AuthorityCipher.decrypt(message, certificate, key);
+  }
+
+  /** Signs a revocation. Whoever holds the result can have every node refuse that certificate. */
+  public Revocation revoke(BigInteger serial) throws IOException {
+    return RevocationSignatures.sign(serial, PemFiles.key(directory.resolve(KEY_FILE)));
   }
 
   /** For a switch that sees every packet. */

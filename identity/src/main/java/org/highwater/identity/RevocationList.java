@@ -1,20 +1,19 @@
 package org.highwater.identity;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import java.io.IOException;
-import java.nio.file.Files;
+import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
-import java.util.SortedSet;
-import java.util.TreeSet;
-import org.highwater.wire.disk.DurableFiles;
-import org.highwater.wire.tls.Serials;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.highwater.core.revocation.Revocation;
+import org.highwater.wire.tls.RevocationFile;
 
 /**
- * The file {@code ca.revoked} beside an authority's certificate, which gives a restore the
- * revocations that came after its backup. Each line begins with a serial number in hex, as in a
- * switch's file of revocations.
+ * The file {@code ca.revoked} beside an authority's certificate. It records what the authority has
+ * revoked, and gives a restore the revocations that came after its backup.
  */
 public final class RevocationList {
   private final Path file;
@@ -23,29 +22,24 @@ public final class RevocationList {
     file = authorityCertificate.resolveSibling("ca.revoked");
   }
 
-  /** In hex. There are none if the file does not exist. */
-  public SortedSet<String> serials() throws IOException {
-    SortedSet<String> serials = new TreeSet<>();
-    if (Files.notExists(file)) {
-      return serials;
+  /** There are none if the file does not exist. */
+  public List<Revocation> read() throws IOException {
+    List<String> damaged = new ArrayList<>();
+    List<Revocation> all = RevocationFile.read(file, damaged::add);
+    if (!damaged.isEmpty()) {
+      throw new IOException(
+          "%s must be plain ASCII, with a serial number in hex on each line, but has \"%s\""
+              .formatted(file, damaged.getFirst()));
     }
-    for (String line : Files.readAllLines(file, ISO_8859_1)) {
-      String first = line.strip().split(" ", 2)[0];
-      if (first.matches("\\p{XDigit}+")) {
-        serials.add(Serials.parse(first).toString(16));
-      } else if (!first.isEmpty()) {
-        throw new IOException(
-            "%s must be plain ASCII, with a serial number in hex on each line, but has \"%s\""
-                .formatted(file, first));
-      }
-    }
-    return serials;
+    return all;
   }
 
-  public void add(Collection<String> serials) throws IOException {
-    SortedSet<String> all = serials();
-    if (all.addAll(serials)) {
-      DurableFiles.write(file, (String.join("\n", all) + "\n").getBytes(ISO_8859_1));
-    }
+  public void add(Collection<Revocation> signed) throws IOException {
+    Map<BigInteger, Revocation> all = new HashMap<>();
+    read()
+        .forEach(
+            one -> all.merge(one.serial(), one, (first, next) -> first.isSigned() ? first : next));
+    signed.forEach(one -> all.put(one.serial(), one));
+    RevocationFile.write(file, all.values());
   }
 }

@@ -1,8 +1,10 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.Greeting;
 import org.highwater.wire.message.SwitchStatus;
@@ -73,6 +75,9 @@ final class Route {
   long framesSent;
 
   Credit credit = new Credit();
+
+  /** Each connection that opens gets a new one. */
+  RevocationRelay revocations = RevocationRelay.toCoordinator(Revocations.none());
 
   /** Whether it last said that it may be slow for a reason that another home would not mend. */
   boolean congested;

@@ -1,10 +1,10 @@
 package org.highwater.agent.uplink;
 
-import java.math.BigInteger;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -12,6 +12,7 @@ import org.highwater.wire.codec.Messages;
 import org.highwater.wire.codec.ReceiptCodec;
 import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
@@ -62,8 +63,13 @@ public final class Uplink implements Connection.Listener {
     /** From any coordinator: even one without a majority may know a newer plan. */
     void hear(Downstream downstream);
 
-    /** From a coordinator of any cluster, since the authority is the same. */
-    default void hearRevocations(Identity witness, List<BigInteger> serials) {}
+    /** They are exchanged with coordinators of any cluster, since the authority is the same. */
+    default Revocations revocations() {
+      return Revocations.none();
+    }
+
+    /** The revocations may have grown. */
+    default void onRevocations() {}
 
     /** The last one that the switch was given. */
     default List<Receipt> receipts() {
@@ -446,6 +452,22 @@ public final class Uplink implements Connection.Listener {
     }
   }
 
+  private void exchangeRevocations(Route route, Downstream said, long now) {
+    if (said.hasRevocations()) {
+      route.revocations.hear(said.getRevocations());
+      owner.onRevocations();
+    }
+    route.revocations.tell(
+        news -> {
+          byte[] bytes = Messages.control(Upstream.newBuilder().setRevocations(news).build());
+          boolean hasRoom = route.open && pacer.takeForControl(Pacer.wireBytes(bytes.length), now);
+          if (hasRoom) {
+            sender.write(route, bytes);
+          }
+          return hasRoom;
+        });
+  }
+
   /** Says whether frames are waiting. */
   private boolean sendFrames(long now) {
     return home != null && routes.keepsFrames(home, now) && sender.sendTo(home, now);
@@ -459,6 +481,7 @@ public final class Uplink implements Connection.Listener {
     } else if (route != null) {
       route.open = true;
       route.peer = peer;
+      route.revocations = RevocationRelay.toCoordinator(owner.revocations());
       if (clock.monotonicMs() - route.dialedMs > SLOW_HANDSHAKE_MS) {
         pacer.takeAnyway(Pacer.HANDSHAKE_BYTES, clock.monotonicMs());
       }
@@ -490,13 +513,7 @@ public final class Uplink implements Connection.Listener {
       budget = new TimeBudget(downstream.getRoundTripMs(), budget.linkBitsPerSecond());
       home = home != null && home.open ? home : null;
     }
-    if (said.getRevokedSerialsCount() > 0 && route.peer != null) {
-      owner.hearRevocations(
-          route.peer,
-          said.getRevokedSerialsList().stream()
-              .map(serial -> new BigInteger(1, serial.toByteArray()))
-              .toList());
-    }
+    exchangeRevocations(route, said, now);
     owner.hear(downstream);
     if (downstream.getWantsStatus() && route.open) {
       sendStatus(route, false, now);

@@ -3,12 +3,10 @@ package org.highwater.aggregation.ingest;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.highwater.aggregation.cluster.PeerMesh;
 import org.highwater.aggregation.publish.EpochWatermark;
 import org.highwater.aggregation.store.Contribution;
@@ -53,7 +51,6 @@ final class DownstreamSender {
   private ByteString tuning = ByteString.EMPTY;
   private EarlyTuning earlyTuning = EarlyTuning.getDefaultInstance();
   private List<SamplingLevel> levels = List.of();
-  private Set<BigInteger> revokedSerials = Set.of();
 
   DownstreamSender(
       PeerMesh mesh,
@@ -81,10 +78,9 @@ final class DownstreamSender {
     plan.set(next);
     schedule.onNewPlan();
     List<String> addresses = next.aggregators().stream().map(Member::switchAddress).toList();
-    if (!addresses.equals(coordinators) || !next.revokedSerials().equals(revokedSerials)) {
+    if (!addresses.equals(coordinators)) {
       schedule.onNewsForAll(now);
     }
-    revokedSerials = next.revokedSerials();
     coordinators = addresses.equals(coordinators) ? coordinators : addresses;
   }
 
@@ -116,6 +112,11 @@ final class DownstreamSender {
     boolean serving = mesh.isServing();
     Downstream.Builder news = Downstream.newBuilder();
     plan.addTo(session, serving, serving && mesh.excludedAddresses().isEmpty(), now, news);
+    session.revocations.tell(
+        due -> {
+          news.setRevocations(due);
+          return true;
+        });
     if (mesh.isWorking() && session.toldCoordinators != coordinators) {
       session.toldCoordinators = coordinators;
       news.addAllCoordinators(coordinators).setHolders(mesh.holders());

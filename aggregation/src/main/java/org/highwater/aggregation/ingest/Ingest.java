@@ -30,6 +30,7 @@ import org.highwater.core.catalog.Receipts;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.core.time.TimeBudget;
@@ -42,6 +43,7 @@ import org.highwater.wire.frame.EpochTrailer;
 import org.highwater.wire.frame.Frame;
 import org.highwater.wire.frame.FrameHead;
 import org.highwater.wire.link.Connection;
+import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.EarlyReport;
 import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.HeardIncarnation;
@@ -75,6 +77,7 @@ public final class Ingest implements Connection.Listener {
   private final Tuner tuner;
   private final Receipts receipts;
   private final LaterReceipts laterReceipts;
+  private final Revocations revocations;
 
   /** By switch, the certificate that last told its progress. */
   private final Int2ObjectMap<BigInteger> progressSerials = new Int2ObjectOpenHashMap<>();
@@ -105,6 +108,7 @@ public final class Ingest implements Connection.Listener {
   private long loggedEpoch;
   private int lastWitness;
   private int wireVersion;
+  private long revocationsDigest;
   private Catalog catalog = Catalog.EMPTY;
   private Consumer<EarlyReport> earlyReports = unused -> {};
 
@@ -114,6 +118,7 @@ public final class Ingest implements Connection.Listener {
       EpochWatermark watermark,
       Tuner tuner,
       Receipts receipts,
+      Revocations revocations,
       TimeBudget budget,
       Consumer<StatsMessage> recentStats,
       Clock clock,
@@ -122,6 +127,7 @@ public final class Ingest implements Connection.Listener {
     this.store = store;
     this.tuner = tuner;
     this.receipts = receipts;
+    this.revocations = revocations;
     laterReceipts = new LaterReceipts(receipts);
     this.recentStats = recentStats;
     this.budget = budget;
@@ -218,6 +224,10 @@ public final class Ingest implements Connection.Listener {
       refuseUnwelcome();
     }
     long now = clock.monotonicMs();
+    if (revocationsDigest != revocations.signed().digest()) {
+      revocationsDigest = revocations.signed().digest();
+      schedule.onNewsForAll(now);
+    }
     heldSeals.removeIf(this::release);
     credits.grant(table.sessions(), merging, cutoffMs, mesh.time().nowMs(), now);
     table.lookAtDue(
@@ -412,6 +422,7 @@ public final class Ingest implements Connection.Listener {
   public void opened(Connection connection, Identity identity) {
     if (isUnenrolled(identity) || !refuse(connection, identity)) {
       SwitchSession session = new SwitchSession(connection, identity, clock.monotonicMs());
+      session.revocations = RevocationRelay.toSwitch(revocations);
       sessions.put(connection, session);
       table.add(session);
       SwitchSession former = byDevice.put(session.device, session);
@@ -590,6 +601,9 @@ public final class Ingest implements Connection.Listener {
       if (message.getStatus().getProbe()) {
         downstream.answerProbe(session, session.heardMs);
       }
+    }
+    if (message.hasRevocations()) {
+      session.revocations.hear(message.getRevocations());
     }
     if (message.hasCreditRequest()) {
       session.request = message.getCreditRequest();

@@ -2,15 +2,11 @@ package org.highwater.aggregation.ingest;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.lang.ref.WeakReference;
-import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
@@ -22,10 +18,7 @@ import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.PlanUpdate;
 import org.highwater.wire.message.SwitchStatus;
 
-/**
- * Brings each switch's plan and revocations up to date, and tells it for which epochs that plan is
- * whole.
- */
+/** Brings each switch's plan up to date, and tells it for which epochs that plan is whole. */
 final class PlanSender {
   /**
    * No query is added to an epoch that starts sooner than this. A query's notice is 2.5 s, of which
@@ -50,8 +43,6 @@ final class PlanSender {
   private static final class Sent {
     long planVersion;
     long repeatsPaidUntilMs = Long.MIN_VALUE / 2;
-    WeakReference<SwitchSession> session = new WeakReference<>(null);
-    Set<BigInteger> revokedSerials = Set.of();
 
     boolean isHeldBack(long heldVersion, long now) {
       return heldVersion < planVersion && repeatsPaidUntilMs > now;
@@ -73,7 +64,6 @@ final class PlanSender {
   private final PrefixListSender lists = new PrefixListSender();
   private final PlanWindow window = new PlanWindow();
   private long cachedBytes;
-  private Set<BigInteger> revokedSerials = Set.of();
   private Plan plan = Plan.NONE;
   private long lastAddedVersion;
   private long listsChangedVersion;
@@ -84,9 +74,6 @@ final class PlanSender {
 
   void set(Catalog catalog) {
     Plan next = catalog.plan();
-    // The same object for as long as it is equal, so that each switch's check is quick.
-    revokedSerials =
-        catalog.revokedSerials().equals(revokedSerials) ? revokedSerials : catalog.revokedSerials();
     if (!starts(plan).containsAll(starts(next))) {
       listsChangedVersion = next.version();
     }
@@ -175,7 +162,6 @@ final class PlanSender {
     long held = session.planBaseVersion == plan.baseVersion() ? session.planVersion : 0;
     Sent sent = sentTo(session);
     session.wantsNewList = false;
-    addRevocations(session, sent, news);
     boolean sendsWhole = session.isHome() && (serving || session.planVersion == 0);
     boolean leftToHome = held == 0 ? !sendsWhole : allServing && !session.isHome();
     if (leftToHome || sent.isHeldBack(held, now)) {
@@ -239,19 +225,5 @@ final class PlanSender {
       cachedBytes += CACHE_ENTRY_BYTES + update.getSerializedSize();
     }
     return update;
-  }
-
-  /** A switch refuses a coordinator whose certificate is among these. */
-  private void addRevocations(SwitchSession session, Sent sent, Downstream.Builder news) {
-    if (sent.session.get() != session) {
-      sent.session = new WeakReference<>(session);
-      sent.revokedSerials = Set.of();
-    }
-    if (sent.revokedSerials != revokedSerials) {
-      revokedSerials.stream()
-          .filter(serial -> !sent.revokedSerials.contains(serial))
-          .forEach(serial -> news.addRevokedSerials(ByteString.copyFrom(serial.toByteArray())));
-      sent.revokedSerials = revokedSerials;
-    }
   }
 }

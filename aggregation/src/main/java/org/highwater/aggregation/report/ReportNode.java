@@ -155,6 +155,7 @@ public final class ReportNode {
             watermark,
             tuner,
             log.receipts(),
+            log.revocations(),
             on.budget(),
             this::takeStats,
             clock,

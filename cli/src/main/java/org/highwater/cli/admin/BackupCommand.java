@@ -20,7 +20,6 @@ import org.highwater.client.Reply;
 import org.highwater.client.Request;
 import org.highwater.coordinator.founding.BackupFile;
 import org.highwater.identity.Authority;
-import org.highwater.identity.RevocationList;
 import org.highwater.wire.disk.DurableFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,12 +71,7 @@ public final class BackupCommand {
 
     @Override
     protected int run(HighwaterClient client, Output output) throws IOException {
-      JsonNode backup = read();
-      Path certificate = authority.directory().resolve(Authority.CERTIFICATE_FILE);
-      for (String serial : new RevocationList(certificate).serials()) {
-        client.call(Request.put("/v1/revocations/" + serial, null));
-      }
-      JsonNode reply = client.call(Request.post("/v1/restore", backup));
+      JsonNode reply = client.call(Request.post("/v1/restore", read()));
       output.done(
           "Restored %s, answered %s. Its tokens are suspended until 'token enable'.%s"
               .formatted(
@@ -96,7 +90,10 @@ public final class BackupCommand {
 
     private JsonNode read() throws IOException {
       try {
-        return BackupFile.document(BackupFile.open(file, authority.directory()));
+        return BackupFile.document(
+            BackupFile.withRevocations(
+                BackupFile.open(file, authority.directory()),
+                AuthorityOption.listIn(authority.directory()).read()));
       } catch (BackupFile.UnreadableException e) {
         throw new CommandException(ExitCodes.MALFORMED, String.valueOf(e.getMessage()));
       }

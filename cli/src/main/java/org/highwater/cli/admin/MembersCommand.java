@@ -3,14 +3,18 @@ package org.highwater.cli.admin;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.List;
+import org.highwater.cli.cert.AuthorityOption;
 import org.highwater.cli.print.Column;
 import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.ExitCodes;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.core.revocation.Revocation;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -119,14 +123,30 @@ public final class MembersCommand {
 
   @Command(
       name = "remove",
-      description = "Remove a coordinator that has no vote, and revoke its certificate.")
+      description =
+          "Remove a coordinator that has no vote, and revoke its certificate. It needs ca.key.")
   static final class Remove extends RemoteCommand {
     @Parameters(paramLabel = "NAME", description = "As 'members list' shows it.")
     String name;
 
+    @Mixin AuthorityOption authority;
+
     @Override
-    protected int run(HighwaterClient client, Output output) {
-      JsonNode reply = client.call(Request.delete(path(name)));
+    protected int run(HighwaterClient client, Output output) throws IOException {
+      JsonNode needed = client.call(Request.get("/v1/revocations")).path("needed_for_removal");
+      List<Revocation> signed =
+          AuthorityOption.sign(
+              authority.directory(),
+              needed.path(name).valueStream().map(JsonNode::asText).toList());
+      ObjectNode body = object();
+      ObjectNode signatures = body.putObject("revocations");
+      signed.forEach(one -> signatures.put(one.hex(), one.signature()));
+      JsonNode reply = client.call(new Request("DELETE", path(name), body, null));
+      if (!signed.isEmpty()) {
+        output.note(
+            "Revoked " + String.join(", ", signed.stream().map(Revocation::hex).toList()) + ".");
+        AuthorityOption.listIn(authority.directory()).add(signed);
+      }
       if (reply.path("certificate_unknown").asBoolean()) {
         output.note(
             "This cluster never saw the certificate of %s, so it is still valid. Run 'cert revoke' on it."

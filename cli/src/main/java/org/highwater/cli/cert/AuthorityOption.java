@@ -3,8 +3,16 @@ package org.highwater.cli.cert;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
+import org.highwater.cli.exit.CommandException;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
+import org.highwater.identity.RevocationList;
+import org.highwater.wire.tls.Serials;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
 
 /** The option {@code --dir}, for commands that need the authority's key or its revocations. */
@@ -30,5 +38,25 @@ public final class AuthorityOption {
   /** The given directory, or else the working directory. */
   public Path directory() throws IOException {
     return given().orElse(Path.of("."));
+  }
+
+  /** The file ca.revoked in an authority's directory. */
+  public static RevocationList listIn(Path directory) {
+    return new RevocationList(directory.resolve(Authority.CERTIFICATE_FILE));
+  }
+
+  /** Signs a revocation of each serial number, with the key in that directory. */
+  public static List<Revocation> sign(Path directory, Collection<String> serials)
+      throws IOException {
+    List<Revocation> signed = new ArrayList<>();
+    for (String serial : serials) {
+      if (!Authority.isIn(directory)) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "the authority must sign each revocation: give the directory of its ca.key as --dir");
+      }
+      signed.add(Authority.load(directory).revoke(Serials.parse(serial.replace(":", ""))));
+    }
+    return signed;
   }
 }

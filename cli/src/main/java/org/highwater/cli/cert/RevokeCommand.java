@@ -11,69 +11,96 @@ import org.highwater.cli.print.Output;
 import org.highwater.cli.remote.RemoteCommand;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
-import org.highwater.identity.RevocationList;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The {@code revoke} command. Have the cluster refuse certificates from now on. */
+/** The {@code revoke} command. Have every node refuse certificates from now on. */
 @Command(
     name = "revoke",
-    description = "Have the cluster refuse certificates from now on. With none, list the revoked.")
+    description = {
+      "Have every node refuse certificates from now on. With none, list the revoked.",
+      "It signs with the ca.key in --dir, or else beside the files or in the working directory."
+    })
 final class RevokeCommand extends RemoteCommand {
   @Parameters(
       paramLabel = "PEM|SERIAL",
       description = "A certificate's file, or its serial number in hexadecimal.")
   List<String> certificates = new ArrayList<>();
 
+  @Mixin AuthorityOption authority;
+
   @Option(
-      names = "--dir",
-      paramLabel = "DIR",
+      names = "--sign-listed",
       description =
-          "The authority's directory, whose ca.revoked keeps them for a restore; with none given, all that are revoked. Default: that of the files, if ca.key is there.")
-  Path directory;
+          "Also sign those that the list shows as unsigned. Not after a coordinator's key was stolen.")
+  boolean signsListed;
 
   @Override
   protected int run(HighwaterClient client, Output output) throws IOException {
     List<String> serials = new ArrayList<>();
     for (String certificate : certificates) {
-      boolean isSerial =
-          certificate.matches("[\\p{XDigit}:]+") && !Files.exists(Path.of(certificate));
       serials.add(
-          isSerial ? certificate : CertCommand.serial(NodeCertificate.read(Path.of(certificate))));
+          isSerial(certificate)
+              ? certificate
+              : CertCommand.serial(NodeCertificate.read(Path.of(certificate))));
     }
-    serials.forEach(
-        serial -> client.call(Request.put("/v1/revocations/" + Request.escape(serial), null)));
+    if (signsListed) {
+      serials.addAll(texts(client.call(Request.get("/v1/revocations")).path("unsigned")));
+    }
+    if (!serials.isEmpty()) {
+      revoke(serials, client, output);
+    }
     JsonNode reply = client.call(Request.get("/v1/revocations"));
-    List<String> revoked = reply.path("serials").valueStream().map(JsonNode::asText).toList();
+    List<String> unsigned = texts(reply.path("unsigned"));
     output.table(
         reply,
-        revoked.stream().map(serial -> object().put("serial", serial)).toList(),
-        List.of(Column.text("REVOKED SERIAL", "serial")));
-    // The cluster's whole list is saved only on request, since a thief may have added to it.
-    List<String> kept =
-        serials.isEmpty()
-            ? revoked
-            : serials.stream().map(serial -> serial.replace(":", "")).toList();
-    for (Path authority : authorityDirectories()) {
-      try {
-        new RevocationList(authority.resolve(Authority.CERTIFICATE_FILE)).add(kept);
-      } catch (IOException e) {
-        output.note("These are revoked, but the list was not saved for a restore: " + e);
-      }
-    }
+        texts(reply.path("serials")).stream()
+            .map(serial -> object().put("serial", serial).put("signed", !unsigned.contains(serial)))
+            .toList(),
+        List.of(Column.text("REVOKED SERIAL", "serial"), Column.yesOrNo("SIGNED", "signed")));
     return 0;
   }
 
-  private List<Path> authorityDirectories() {
-    return directory != null
-        ? List.of(directory)
-        : certificates.stream()
-            .map(file -> Path.of(file).toAbsolutePath().resolveSibling(""))
-            .distinct()
-            .filter(Authority::isIn)
-            .toList();
+  /** The list is saved first, so that a restore has the revocations even if no cluster answers. */
+  private void revoke(List<String> serials, HighwaterClient client, Output output)
+      throws IOException {
+    Path directory = directory();
+    List<Revocation> signed = AuthorityOption.sign(directory, serials);
+    try {
+      AuthorityOption.listIn(directory).add(signed);
+      output.note("Signed, and saved in ca.revoked for a restore or a forced start.");
+    } catch (IOException e) {
+      output.note("The list was not saved for a restore: " + e);
+    }
+    for (Revocation one : signed) {
+      client.call(
+          Request.put("/v1/revocations/" + one.hex(), object().put("signature", one.signature())));
+    }
+  }
+
+  private Path directory() throws IOException {
+    return authority
+        .given()
+        .or(
+            () ->
+                certificates.stream()
+                    .map(file -> Path.of(file).toAbsolutePath().resolveSibling(""))
+                    .filter(Authority::isIn)
+                    .findFirst())
+        .orElse(Path.of("."));
+  }
+
+  private static boolean isSerial(String certificate) {
+    return certificate.matches(":*\\p{XDigit}[\\p{XDigit}:]{0,63}")
+        && !Files.exists(Path.of(certificate));
+  }
+
+  private static List<String> texts(JsonNode array) {
+    return array.valueStream().map(JsonNode::asText).toList();
   }
 }

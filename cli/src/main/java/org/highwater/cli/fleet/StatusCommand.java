@@ -102,6 +102,10 @@ public final class StatusCommand extends RemoteCommand {
           "changes of queries are refused: most voters' clocks are %d ms %s the switches'"
               .formatted(Math.abs(aheadMs), aheadMs > 0 ? "ahead of" : "behind"));
     }
+    if (status.path("unsigned_revocations").asInt() > 0) {
+      concerns.add(
+          "Switches are not told of revocations that the authority has not signed. Check them with 'cert revoke', and then add '--sign-listed --dir DIR'.");
+    }
     if (status.path("awaits_switch_clocks").asBoolean()) {
       concerns.add(
           "answers wait for most switches to confirm the time: start them, or check the clocks and retire those that are away");

@@ -131,10 +131,12 @@ public final class CoordinatorCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", required = true, description = "Say that you know.")
     boolean accepted;
 
+    @Mixin AuthorityOption authority;
+
     @Override
     void run(StoppedCoordinator coordinator) throws IOException {
       String token = AdminToken.generate();
-      founded(coordinator.recover(AdminToken.sha256(token)), token);
+      founded(coordinator.recover(authority.given(), AdminToken.sha256(token)), token);
     }
   }
 

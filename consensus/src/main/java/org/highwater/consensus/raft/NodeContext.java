@@ -4,7 +4,7 @@ import org.highwater.consensus.LogSettings;
 import org.highwater.consensus.recovery.DurabilityMark;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDisk;
-import org.highwater.consensus.storage.RevokedSerials;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.consensus.transport.Links;
 import org.highwater.core.time.Clock;
 
@@ -17,6 +17,6 @@ public record NodeContext(
     Links links,
     Seats seats,
     DurabilityMark mark,
-    RevokedSerials revoked,
+    StoredRevocations revoked,
     LogMeters meters,
     Clock clock) {}

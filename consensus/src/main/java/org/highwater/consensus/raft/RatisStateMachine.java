@@ -33,9 +33,9 @@ import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.LogRetention;
-import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.storage.Snapshots;
 import org.highwater.consensus.storage.Snapshots.Snapshot;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.core.catalog.DiskRoom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,7 +55,7 @@ public final class RatisStateMachine extends BaseStateMachine {
   private final LogDisk disk;
   private final Snapshots snapshots;
   private final DurabilityMark mark;
-  private final RevokedSerials revoked;
+  private final StoredRevocations revoked;
   private final Consumer<Throwable> onFailure;
   private final LogRetention retention = new LogRetention();
   private volatile LifeCycle.State phase = LifeCycle.State.RUNNING;
@@ -70,7 +70,7 @@ public final class RatisStateMachine extends BaseStateMachine {
       Replica replica,
       LogDisk disk,
       DurabilityMark mark,
-      RevokedSerials revoked,
+      StoredRevocations revoked,
       Consumer<Throwable> onFailure)
       throws IOException {
     this.replica = replica;

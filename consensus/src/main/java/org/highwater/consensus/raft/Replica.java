@@ -3,6 +3,7 @@ package org.highwater.consensus.raft;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -15,6 +16,7 @@ import org.highwater.consensus.recovery.LogPosition;
 import org.highwater.consensus.recovery.ReceiptKey;
 import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.storage.LogDigest;
+import org.highwater.core.revocation.Revocation;
 
 /**
  * This node's state and how far it has come. It outlives restarts of the Raft server within the
@@ -147,6 +149,10 @@ public final class Replica {
   /** The serial numbers of the certificates that the state has as revoked. */
   public Set<BigInteger> revoked() {
     return valid ? state.revoked() : Set.of();
+  }
+
+  public List<Revocation> signedRevocations() {
+    return valid ? state.signedRevocations() : List.of();
   }
 
   boolean isAt(long index) {

@@ -59,7 +59,7 @@ import org.slf4j.LoggerFactory;
  * log/GROUP/kept/log_*                 second names of those files, while Ratis first reads them
  * log/GROUP/sm/TERM_INDEX/             snapshots; every log begins with one
  * set-aside/MILLISECOND/               an earlier log/ that was damaged, or another cluster's
- * revoked                              see {@link RevokedSerials}
+ * revoked                              see {@link StoredRevocations}
  * lock                                 held by the process that uses these files
  * </pre>
  */

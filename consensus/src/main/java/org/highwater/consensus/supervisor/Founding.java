@@ -17,9 +17,10 @@ import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.DiskCondition;
 import org.highwater.consensus.seats.SeatTable;
 import org.highwater.consensus.storage.LogDisk;
-import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.storage.Snapshots;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.core.time.Clock;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,7 +115,12 @@ public final class Founding {
       source.load();
       ClusterIdentity cluster = draw(settings);
       amendment.apply(ClusterIdentity.format(cluster.id()));
-      new RevokedSerials(settings.dataDir(), state::revoked, all -> {}).save();
+      new StoredRevocations(
+              settings.dataDir(),
+              RevocationSignatures.verifier(settings.credentials().authority()),
+              state::signedRevocations,
+              all -> {})
+          .save();
       new BootstrapRequests(settings.dataDir()).clear();
       write(cluster, settings, disk, replica);
       return ClusterIdentity.format(cluster.id());

@@ -2,10 +2,8 @@ package org.highwater.consensus.supervisor;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +23,8 @@ import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
+import org.highwater.core.revocation.Revocation;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,7 +67,7 @@ final class Polls {
   /** A request, or its reply. */
   private record Said(
       NodeStatus status,
-      Set<BigInteger> revoked,
+      List<String> revocations,
       Trail.@Nullable Claim applied,
       Set<String> apart) {}
 
@@ -123,11 +123,7 @@ final class Polls {
     Map<Identity, Said> replies = new HashMap<>();
     calls.forEach(
         (peer, call) -> hear(peer.name(), call.join()).ifPresent(said -> replies.put(peer, said)));
-    Set<BigInteger> revoked = new HashSet<>(context.revoked().all());
-    if (!self.log().holdsLog()) {
-      // An empty disk may not know its cluster yet, so it heeds every revocation that it hears of.
-      replies.values().forEach(said -> revoked.addAll(said.revoked()));
-    }
+    Revocations revoked = context.revoked().all();
     replies.keySet().removeIf(peer -> revoked.contains(peer.serial()) || isApartFrom(peer.name()));
     return replies.values().stream()
         .map(Said::status)
@@ -171,7 +167,9 @@ final class Polls {
     if (!status.cluster().equals(cluster)) {
       throw new IOException("just entering another cluster");
     }
-    return new Said(status, context.revoked().all(), claim, Set.copyOf(contradicting));
+    List<String> revocations =
+        context.revoked().all().signed().list().stream().map(Revocation::line).toList();
+    return new Said(status, revocations, claim, Set.copyOf(contradicting));
   }
 
   private Optional<Said> hear(String peer, byte[] bytes) {
@@ -189,8 +187,14 @@ final class Polls {
     boolean isMember = cluster.id() != 0 && said.status().cluster().equals(cluster);
     if (isMember) {
       context.seats().learn(said.status().table());
-      context.revoked().learn(said.revoked());
     }
+    context
+        .revoked()
+        .all()
+        .learn(
+            said.revocations().stream()
+                .flatMap(line -> Revocation.parseSigned(line).stream())
+                .toList());
     boolean wasApart = isApartFrom(peer);
     Trail.Claim claim = said.applied();
     set(

@@ -46,7 +46,7 @@ import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.MarkFile;
-import org.highwater.consensus.storage.RevokedSerials;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.consensus.transport.LinkServer;
 import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
@@ -54,12 +54,14 @@ import org.highwater.consensus.transport.PeerAuthorizer;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.catalog.Receipts;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.TimeMemory;
 import org.highwater.wire.config.Addresses;
 import org.highwater.wire.link.DroppedConnections;
 import org.highwater.wire.process.FatalErrors;
 import org.highwater.wire.tls.Identity;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,9 +154,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     LogDisk disk = new LogDisk(settings.dataDir(), clock, state::verify);
     Seats seats = new Seats(settings.name(), clock);
     Replica replica = new Replica(state);
-    RevokedSerials revoked =
-        new RevokedSerials(settings.dataDir(), replica::revoked, state::onRevoked);
-    Predicate<BigInteger> isRevoked = settings.revoked().or(revoked::contains);
+    StoredRevocations revoked =
+        new StoredRevocations(
+            settings.dataDir(),
+            RevocationSignatures.verifier(settings.credentials().authority()),
+            replica::signedRevocations,
+            state::onRevoked);
+    Predicate<BigInteger> isRevoked =
+        settings
+            .revoked()
+            .or(revoked.all()::contains)
+            .or(serial -> replica.revoked().contains(serial));
     PeerAuthorizer authorizer = PeerAuthorizer.of(settings.credentials(), isRevoked);
     switches =
         new SwitchWitnesses(
@@ -245,8 +255,8 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     supervisor.want(MembershipChanges.membersOf(members));
   }
 
-  /** Every revocation that this node knows of, in this cluster or in an earlier one. */
-  public Set<BigInteger> revoked() {
+  @Override
+  public Revocations revocations() {
     return context.revoked().all();
   }
 

@@ -9,7 +9,6 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Set;
 import org.apache.ratis.util.LifeCycle;
 import org.highwater.consensus.ReplicatedState;
 import org.highwater.consensus.recovery.DurabilityMark;
@@ -18,7 +17,7 @@ import org.highwater.consensus.recovery.Trail;
 import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.storage.LogDigest;
 import org.highwater.consensus.storage.LogDisk;
-import org.highwater.consensus.storage.RevokedSerials;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.core.time.Clock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,7 +61,7 @@ class ReceivedSnapshotTest {
         replica,
         disk,
         new DurabilityMark(unused(DurabilityMark.Memory.class)),
-        new RevokedSerials(directory, Set::of, all -> {}),
+        new StoredRevocations(directory, any -> false, List::of, all -> {}),
         failure -> {});
   }
 

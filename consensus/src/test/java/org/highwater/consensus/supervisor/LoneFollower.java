@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.security.MessageDigest;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -29,8 +28,8 @@ import org.highwater.consensus.seats.ClusterIdentity;
 import org.highwater.consensus.seats.Seats;
 import org.highwater.consensus.storage.LogDisk;
 import org.highwater.consensus.storage.MarkFile;
-import org.highwater.consensus.storage.RevokedSerials;
 import org.highwater.consensus.storage.Snapshots;
+import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.core.time.Clock;
@@ -83,7 +82,7 @@ final class LoneFollower implements AutoCloseable {
             links,
             seats,
             new DurabilityMark(mark),
-            new RevokedSerials(data, Set::of, all -> {}),
+            new StoredRevocations(data, any -> false, List::of, all -> {}),
             LogMeters.in(new SimpleMeterRegistry()),
             Clock.SYSTEM);
     node =

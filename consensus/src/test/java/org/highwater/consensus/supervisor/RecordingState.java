@@ -12,10 +12,13 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import org.highwater.consensus.ReplicatedState;
+import org.highwater.core.revocation.Revocation;
 
 /** A state that notes the first word of each command, in order. The rest is ballast. */
 final class RecordingState implements ReplicatedState {
-  /** A note that begins so revokes the serial number that follows. */
+  /**
+   * A note that begins so revokes the serial number that follows, with a signature after a colon.
+   */
   static final String REVOKE = "revoke-";
 
   private static final String GONE_BAD = "(gone-bad)";
@@ -23,7 +26,7 @@ final class RecordingState implements ReplicatedState {
   /** While set, the supervisor stands still in its next step, as it does on a frozen disk. */
   volatile boolean holdsSupervisor;
 
-  private volatile Set<BigInteger> revoked = Set.of();
+  private volatile List<Revocation> revoked = List.of();
   private final List<String> notes = new ArrayList<>();
   private long lastIndex = -1;
   private boolean jammed;
@@ -88,6 +91,11 @@ final class RecordingState implements ReplicatedState {
 
   @Override
   public Set<BigInteger> revoked() {
+    return revoked.stream().map(Revocation::serial).collect(Collectors.toSet());
+  }
+
+  @Override
+  public List<Revocation> signedRevocations() {
     while (holdsSupervisor && Thread.currentThread().getName().equals("log-supervisor")) {
       LockSupport.parkNanos(10_000_000);
     }
@@ -98,14 +106,15 @@ final class RecordingState implements ReplicatedState {
   public void onRevoked(Set<BigInteger> serials) {}
 
   private static String noteIn(byte[] command) {
-    return new String(command, 0, Math.min(command.length, 60), UTF_8).split(" ")[0];
+    return new String(command, 0, Math.min(command.length, 200), UTF_8).split(" ")[0];
   }
 
-  private static Set<BigInteger> revokedBy(List<String> notes) {
+  private static List<Revocation> revokedBy(List<String> notes) {
     return notes.stream()
         .filter(note -> note.startsWith(REVOKE))
-        .map(note -> new BigInteger(note.substring(REVOKE.length()), 16))
-        .collect(Collectors.toSet());
+        .map(note -> note.substring(REVOKE.length()).split(":", -1))
+        .map(parts -> new Revocation(new BigInteger(parts[0], 16), parts[1]))
+        .toList();
   }
 
   /** While jammed it applies nothing, like a store whose disk refuses writes. */

@@ -3,10 +3,13 @@ package org.highwater.consensus.supervisor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.highwater.consensus.supervisor.Cluster.awaitWaitingFor;
 
+import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.highwater.identity.Authority;
 import org.highwater.identity.NodeCertificate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -69,7 +72,7 @@ class RevokedIT {
       revoked.members = Cluster.describe(List.of(revoked));
       revoked.recover();
       revoked.start();
-      revoke(revoked, serialOf(b));
+      revoke(revoked, serialOf(b), "A".repeat(96));
       revoked.ask("members " + Cluster.describe(List.of(a, b, revoked))).join();
 
       a.wipe();
@@ -208,8 +211,13 @@ class RevokedIT {
     }
   }
 
-  private static void revoke(Node through, String serial) {
-    through.append(RecordingState.REVOKE + serial, 0, Cluster.PATIENCE_MS).join();
+  private void revoke(Node through, String serial) throws IOException {
+    Authority authority = Authority.load(directory.resolve("authority"));
+    revoke(through, serial, authority.revoke(new BigInteger(serial, 16)).signature());
+  }
+
+  private static void revoke(Node through, String serial, String signature) {
+    through.append(RecordingState.REVOKE + serial + ":" + signature, 0, Cluster.PATIENCE_MS).join();
   }
 
   private static String serialOf(Node node) throws Exception {

@@ -13,12 +13,16 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.Optional;
 import org.highwater.coordinator.access.Secrets;
+import org.highwater.coordinator.alert.DestinationUrls;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
 import org.highwater.identity.AuthorityCipher;
 import org.highwater.state.alert.DestinationUrls;
 import org.highwater.state.machine.ClusterState;
+import org.highwater.state.machine.MembershipState;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.SavedAlerts;
@@ -126,6 +130,13 @@ public final class BackupFile {
       alerts.addDestinations(open);
     }
     return backup.toBuilder().clearLockedTokens().clearLockedUrls().setAlerts(alerts).build();
+  }
+
+  /** Adds the revocations that came after the backup was taken. */
+  public static Backup withRevocations(Backup backup, Collection<Revocation> later) {
+    return backup.toBuilder()
+        .setCluster(MembershipState.withRevocations(backup.getCluster(), later))
+        .build();
   }
 
   /**

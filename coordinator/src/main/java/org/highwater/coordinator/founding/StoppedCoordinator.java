@@ -6,8 +6,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.Collection;
-import java.util.List;
 import java.util.Optional;
 import org.highwater.consensus.raft.BootstrapRequests;
 import org.highwater.consensus.storage.Snapshots;
@@ -45,9 +43,14 @@ public final class StoppedCoordinator implements AutoCloseable {
     state = new ClusterState(store, unread);
   }
 
-  /** Founds a cluster from every entry on this disk, and returns its id. */
-  public String recover(String adminTokenSha256) throws IOException {
-    return founding().fromLog(id -> afterLoss(config.dataDir(), form(adminTokenSha256, List.of())));
+  /**
+   * Founds a cluster from every entry on this disk, and returns its id.
+   *
+   * @param authority as for {@link #restore}
+   */
+  public String recover(Optional<Path> authority, String adminTokenSha256) throws IOException {
+    Form form = form(adminTokenSha256, authority);
+    return founding().fromLog(id -> afterLoss(config.dataDir(), form));
   }
 
   /**
@@ -57,13 +60,9 @@ public final class StoppedCoordinator implements AutoCloseable {
    */
   public String restore(Path source, Optional<Path> authority, String adminTokenSha256)
       throws IOException {
-    Path directory = authority.orElse(config.tls().authority().toAbsolutePath().resolveSibling(""));
-    Form form =
-        form(
-            adminTokenSha256,
-            new RevocationList(directory.resolve(Authority.CERTIFICATE_FILE)).serials());
+    Form form = form(adminTokenSha256, authority);
     if (!Files.isDirectory(source)) {
-      Backup backup = BackupFile.open(source, directory);
+      Backup backup = BackupFile.open(source, authorityDirectory(authority));
       return founding()
           .fromNothing(
               id -> {
@@ -124,15 +123,22 @@ public final class StoppedCoordinator implements AutoCloseable {
     DurableFiles.delete(config.reportsDir());
   }
 
-  private Form form(String adminTokenSha256, Collection<String> revoked) {
-    SavedCluster.Builder cluster = SavedCluster.newBuilder().addAllRevokedSerials(revoked);
+  private Path authorityDirectory(Optional<Path> given) {
+    return given.orElse(config.tls().authority().toAbsolutePath().resolveSibling(""));
+  }
+
+  private Form form(String adminTokenSha256, Optional<Path> authority) throws IOException {
+    Path certificate = authorityDirectory(authority).resolve(Authority.CERTIFICATE_FILE);
+    SavedCluster.Builder cluster = SavedCluster.newBuilder();
     config.coordinators().forEach(member -> cluster.addMembers(MembershipState.saved(member)));
     config.revokedSerials().forEach(serial -> cluster.addRevokedSerials(serial.toString(16)));
     return Form.newBuilder()
         .setSecret(new SecureRandom().nextLong())
         .setUnixMs(clock.unixMs())
         .setAdminTokenSha256(adminTokenSha256)
-        .setCluster(cluster)
+        .setCluster(
+            MembershipState.withRevocations(
+                cluster.build(), new RevocationList(certificate).read()))
         .build();
   }
 }

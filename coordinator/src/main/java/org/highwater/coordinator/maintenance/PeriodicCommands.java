@@ -5,14 +5,17 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.catalog.Fleet;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
 import org.highwater.state.machine.ClusterState;
@@ -120,17 +123,26 @@ public final class PeriodicCommands implements Runnable {
   }
 
   /**
-   * Saves the revocations that the state lacks: those known from an earlier cluster, and those in
-   * this node's file. The hash secret then changes.
+   * Saves the revocations and signatures that the state lacks: those that this node knows from an
+   * earlier cluster or from a switch, and those in its configuration. A new revocation changes the
+   * hash secret.
    */
-  public void carry(Set<BigInteger> known) {
+  public void carry(Collection<Revocation> known) {
     Set<BigInteger> saved = state.revoked();
+    Set<BigInteger> signed =
+        state.signedRevocations().stream().map(Revocation::serial).collect(Collectors.toSet());
     CarryRevocations.Builder lost = CarryRevocations.newBuilder();
-    Stream.concat(known.stream(), config.revokedSerials().stream())
+    Stream.concat(known.stream().map(Revocation::serial), config.revokedSerials().stream())
         .filter(one -> !saved.contains(one))
         .forEach(one -> lost.addSerials(one.toString(16)));
-    if (lost.getSerialsCount() > 0) {
-      sendWithoutTime(Command.newBuilder().setCarryRevocations(lost));
+    List<String> signatures =
+        known.stream()
+            .filter(one -> one.isSigned() && !signed.contains(one.serial()))
+            .map(Revocation::line)
+            .toList();
+    if (lost.getSerialsCount() > 0 || !signatures.isEmpty()) {
+      sendWithoutTime(
+          Command.newBuilder().setCarryRevocations(lost).addAllSignedRevocations(signatures));
     }
   }
 

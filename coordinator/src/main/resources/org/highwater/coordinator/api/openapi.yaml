@@ -596,8 +596,15 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
     delete:
       operationId: removeCoordinator
-      summary: Remove a coordinator that has no vote, and revoke its certificates
+      summary: Remove a coordinator that has no vote, and revoke its certificates; without their signed revocations it is a 409
       x-role: administrator
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                revocations: {type: object, additionalProperties: {type: string}, description: "By serial number, the signature for each in `needed_for_removal` of the list of revocations."}
       responses:
         "200": {$ref: "#/components/responses/Coordinators"}
         default: {$ref: "#/components/responses/Problem"}
@@ -689,6 +696,15 @@ paths:
       x-role: administrator
       parameters:
         - {name: serial, in: path, required: true, description: In hexadecimal., schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [signature]
+              properties:
+                signature: {type: string, description: "In Base64, the authority's SHA-256 signature of the text `highwater revoke SERIAL`. That number is in lower case, without leading zeros, and for a renewed certificate it is the first one's. The 400 for a wrong signature quotes the text."}
       responses:
         "200": {$ref: "#/components/responses/Serials"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1050,7 +1066,10 @@ components:
           schema:
             type: object
             required: [serials]
-            properties: {serials: {type: array, items: {type: string}}}
+            properties:
+              serials: {type: array, items: {type: string}}
+              unsigned: {type: array, items: {type: string}, description: "Those that the authority has not signed. Coordinators refuse them, but switches are not told."}
+              needed_for_removal: {type: object, additionalProperties: {type: array, items: {type: string}}, description: "By coordinator without a vote, the certificates that it has used."}
 
   schemas:
     Incident:
@@ -1521,6 +1540,7 @@ components:
         leader: {type: [string, "null"]}
         time_ms: {type: integer, description: What the voters' and the switches' clocks have both passed.}
         clock_disagreement_ms: {type: integer, description: How far most voters' clocks are ahead of most switches'. It is 0 while they agree.}
+        unsigned_revocations: {type: integer, description: "How many revocations lack the authority's signature, and so reach no switch."}
         awaits_switch_clocks: {type: boolean, description: Whether answers wait for most switches to confirm the time.}
         epoch: {type: integer}
         disk_room: {enum: [ample, no_new_queries, no_revisions, no_answers], description: What most voters' disks have room for.}

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.highwater.coordinator.api.Node.ADMIN;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +28,8 @@ import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
 import org.highwater.state.machine.Samples;
 import org.highwater.state.machine.TokenState;
+import org.highwater.state.message.Command;
+import org.highwater.state.message.MemberCertificate;
 import org.junit.jupiter.api.Test;
 
 @SuppressWarnings("LiteProtoToString") // The tests are never minified.
@@ -64,7 +68,7 @@ class AdministrationTest extends TwoNodes {
   }
 
   @Test
-  void switchesCoordinatorsAndRevocationsReachTheCatalog() {
+  void switchesCoordinatorsAndRevocationsReachTheCatalog() throws IOException {
     String member =
         """
         {"log": "h:4", "peer": "h:5", "switches": "h:6", "api": "https://h:7/", "voter": false}""";
@@ -72,7 +76,7 @@ class AdministrationTest extends TwoNodes {
     assertThat(b.send(ADMIN, "DELETE", "/v1/devices/3", null).text("enrolled"))
         .isEqualTo("0-2,4-19,30");
     assertThat(a.send(ADMIN, "PUT", "/v1/coordinators/c", member).status()).isEqualTo(200);
-    a.send(ADMIN, "PUT", "/v1/revocations/0A:FF", null);
+    a.revoke("0A:FF");
     assertThat(b.get("/v1/revocations").json().at("/serials/0").asText()).isEqualTo("aff");
 
     Catalog catalog = b.backend.state().catalog();
@@ -87,6 +91,51 @@ class AdministrationTest extends TwoNodes {
     assertThat(a.send(ADMIN, "PUT", "/v1/coordinators/c", member.replace("h:5", "h")).text("field"))
         .isEqualTo("peer");
     assertThat(a.send(ADMIN, "PUT", "/v1/devices/9-3", null).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aRevocationWithoutTheAuthoritysSignatureOfThatSerialIsRefused() throws IOException {
+    String ofAnother = "{\"signature\": \"%s\"}".formatted(a.signature("ac"));
+    for (String body : Arrays.asList(null, "{}", "{\"signature\": 7}", ofAnother)) {
+      Response refusal = a.send(ADMIN, "PUT", "/v1/revocations/ab", body);
+      assertThat(refusal.status()).isEqualTo(400);
+      assertThat(refusal.text("detail")).contains("highwater revoke ab");
+    }
+    assertThat(b.get("/v1/revocations").json().path("serials")).isEmpty();
+  }
+
+  /** O-107. */
+  @Test
+  void aRemovalNeedsTheSignedRevocationOfEachCertificateThatTheMemberHasUsed() throws IOException {
+    String member =
+        """
+        {"log": "h:4", "peer": "h:5", "switches": "h:6", "api": "https://h:7/", "voter": false}""";
+    a.send(ADMIN, "PUT", "/v1/coordinators/c", member);
+    MemberCertificate used =
+        MemberCertificate.newBuilder().setName("c").setSerial("c1").setLog("h:4").build();
+    a.backend
+        .log()
+        .append(
+            Command.newBuilder().setNoteCertificate(used).build().toByteArray(),
+            Duration.ofSeconds(5))
+        .join();
+    assertThat(a.get("/v1/revocations").json().path("needed_for_removal"))
+        .hasToString("{\"c\":[\"c1\"]}");
+    String body = "{\"revocations\": {\"%s\": \"%s\"}}";
+    String path = "/v1/coordinators/c";
+
+    assertThat(a.send(ADMIN, "DELETE", path, null).status()).isEqualTo(409);
+    assertThat(a.send(ADMIN, "DELETE", path, body.formatted("c2", a.signature("c2"))).status())
+        .isEqualTo(409);
+    assertThat(a.send(ADMIN, "DELETE", path, body.formatted("c1", a.signature("c2"))).status())
+        .isEqualTo(400);
+    assertThat(a.backend.state().revoked()).isEmpty();
+
+    assertThat(a.send(ADMIN, "DELETE", path, body.formatted("c1", a.signature("c1"))).status())
+        .isEqualTo(200);
+    JsonNode listed = b.get("/v1/revocations").json();
+    assertThat(listed.path("serials")).hasToString("[\"c1\"]");
+    assertThat(listed.path("unsigned")).isEmpty();
   }
 
   @Test
@@ -107,10 +156,10 @@ class AdministrationTest extends TwoNodes {
   }
 
   @Test
-  void aRevocationIsAcknowledgedOnlyAfterItsNewSecretHasHadTimeToArrive() {
+  void aRevocationIsAcknowledgedOnlyAfterItsNewSecretHasHadTimeToArrive() throws IOException {
     fleet.delivered = Fleet.Delivery.NONE;
     long startNanos = System.nanoTime();
-    assertThat(a.send(ADMIN, "PUT", "/v1/revocations/ab", null).status()).isEqualTo(200);
+    assertThat(a.revoke("ab").status()).isEqualTo(200);
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThan(Duration.ofSeconds(1));
   }

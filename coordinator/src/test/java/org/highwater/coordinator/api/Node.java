@@ -10,6 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -33,6 +34,7 @@ import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Member;
+import org.highwater.identity.Authority;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.MembershipState;
 import org.highwater.state.machine.TokenState;
@@ -201,6 +203,22 @@ final class Node implements AutoCloseable {
   /** Returns the reply with the secret. */
   Response issue(String fields) {
     return send(ADMIN, "POST", "/v1/tokens", "{" + fields + "}");
+  }
+
+  /** Revokes that serial number, as an administrator who has the authority's key does. */
+  Response revoke(String serial) throws IOException {
+    return send(
+        ADMIN,
+        "PUT",
+        "/v1/revocations/" + serial,
+        "{\"signature\": \"%s\"}".formatted(signature(serial)));
+  }
+
+  String signature(String serial) throws IOException {
+    Path directory = backend.config().dataDir();
+    Authority authority =
+        Authority.isIn(directory) ? Authority.load(directory) : Authority.create(directory);
+    return authority.revoke(new BigInteger(serial.replace(":", ""), 16)).signature();
   }
 
   Response send(String token, String method, String path, String body, String... headers) {

@@ -124,12 +124,12 @@ class QueriesTest extends TwoNodes {
 
   /** Answers are checked against the time of the fleet's last change, which never falls. */
   @Test
-  void aRevocationTakesNoTimeFromACoordinatorsOwnClock() {
+  void aRevocationTakesNoTimeFromACoordinatorsOwnClock() throws IOException {
     passEpochs(1);
     long trueMs = fleet.nowMs;
     fleet.knowsTime = false;
     fleet.nowMs += 86_400_000;
-    assertThat(a.send(ADMIN, "PUT", "/v1/revocations/0A:FF", null).status()).isEqualTo(200);
+    assertThat(a.revoke("0A:FF").status()).isEqualTo(200);
     assertThat(a.backend.state().catalog().fleetChangedMs()).isBetween(trueMs, trueMs + 10);
     assertThat(a.backend.state().backup().getTakenAtMs()).isEqualTo(trueMs);
   }

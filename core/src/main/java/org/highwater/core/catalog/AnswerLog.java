@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.TimeMemory;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,11 @@ public interface AnswerLog {
   /** What the switches are to be told of the log's end, and where what they remember goes. */
   default Receipts receipts() {
     return Receipts.NONE;
+  }
+
+  /** The revocations that this node exchanges with switches and keeps, in any cluster. */
+  default Revocations revocations() {
+    return Revocations.none();
   }
 
   /** What this machine remembers of the time across restarts of the process. */

@@ -24,7 +24,6 @@ import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
-import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.history.Entry.Attack;
 import org.highwater.language.QueryText;
 import org.highwater.wire.codec.PlanCodec;
@@ -200,8 +199,7 @@ public final class Attacker implements AutoCloseable {
   }
 
   private void revoke(Credentials key) throws IOException {
-    String serial = NodeCertificate.read(key.certificate()).identity().serial().toString(16);
-    administrator.call(Request.put("/v1/revocations/" + serial, JSON.objectNode()));
+    administrator.call(Revoking.request(authority, key));
   }
 
   private static ObjectNode served(HostileSwitch connection) throws IOException {

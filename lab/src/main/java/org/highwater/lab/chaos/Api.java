@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.math.BigInteger;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
@@ -78,10 +78,14 @@ final class Api {
     return call(ask, coordinator, key, body, request, Api::parse);
   }
 
-  Call revoke(String coordinator, BigInteger serial) throws InterruptedException {
-    String hex = serial.toString(16);
+  Call revoke(String coordinator, Revocation signed) throws InterruptedException {
+    String hex = signed.hex();
     HttpRequest.Builder request =
-        request(coordinator, "/v1/revocations/" + hex).PUT(HttpRequest.BodyPublishers.noBody());
+        request(coordinator, "/v1/revocations/" + hex)
+            .header("Content-Type", "application/json")
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"signature\": \"" + signed.signature() + "\"}"));
     return call(Ask.REVOKE, coordinator, hex, null, request, Api::parse);
   }
 

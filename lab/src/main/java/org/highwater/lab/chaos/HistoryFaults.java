@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.highwater.client.HighwaterClient;
 import org.highwater.client.Request;
 import org.highwater.coordinator.config.CoordinatorConfig;
@@ -106,7 +107,11 @@ final class HistoryFaults {
         Forgetful.NO,
         () -> {
           stage.cluster.kill(revoked);
-          stage.operators().revoke(NodeCertificate.read(certificate).identity().serial());
+          stage
+              .operators()
+              .revoke(
+                  Authority.load(stage.cluster.directory().resolve("tls"))
+                      .revoke(NodeCertificate.read(certificate).identity().serial()));
           String port = ":" + config.api().listen().getPort();
           try (ServerSocket free = new ServerSocket(0)) {
             String moved = "$1:" + free.getLocalPort();
@@ -141,7 +146,7 @@ final class HistoryFaults {
   private static String force(FaultContext stage, String name, String token) throws IOException {
     String id;
     try (StoppedCoordinator coordinator = stopped(stage, name)) {
-      id = coordinator.recover(AdminToken.sha256(token));
+      id = coordinator.recover(Optional.empty(), AdminToken.sha256(token));
     }
     stage.cluster.restart(name);
     return id;

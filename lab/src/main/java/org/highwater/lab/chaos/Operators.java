@@ -1,7 +1,6 @@
 package org.highwater.lab.chaos;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.mix.StandardMix;
 
@@ -122,8 +122,8 @@ final class Operators {
     submit((ObjectNode) Api.parse(CHEAP)).ifPresent(standing::remove);
   }
 
-  void revoke(BigInteger serial) throws InterruptedException {
-    retryUntilDefinite(coordinator -> api.revoke(coordinator, serial));
+  void revoke(Revocation signed) throws InterruptedException {
+    retryUntilDefinite(coordinator -> api.revoke(coordinator, signed));
   }
 
   /** Returns the last epoch that any query has. */

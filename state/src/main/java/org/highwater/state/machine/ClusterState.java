@@ -24,6 +24,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.AnswerLog.Published;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.state.message.AnswerBatch;
 import org.highwater.state.message.Backup;
 import org.highwater.state.message.Caller;
@@ -187,8 +188,19 @@ public final class ClusterState implements ReplicatedState {
         && !parts.cluster.certificates().contains(certificate);
   }
 
-  public boolean knowsCertificateOf(String member) {
-    return !parts.cluster.certificatesOf(member).isEmpty();
+  /** The serial numbers, in hex, of the certificates with which that member has run. */
+  public List<String> certificatesOf(String member) {
+    return parts.cluster.certificatesOf(member).stream()
+        .map(MemberCertificate::getSerial)
+        .distinct()
+        .toList();
+  }
+
+  /** The revoked certificates that switches are not told of, since the authority has not signed. */
+  public List<BigInteger> unsignedRevocations() {
+    Set<BigInteger> unsigned = new HashSet<>(catalog.revokedSerials());
+    signedRevocations().forEach(one -> unsigned.remove(one.serial()));
+    return unsigned.stream().sorted().toList();
   }
 
   /** The time of the last command. */
@@ -408,6 +420,7 @@ public final class ClusterState implements ReplicatedState {
         CarryRevocations carried = command.getCarryRevocations();
         parts.tokens.revokeAgain(carried.getTokensList(), command.getTimestampMs());
         parts.queries.rotation.expectExpiries(carried.getExpiriesMsList());
+        parts.cluster.revokeSigned(command.getSignedRevocationsList());
         if (carried.getSerialsCount() > 0) {
           parts.cluster.revoke(carried.getSerialsList());
           parts.queries.rotation.expose();
@@ -513,6 +526,11 @@ public final class ClusterState implements ReplicatedState {
   @Override
   public Set<BigInteger> revoked() {
     return parts.cluster.revokedSerials();
+  }
+
+  @Override
+  public List<Revocation> signedRevocations() {
+    return parts.cluster.signedRevocations();
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.highwater.state.machine;
 
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -17,6 +18,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.FleetChanges;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.Outcome.Code;
@@ -44,6 +46,7 @@ public final class MembershipState {
 
   private volatile Set<BigInteger> revokedSerials = Set.of();
 
+  private volatile List<Revocation> signedRevocations = List.of();
   private volatile List<MemberCertificate> certificates;
 
   private volatile int wireVersion = WireVersion.FIRST;
@@ -66,7 +69,7 @@ public final class MembershipState {
     enrolled = DeviceSet.parse(saved.getEnrolled());
     deviceNames = Map.of();
     name(saved.getDeviceNamesList());
-    revoke(saved.getRevokedSerialsList());
+    revokeAsIn(saved);
   }
 
   /**
@@ -181,6 +184,40 @@ public final class MembershipState {
     revokedSerials = Set.copyOf(more);
   }
 
+  /** By rising serial number. */
+  List<Revocation> signedRevocations() {
+    return signedRevocations;
+  }
+
+  /** The sender has checked the signatures, and so does each node before it passes one on. */
+  void revokeSigned(List<String> lines) {
+    if (!lines.isEmpty()) {
+      SortedMap<BigInteger, Revocation> all = new TreeMap<>();
+      Stream.concat(signedRevocations.stream(), parse(lines))
+          .forEach(one -> all.put(one.serial(), one));
+      revoke(parse(lines).map(Revocation::hex).toList());
+      signedRevocations = List.copyOf(all.values());
+    }
+  }
+
+  private static Stream<Revocation> parse(List<String> lines) {
+    return lines.stream().flatMap(line -> Revocation.parseSigned(line).stream());
+  }
+
+  void revokeAsIn(SavedCluster saved) {
+    revoke(saved.getRevokedSerialsList());
+    revokeSigned(saved.getSignedRevocationsList());
+  }
+
+  /** Adds revocations to a state that is yet to be restored or founded. */
+  public static SavedCluster withRevocations(SavedCluster saved, Collection<Revocation> more) {
+    return saved.toBuilder()
+        .addAllRevokedSerials(more.stream().map(Revocation::hex).toList())
+        .addAllSignedRevocations(
+            more.stream().filter(Revocation::isSigned).map(Revocation::line).toList())
+        .build();
+  }
+
   void put(SavedMember member) {
     if (!member.getVoter()) {
       requireVoterBesides(member.getName());
@@ -251,9 +288,17 @@ public final class MembershipState {
     certificates = certificates.stream().filter(one -> !one.getName().equals(name)).toList();
   }
 
-  void remove(String name) {
+  /**
+   * @param signed the authority's revocations of that member's certificates
+   * @param needsSignatures false for a command of a release that had none
+   */
+  void remove(String name, List<String> signed, boolean needsSignatures) {
     requireVoterBesides(name);
     requireAggregatorBesides(name);
+    if (needsSignatures) {
+      requireSignedRevocations(name, signed);
+    }
+    revokeSigned(signed);
     revokeCertificatesOf(name);
     SavedMember leaving = members.remove(name);
     if (leaving != null) {
@@ -304,6 +349,7 @@ public final class MembershipState {
         .addAllMembers(members.values())
         .addAllCertificates(certificates)
         .addAllRemovedMembers(removed.stream().map(MembershipState::saved).toList())
+        .addAllSignedRevocations(signedRevocations.stream().map(Revocation::line).toList())
         .addAllRevokedSerials(
             revokedSerials.stream().sorted().map(serial -> serial.toString(16)).toList())
         .build();
@@ -330,6 +376,20 @@ public final class MembershipState {
         saved.getApi(),
         saved.getVoter(),
         !saved.getTakesNoReports());
+  }
+
+  /** Without them the switches would go on trusting the member that was removed. */
+  private void requireSignedRevocations(String name, List<String> offered) {
+    List<String> signed =
+        Stream.concat(signedRevocations.stream(), parse(offered)).map(Revocation::hex).toList();
+    for (MemberCertificate used : certificatesOf(name)) {
+      if (!signed.contains(used.getSerial())) {
+        throw new CommandRejectedException(
+            Code.CONFLICT,
+            "removing %s needs the authority's revocation of its certificate %s. Run \"highwater members remove %s --dir DIR\" where ca.key is"
+                .formatted(name, used.getSerial(), name));
+      }
+    }
   }
 
   private void requireVoterBesides(String name) {

@@ -413,8 +413,15 @@ final class RequestApplier {
         noteForARestore(command);
       }
       case PUT_MEMBER -> parts.cluster.put(command.getPutMember());
-      case REMOVE_MEMBER -> parts.cluster.remove(command.getRemoveMember());
-      case REVOKE_CERTIFICATE -> parts.cluster.revoke(List.of(command.getRevokeCertificate()));
+      case REMOVE_MEMBER ->
+          parts.cluster.remove(
+              command.getRemoveMember(),
+              command.getSignedRevocationsList(),
+              command.getCaller().getRules() >= 8);
+      case REVOKE_CERTIFICATE -> {
+        parts.cluster.revoke(List.of(command.getRevokeCertificate()));
+        parts.cluster.revokeSigned(command.getSignedRevocationsList());
+      }
       case RESTORE_PART -> {
         parts.queries.requireUnused();
         parts.restoreParts.add(command.getRestorePart());

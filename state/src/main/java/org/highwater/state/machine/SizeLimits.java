@@ -26,7 +26,7 @@ public final class SizeLimits {
   /** A coordinator with the smallest heap can still read a request to restore this much. */
   public static final int MAX_BACKUP_BYTES = 16 << 20;
 
-  /** Revocations are never refused. Chosen by hand: room for 20,000 of them. */
+  /** Revocations are never refused. Chosen by hand: room for 3,000 signed ones. */
   private static final int KEPT_FOR_REVOCATIONS_BYTES = 512 << 10;
 
   /**

@@ -33,7 +33,7 @@ final class Succession {
 
   void afterLoss(Form form) {
     parts.cluster.replaceMembers(form.getCluster().getMembersList());
-    parts.cluster.revoke(form.getCluster().getRevokedSerialsList());
+    parts.cluster.revokeAsIn(form.getCluster());
     audit("forced_start", form);
     parts.alerts.noteRestart(parts.alerts.destinations());
     parts.tokens.suspendAll();

@@ -21,6 +21,7 @@ import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Receipts;
 import org.highwater.core.json.AnswerJson;
+import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.TimeMemory;
 import org.highwater.state.machine.AnswerBatchCodec;
 import org.highwater.state.machine.ClusterState;
@@ -165,6 +166,11 @@ public final class AnswerProposer implements AnswerLog {
   @Override
   public Receipts receipts() {
     return log.receipts();
+  }
+
+  @Override
+  public Revocations revocations() {
+    return log.revocations();
   }
 
   @Override

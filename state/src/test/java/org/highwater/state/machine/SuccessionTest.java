@@ -6,9 +6,11 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.plan.Plan;
+import org.highwater.core.revocation.Revocation;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.message.AlertDestination;
 import org.highwater.state.message.AlertProgress;
@@ -29,7 +31,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a new cluster takes over from an old one, and what it does not. */
 class SuccessionTest {
@@ -184,7 +185,9 @@ class SuccessionTest {
     note("a", "a1", "a:1");
     assertThat(replica.state.revoked()).as("after a renewal").isEmpty();
 
-    replica.request(Command.newBuilder().setRemoveMember("b"));
+    assertThat(remove("b", "b1").getCode()).isEqualTo(Outcome.Code.CONFLICT);
+    assertThat(replica.state.revoked()).as("after a refusal").isEmpty();
+    remove("b", "b1", "b2");
 
     assertThat(replica.state.revoked())
         .containsOnly(BigInteger.valueOf(0xb1), BigInteger.valueOf(0xb2));
@@ -212,22 +215,48 @@ class SuccessionTest {
     put(B);
     note("a", "a2", "elsewhere:1");
 
-    replica.request(Command.newBuilder().setRemoveMember("b"));
+    assertThat(remove("b").getDetail()).contains("b1");
+    remove("b", "b1");
 
     assertThat(replica.state.revoked()).containsOnly(BigInteger.valueOf(0xb1));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-37: only coordinators' disks and backups give a restore its revocations",
-      withExceptions = AssertionError.class)
-  void aRevocationAfterTheBackupOutlastsARestore() throws IOException {
+  void aRemovalInTheLogOfAnEarlierReleaseNeedsNoSignatureAndIsListedAsUnsigned() {
+    note("b", "b1", "b:1");
+
+    replica.apply(
+        Command.newBuilder().setRemoveMember("b").setCaller(replica.administrator().setRules(7)));
+
+    assertThat(replica.state.unsignedRevocations()).containsExactly(BigInteger.valueOf(0xb1));
+  }
+
+  /** K-37. */
+  @Test
+  void aRestoreHasTheBackupsSignaturesAndTheAuthoritysLaterOnes() throws IOException {
+    replica.request(
+        Command.newBuilder().setRevokeCertificate("c1").addSignedRevocations(signed("c1").line()));
     Backup backup = replica.state.backup();
-    replica.request(Command.newBuilder().setRevokeCertificate("c1"));
 
-    restore(backup);
+    restore(
+        backup.toBuilder()
+            .setCluster(MembershipState.withRevocations(backup.getCluster(), List.of(signed("c2"))))
+            .build());
 
-    assertThat(replica.state.revoked()).contains(BigInteger.valueOf(0xc1));
+    assertThat(replica.state.signedRevocations()).containsExactly(signed("c1"), signed("c2"));
+    assertThat(replica.state.revoked()).hasSize(2);
+  }
+
+  private Outcome remove(String name, String... serials) {
+    return replica.request(
+        Command.newBuilder()
+            .setRemoveMember(name)
+            .addAllSignedRevocations(Stream.of(serials).map(one -> signed(one).line()).toList()));
+  }
+
+  /** The state checks no signature. */
+  private static Revocation signed(String serial) {
+    return new Revocation(new BigInteger(serial, 16), "A".repeat(96));
   }
 
   @Test

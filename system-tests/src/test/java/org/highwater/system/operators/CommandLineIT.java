@@ -213,7 +213,9 @@ class CommandLineIT {
         .startsWith("7,,false");
     run("devices retire 7").ok();
     assertThat(run("members list").ok().out()).contains("coordinator-2");
-    assertThat(run("cert revoke 0A:BC").ok().out()).contains("abc");
+    assertThat(run("cert revoke 0A:BC").exits(2).err()).contains("--dir");
+    assertThat(run("cert revoke 0A:BC --dir", cluster.directory().resolve("tls")).ok().out())
+        .contains("abc");
 
     Path backup = directory.resolve("backup.json");
     run(

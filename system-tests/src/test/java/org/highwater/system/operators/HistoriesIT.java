@@ -412,23 +412,38 @@ class HistoriesIT {
     await("the revocation", () -> operator.read(C, "/v1/revocations").equals(revocations));
   }
 
-  @Test
-  void aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk() throws Exception {
+  /** K-37. */
+  @ParameterizedTest(name = "only a switch remembers it: {0}")
+  @ValueSource(booleans = {false, true})
+  void aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk(boolean onlyASwitch) throws Exception {
     operator.read(C, "/readyz");
     Path backup = cluster.directory().resolve("backup.json");
     Files.writeString(backup, operator.read(A, "/v1/backup").toString());
-    Run.on(cluster, "cert revoke", cluster.directory().resolve("tls/switch-0.pem")).ok();
+    Path tls = cluster.directory().resolve("tls");
+    Run.on(cluster, "cert revoke", tls.resolve("switch-0.pem")).ok();
     JsonNode revocations = operator.read(A, "/v1/revocations");
     assertThat(revocations.path("serials")).hasSize(1);
+    await("a switch to hear", () -> Files.exists(tls.resolve("switch-1.revoked")));
 
     cluster.kill(A, B, C);
+    cluster.kill(switches());
     for (String name : List.of(A, B, C)) {
       cluster.wipe(name);
     }
-    operator.found(A, "restore", "--from=" + backup);
-    operator.start(A, B, C);
+    Path pki = Files.createDirectory(cluster.directory().resolve("pki"));
+    Files.copy(tls.resolve("ca.pem"), pki.resolve("ca.pem"));
+    Files.move(tls.resolve("ca.revoked"), pki.resolve("ca.revoked"));
+    Files.deleteIfExists(tls.resolve("switch-0.revoked"));
+    Files.delete(onlyASwitch ? pki.resolve("ca.revoked") : tls.resolve("switch-1.revoked"));
+    operator.found(A, "restore", "--from=" + backup, "--dir=" + pki);
+    cluster.restart(switches());
+    cluster.restart(A, B, C);
+    // The revoked switch cannot vouch for the time.
+    await(
+        "its retirement",
+        () -> operator.send(A, "DELETE", "/v1/devices/0", cluster.token()).status() == 200);
 
-    assertThat(operator.read(B, "/v1/revocations")).isEqualTo(revocations);
+    await("the revocation", () -> operator.read(B, "/v1/revocations").equals(revocations));
   }
 
   @Test
@@ -442,7 +457,8 @@ class HistoriesIT {
     operator.start(C);
     operator.nextEpochWithSwitches(C);
 
-    operator.edit(A, text -> text.replace("tls:\n", "tls:\n  revoked: ['" + serial + "']\n"));
+    // No honest coordinator runs, so the command fails, after it has signed and saved.
+    Run.on(cluster, "cert revoke -c", cluster.process(A).api(), certificate);
     operator.unlist(A, C);
     operator.unlist(B, C);
     String id = operator.recover(A);
@@ -476,7 +492,7 @@ class HistoriesIT {
 
   private String recoverWithClockAhead(long aheadMs) throws IOException {
     try (StoppedCoordinator founder = withClockAhead(aheadMs)) {
-      return founder.recover(AdminToken.sha256(cluster.token()));
+      return founder.recover(Optional.empty(), AdminToken.sha256(cluster.token()));
     }
   }
 

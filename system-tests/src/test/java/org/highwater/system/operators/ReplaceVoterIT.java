@@ -7,6 +7,7 @@ import static org.highwater.system.support.Shell.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.highwater.coordinator.config.CoordinatorConfig;
@@ -76,6 +77,13 @@ class ReplaceVoterIT {
         .ok();
     operator.start(C);
     await("the revocation", () -> operator.read(A, "/v1/revocations").toString().contains(serial));
+    assertThat(Run.on(cluster, "status").out()).contains("--sign-listed");
+    Run.on(cluster, "cert revoke --sign-listed --dir", certificate.getParent()).ok();
+    assertThat(operator.read(A, "/v1/revocations").path("unsigned")).isEmpty();
+    Path ofSwitch = certificate.resolveSibling("switch-0.revoked");
+    await(
+        "a switch to hear",
+        () -> Files.exists(ofSwitch) && Files.readString(ofSwitch).contains(serial));
     cluster.kill(A);
 
     long last = Epochs.at(System.currentTimeMillis()) + 1;

@@ -102,8 +102,18 @@ class RunbookIT {
     operator.unlist(A, B, C);
     operator.found(A, "resize");
     operator.start(A);
-    Run.on(cluster, "members remove -c", cluster.process(A).api(), C).ok();
     Path certificate = cluster.directory().resolve("tls").resolve(C + ".pem");
+    assertThat(operator.send(A, "DELETE", "/v1/coordinators/" + C, cluster.token()).status())
+        .isEqualTo(409);
+    Run.on(
+            cluster,
+            "members remove -c",
+            cluster.process(A).api(),
+            C,
+            "--dir",
+            certificate.getParent())
+        .ok();
+    assertThat(operator.read(A, "/v1/revocations").path("unsigned")).isEmpty();
     assertThat(operator.read(A, "/v1/revocations").at("/serials/0").asText())
         .isEqualTo(NodeCertificate.read(certificate).identity().serial().toString(16));
 

@@ -14,8 +14,8 @@ import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
 import org.highwater.identity.Authority;
-import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.attack.HostileSwitch;
+import org.highwater.lab.attack.Revoking;
 import org.highwater.lab.launch.Cluster;
 import org.highwater.lab.launch.LabSpec;
 import org.highwater.lab.launch.SwitchTraffic;
@@ -110,10 +110,7 @@ class FalseProgressIT {
         try (HostileSwitch again =
             new HostileSwitch(stolen, config.bindAddress(config.self().switchAddress()))) {
           again.wholePlan();
-          String serial =
-              NodeCertificate.read(stolen.certificate()).identity().serial().toString(16);
-          client.call(
-              Request.put("/v1/revocations/" + serial, JsonNodeFactory.instance.objectNode()));
+          client.call(Revoking.request(Authority.load(lab.resolve("tls")), stolen));
           assertThat(again.isClosedWhileBehaving()).isTrue();
         }
         readers.get(0).answer(readers.get(0).presentEpoch());

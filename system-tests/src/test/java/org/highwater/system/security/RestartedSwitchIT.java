@@ -2,7 +2,6 @@ package org.highwater.system.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -17,9 +16,8 @@ import java.util.List;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
-import org.highwater.client.Request;
 import org.highwater.identity.Authority;
-import org.highwater.identity.NodeCertificate;
+import org.highwater.lab.attack.Revoking;
 import org.highwater.system.traffic.LiveLab;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.WireVersion;
@@ -44,9 +42,7 @@ class RestartedSwitchIT {
       List<String> hosts = List.of("localhost");
       Credentials stolen = authority.issueCoordinator("c", hosts, directory.resolve("stolen"));
       Credentials renewed = authority.issueCoordinator("c", hosts, directory.resolve("renewed"));
-      String serial = NodeCertificate.read(stolen.certificate()).identity().serial().toString(16);
-      lab.client.call(
-          Request.put("/v1/revocations/" + serial, JsonNodeFactory.instance.objectNode()));
+      lab.client.call(Revoking.request(authority, stolen));
 
       Process first = lab.startSwitch(0, "from: 'ipfix://127.0.0.1:" + LiveLab.freePort() + "'");
       Path kept = directory.resolve("switch-0.revoked");

@@ -3,7 +3,6 @@ package org.highwater.system.security;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
@@ -23,8 +22,8 @@ import org.highwater.core.plan.HashSecrets;
 import org.highwater.core.plan.Measurement;
 import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
-import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.attack.HostileSwitch;
+import org.highwater.lab.attack.Revoking;
 import org.highwater.lab.mix.Examples;
 import org.highwater.language.QueryText;
 import org.highwater.system.support.Reader;
@@ -310,9 +309,7 @@ class StolenKeyIT extends SwitchPortAttack {
   }
 
   private static void revoke(Credentials credentials) throws IOException {
-    String serial =
-        NodeCertificate.read(credentials.certificate()).identity().serial().toString(16);
-    client.call(Request.put("/v1/revocations/" + serial, JsonNodeFactory.instance.objectNode()));
+    client.call(Revoking.request(authority, credentials));
   }
 
   private static JsonNode status() {

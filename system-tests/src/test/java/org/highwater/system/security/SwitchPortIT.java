@@ -2,14 +2,12 @@ package org.highwater.system.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.highwater.client.Request;
 import org.highwater.core.answer.Answer;
 import org.highwater.identity.Authority;
-import org.highwater.identity.NodeCertificate;
 import org.highwater.lab.attack.HostileSwitch;
+import org.highwater.lab.attack.Revoking;
 import org.highwater.lab.mix.Examples;
 import org.highwater.system.support.Reader;
 import org.highwater.system.support.SteadyTrace;
@@ -69,10 +67,9 @@ class SwitchPortIT extends SwitchPortAttack {
   @Test
   void aRevokedCertificateIsDroppedAndRefused() throws Exception {
     Credentials stolen = switch2();
-    String serial = NodeCertificate.read(stolen.certificate()).identity().serial().toString(16);
     try (HostileSwitch before = new HostileSwitch(stolen, port)) {
       assertThat(before.isServed()).isTrue();
-      client.call(Request.put("/v1/revocations/" + serial, JsonNodeFactory.instance.objectNode()));
+      client.call(Revoking.request(authority, stolen));
       assertThat(before.isClosedWhileBehaving()).isTrue();
     }
     assertRefused(stolen);

@@ -99,10 +99,8 @@ public final class Backups {
 
   private Backup withLaterRevocations(Backup backup) {
     try {
-      Set<String> revoked = new RevocationList(backend.config().tls().authority()).serials();
-      return backup.toBuilder()
-          .setCluster(backup.getCluster().toBuilder().addAllRevokedSerials(revoked))
-          .build();
+      return BackupFile.withRevocations(
+          backup, new RevocationList(backend.config().tls().authority()).read());
     } catch (IOException e) {
       throw new Problem(Problem.Kind.CONFLICT, "cannot read the revocations: " + e);
     }

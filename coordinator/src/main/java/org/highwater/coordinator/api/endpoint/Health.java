@@ -102,6 +102,7 @@ public final class Health {
             .put("leader", backend.log().leader().orElse(null))
             .put("time_ms", nowMs)
             .put("clock_disagreement_ms", backend.fleet().clockDisagreementMs())
+            .put("unsigned_revocations", backend.state().unsignedRevocations().size())
             .put("awaits_switch_clocks", backend.fleet().awaitsSwitchClocks())
             .put("epoch", Epochs.at(nowMs))
             .put("disk_room", Tokens.label(backend.fleet().diskRoom()))

@@ -2,7 +2,9 @@ package org.highwater.coordinator.api.endpoint;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
 import java.util.Set;
 import java.util.TreeSet;
 import org.highwater.coordinator.api.call.Backend;
@@ -16,12 +18,15 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.catalog.Catalog;
 import org.highwater.core.catalog.Member;
 import org.highwater.core.json.DeviceNames;
+import org.highwater.core.revocation.Revocation;
+import org.highwater.state.machine.ClusterState;
 import org.highwater.state.machine.SecretRotation;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.DeviceName;
 import org.highwater.state.message.NameDevices;
 import org.highwater.state.message.SavedMember;
 import org.highwater.wire.config.Addresses;
+import org.highwater.wire.tls.RevocationSignatures;
 import org.highwater.wire.tls.Serials;
 
 /** Changing which switches, coordinators and certificates belong. Each can be repeated safely. */
@@ -101,8 +106,13 @@ final class Membership {
     String name = name(call);
     boolean isUnknown =
         backend.state().catalog().members().stream().anyMatch(one -> one.name().equals(name))
-            && !backend.state().knowsCertificateOf(name);
-    ObjectNode json = members(after(call, Command.newBuilder().setRemoveMember(name)));
+            && backend.state().certificatesOf(name).isEmpty();
+    Command.Builder removal = Command.newBuilder().setRemoveMember(name);
+    for (var offered : optionalField(call, "revocations").properties()) {
+      removal.addSignedRevocations(
+          verified(offered.getKey(), offered.getValue(), "revocations").line());
+    }
+    ObjectNode json = members(after(call, removal));
     return onceSecretIsReplaced(
         Reply.json(isUnknown ? json.put("certificate_unknown", true) : json));
   }
@@ -127,18 +137,45 @@ final class Membership {
   }
 
   Reply revoke(Call call) {
-    String serial = call.pathParameter("serial").replace(":", "");
-    if (!serial.matches("\\p{XDigit}{1,42}")) {
+    Revocation signed =
+        verified(call.pathParameter("serial"), optionalField(call, "signature"), "signature");
+    after(
+        call,
+        Command.newBuilder()
+            .setRevokeCertificate(signed.hex())
+            .addSignedRevocations(signed.line()));
+    return onceSecretIsReplaced(revocationsNow());
+  }
+
+  private static JsonNode optionalField(Call call, String field) {
+    return call.body().length == 0
+        ? MissingNode.getInstance()
+        : RequestBody.of(call, field).json().path(field);
+  }
+
+  private Revocation verified(String serial, JsonNode signature, String field) {
+    String hex = serial.replace(":", "");
+    if (!hex.matches("\\p{XDigit}{1,42}")) {
       throw Problem.malformed("serial", "must be a certificate's serial number, in hexadecimal");
     }
-    String usual = Serials.parse(serial).toString(16);
-    return onceSecretIsReplaced(
-        serials(after(call, Command.newBuilder().setRevokeCertificate(usual))));
+    String usual = Serials.parse(hex).toString(16);
+    try {
+      return Revocation.parseSigned(usual + " " + signature.asText())
+          .filter(RevocationSignatures.verifier(backend.config().tls().authority()))
+          .orElseThrow(
+              () ->
+                  Problem.malformed(
+                      field,
+                      "needs this cluster's authority's signature of \"highwater revoke %s\", in Base64. \"highwater cert revoke\" makes it with ca.key. To shut a switch out without that key, retire it"
+                          .formatted(usual)));
+    } catch (IOException e) {
+      throw new Problem(Problem.Kind.UNAVAILABLE, "cannot read the authority's certificate: " + e);
+    }
   }
 
   Reply revocations(Call call) {
     backend.catchUp();
-    return serials(backend.state().catalog());
+    return revocationsNow();
   }
 
   static ObjectNode view(Member member) {
@@ -191,10 +228,21 @@ final class Membership {
     return json;
   }
 
-  private static Reply serials(Catalog catalog) {
+  private Reply revocationsNow() {
+    ClusterState state = backend.state();
     ObjectNode json = Json.object();
     ArrayNode serials = json.putArray("serials");
-    catalog.revokedSerials().stream().sorted().forEach(serial -> serials.add(serial.toString(16)));
+    state.catalog().revokedSerials().stream()
+        .sorted()
+        .forEach(one -> serials.add(one.toString(16)));
+    ArrayNode unsigned = json.putArray("unsigned");
+    state.unsignedRevocations().forEach(one -> unsigned.add(one.toString(16)));
+    ObjectNode needed = json.putObject("needed_for_removal");
+    for (Member member : state.catalog().members()) {
+      if (!member.voter()) {
+        state.certificatesOf(member.name()).forEach(needed.putArray(member.name())::add);
+      }
+    }
     return Reply.json(json);
   }
 
