@@ -1,6 +1,6 @@
 # K-37. A restore makes revoked certificates valid again
 
-**Open.** If no coordinator's disk survives, a restore revives the certificates that a removal or the API revoked since the backup, unless they are added to `ca.revoked`.
+**Fixed.** The authority signs each revocation. A restore reads `ca.revoked`, and switches tell a restored cluster what it lacks.
 
 ## How it showed
 
@@ -19,3 +19,9 @@ That leaves a step to the operator, so the bug stays open. Switches know every r
 ## Test
 
 `HistoriesIT.aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk` covers the file. `SuccessionTest.aRevocationAfterTheBackupOutlastsARestore` shows what remains, and is marked as expected to fail.
+
+## How it was closed
+
+See [signed revocations](../signed-revocations.md). The API takes no revocation or removal without the signature, and both commands save it in `ca.revoked`.
+`HistoriesIT.aRevocationAfterTheBackupOutlastsTheLossOfEveryDisk` now runs twice: once with only the authority's file, and once with only a switch's. It replaces the marked test, whose state had no source for the revocation.
+A restore without `--dir` accepts such a certificate until a switch that knows has connected. A revocation that was never signed is still lost with every disk, and `highwater status` asks for its signature.

@@ -1,6 +1,6 @@
 # K-39. One stolen coordinator's key makes switches refuse all honest ones
 
-**Open.** Whoever holds one coordinator's key can make a switch refuse honest coordinators, until that certificate is in the switch's own `tls.revoked`.
+**Fixed.** A switch believes only revocations that the authority has signed.
 
 ## How it showed
 
@@ -29,3 +29,8 @@ Weighed, and not built:
 ## Cost
 
 The file has a line for each revocation and each coordinator that told it. Lines that `0f1b7579` wrote name nobody, and stay until the file is deleted.
+
+## How it was closed
+
+The first of the options above was built after all: see [signed revocations](../signed-revocations.md). The witnesses are deleted. `KnownRevocationsTest.aThiefsWordCountsForNothingAndItsOwnRevocationHolds` replaces the marked test.
+What a switch had been told before the upgrade stays revoked, whoever said it.

@@ -1,6 +1,6 @@
 # L-25. Removed voters and a very old disk revive an old log
 
-**Open.** If every seat gets an old disk back, all reboot, and most switches have lost their receipts too or are away while a stale one runs, later queries are lost, though a replaced seat's later disk may exist.
+**Fixed.** After every voter has rebooted, a log waits for the switches, and one later receipt stops it. What is left is [limit A](../../docs/recovery.md#limits). The last section says how, and those before it describe earlier releases.
 
 **Removing voters is withdrawn. What remains is [limit A](../../docs/recovery.md#limits).** [Fixed seats](#how-it-was-closed) and [receipts](#switches-as-witnesses) say how. The sections before those describe `d24b93b8`.
 
@@ -107,3 +107,9 @@ The same holds while most switches are away, if one that was cut off since befor
 Two more ways were suspected by reading, and then reproduced and fixed: [a wiped non-voter](L-962-wiped-non-voter-gives-an-old-log-the-time.md), and [a snapshot](L-963-a-snapshot-hides-an-old-log.md).
 By a reading, a receipt still shows nothing if both logs began its term with the same command, and the old log has saved 4,096 commands beyond it.
 `ScriptedFaultsTest.norThreeThatHearNone` is marked as expected to fail, and `aPowerCutNeedsNoOperator` has its harmless twin.
+
+## How the rest was closed
+
+See [authenticated receipts](../authenticated-receipts.md). Three old disks that hear no switch now wait, a stale switch that kept running proves no time, and a minority with later receipts is no longer outvoted.
+`ScriptedFaultsTest.threeOldDisksThatHearNoSwitchSaveNothing` is the test that was marked. `LateSwitchesIT` shows all three on real processes.
+If every switch that is heard has lost its receipt or has an old one, the old log still goes on. Each running machine then has the bytes that it would have after a harmless power cut.

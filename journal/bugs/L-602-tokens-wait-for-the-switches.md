@@ -21,3 +21,7 @@ Retired contributors no longer count, and nor does the long stop. `WrongClocksTe
 
 A stop of a minute with right clocks looks, to every machine that runs, like a stop of ten seconds after which all their clocks are 50 s fast. Promise 2 needs answers in the first case, and forbids them in the second, where most switches are right.
 Waiting loses nothing, and publishing cannot be undone. `WrongClocksTest.oneRightSwitchIsEnoughAfterEveryMachineHasRebooted` is marked as expected to fail.
+
+## Later
+
+Since [authenticated receipts](../authenticated-receipts.md), the wait also holds if a few switches kept running, and the log does not start at all until one switch connects. With no switch left, the way out is a forced start.

@@ -17,3 +17,8 @@ They are refused only where they outnumber the other switches. A log gives no re
 ## Test and cost
 
 `OtherLogsReceiptsTest`. Such a switch keeps its receipt, and so counts against the log until its `switches.receipt` is deleted.
+
+## Since receipts are authenticated
+
+One genuine receipt now stops a log, so the rule above holds only for receipts that the log's key did not make. The bug does not return, because a stale switch no longer gives an old log the time, and without the time a log gives no receipts.
+A switch can get an old log's genuine receipt only in limit A, after that log has served. The right log then stops too, and names the switch. The runbook says how to choose.

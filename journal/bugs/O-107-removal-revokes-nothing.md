@@ -17,3 +17,7 @@ They are restored without their addresses, so a trial restore on other machines 
 ## Test and cost
 
 `SuccessionTest.aRestoreKeepsTheCertificatesThatARemovalRevokes`. It costs nothing.
+
+## Since revocations are signed
+
+A removal is refused unless it brings the authority's revocation of each certificate that the member is known to have used. `AdministrationTest.aRemovalNeedsTheSignedRevocationOfEachCertificateThatTheMemberHasUsed` shows that.

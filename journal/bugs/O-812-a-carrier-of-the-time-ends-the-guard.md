@@ -21,3 +21,7 @@ The stale switch can still let an old log publish until most of the others are h
 ## Test and cost
 
 `LateSwitchesIT` and `ClusterTimeTest.onlyANodeInTouchWithTheLogPassesOnItsProof`. Whoever holds the keys of most switches can now stop a running cluster with false receipts, as they could with slow clocks.
+
+## Later
+
+Switches no longer carry the time, and false receipts stop nothing: see [authenticated receipts](../authenticated-receipts.md).

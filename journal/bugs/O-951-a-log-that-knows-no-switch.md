@@ -1,6 +1,6 @@
 # O-951. An old log that knows of no switch waits for none
 
-**Open.** If every voter reboots on a copy from before the cluster had counted a switch, it goes on until a switch connects, and can give out an id or publish an epoch again.
+**Fixed.** A roll call after a reboot of every voter waits for a switch, whether or not the log knows of any.
 
 ## How it showed
 
@@ -25,3 +25,10 @@ One attempt made every cluster with an enrolled switch wait for one. The marked 
 Waiting only after a reboot was not tried, for lack of time. It would close the gap, and a cluster that reboots before its first switch could then not list its queries, change alerts or take a backup until one connects.
 
 `OtherLogsReceiptsTest.aLogThatKnowsOfNoSwitchWaitsForOneAfterAPowerCut` is marked as expected to fail.
+
+## How it was closed
+
+The wait moved from the time to the roll call, which knows whether any voter has its mark, so restarts of processes do not wait. A switch that the old log has not enrolled shows its receipts before it is refused. See [authenticated receipts](../authenticated-receipts.md).
+The marked test is replaced by `ScriptedFaultsTest.threeOldDisksThatHearNoSwitchSaveNothing`, `OtherLogsReceiptsTest.theReceiptOfASwitchThatIsNotEnrolledIsReadBeforeItIsRefused` and `HistoriesIT.aCopyThatKnowsOfNoSwitchWaitsForOneAndIsStoppedByIt`.
+
+A cluster that reboots before its first switch now waits for that switch. If the first switch that a copy hears has no later receipt, the copy goes on until another connects, which is [limit A](../../docs/recovery.md#limits).

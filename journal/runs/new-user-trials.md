@@ -94,7 +94,7 @@ The pages on the guarantees, the protocol, overload, security and recovery were 
 a live switch is `missing` when its clock is 255 ms off, and not 500, and up to three revisions are merged at a time, and not one. These exceptions belong to no open bug, and were left as they are:
 
 - [Recovery's limits](../../docs/recovery.md#limits) include a machine that is rolled back with its memory, a proxy that forges crash records, a removed coordinator that still runs, and a forced start when most clocks have gone back.
-- [A restarted switch](../../docs/security.md#revoked-coordinators) knows of no revoked coordinator until an honest one has spoken, unless its configuration lists it.
+- [A restarted switch](../../docs/security.md#revocations) knows of no revoked coordinator until an honest one has spoken, unless its configuration lists it.
 - [The fifth promise](../../docs/guarantees.md#5-refused-not-quietly-degraded) excepts a sum that loses more samples than admission allowed for, which Q-9 does not describe, and retransmissions where the kernel does not report them.
 
 ## On the final code

@@ -11,7 +11,7 @@ No saved query was lost, and no answer that was read was wrong.
    and the cancelled query went on being answered. It was true in both runs whose client began after the start, in one with the switches running, and in one whose coordinator had restarted first.
    `Backend.send` looks for an unconfirmed start once, and `CommandSubmitter.attempt` then waits up to 1 s for a leader without looking again. New queries and lists had true epochs.
 2. **One stolen key locks a switch out for good, if the switch's file lists one coordinator** (2 of 2). The thief calls that one revoked, so the switch never hears that the thief is. Restarts did not cure it, and deleting `switch-0.revoked` did.
-   With three coordinators in its file the switch came back after a restart, and so it did on `fde09d94` with one. This is new, and L-2 and [security](../../docs/security.md#revoked-coordinators) say otherwise.
+   With three coordinators in its file the switch came back after a restart, and so it did on `fde09d94` with one. This is new, and L-2 and [security](../../docs/security.md#revocations) say otherwise.
 
 One wait is new and is not in [recovery's list](../../docs/recovery.md#limits), though it takes a mistake. A coordinator was added with `--no-vote`, and put in the others' files without `voter: false`.
 After a stop with one disk lost, the three voters waited for it (2 of 2), and said why. With `voter: false` they did not.
