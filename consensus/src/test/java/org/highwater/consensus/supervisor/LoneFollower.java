@@ -33,6 +33,7 @@ import org.highwater.consensus.storage.StoredRevocations;
 import org.highwater.consensus.transport.Links;
 import org.highwater.consensus.transport.MessageKind;
 import org.highwater.core.time.Clock;
+import org.highwater.identity.Authority;
 
 /** A real Raft server, b, in this process and with no links. A test plays its leader, a. */
 final class LoneFollower implements AutoCloseable {
@@ -63,7 +64,8 @@ final class LoneFollower implements AutoCloseable {
             data,
             Optional.empty(),
             NodeMain.members("a=1=true,b=2=true"),
-            null,
+            Authority.create(data.resolve("pki"))
+                .issueCoordinator("c", List.of(), data.resolve("pki")),
             serial -> false);
     new Founding(settings, new RecordingState(), Clock.SYSTEM).fromNothing(id -> {});
     LogDisk disk = new LogDisk(data, Clock.SYSTEM);
