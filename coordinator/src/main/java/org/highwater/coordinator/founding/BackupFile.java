@@ -16,7 +16,6 @@ import java.util.Base64;
 import java.util.Collection;
 import java.util.Optional;
 import org.highwater.coordinator.access.Secrets;
-import org.highwater.coordinator.alert.DestinationUrls;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.identity.Authority;
 import org.highwater.identity.AuthorityCipher;
