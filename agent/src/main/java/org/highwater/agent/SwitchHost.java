@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import org.highwater.wire.process.FatalErrors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -140,7 +141,7 @@ public final class SwitchHost implements AutoCloseable {
 
     private void after(long pauseMs, Runnable task) {
       if (!thread.isShuttingDown()) {
-        thread.schedule(task, pauseMs, TimeUnit.MILLISECONDS);
+        thread.schedule(FatalErrors.essential(task), pauseMs, TimeUnit.MILLISECONDS);
       }
     }
 

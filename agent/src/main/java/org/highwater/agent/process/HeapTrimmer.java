@@ -1,5 +1,6 @@
 package org.highwater.agent.process;
 
+import org.highwater.wire.process.FatalErrors;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.highwater.agent.lanes.Lanes;
@@ -38,7 +39,7 @@ final class HeapTrimmer {
           Executors.newSingleThreadScheduledExecutor(
                   Thread.ofPlatform().daemon().name("heap-trimmer").factory())
               .scheduleAtFixedRate(
-                  new HeapTrimmer()::trim,
+                  FatalErrors.essential(new HeapTrimmer()::trim),
                   Math.floorMod(AT_MS - Clock.SYSTEM.unixMs(), Epochs.LENGTH_MS),
                   Epochs.LENGTH_MS,
                   TimeUnit.MILLISECONDS);

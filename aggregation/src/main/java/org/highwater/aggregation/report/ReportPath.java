@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import org.highwater.wire.process.FatalErrors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -128,7 +129,7 @@ public final class ReportPath implements AutoCloseable {
       path.close();
       throw e;
     }
-    PeriodicTask.start(path.thread, ReportNode.TICK_MS, path::tick);
+    PeriodicTask.start(path.thread, ReportNode.TICK_MS, FatalErrors.essential(path::tick));
     return path;
   }
 
@@ -144,7 +145,7 @@ public final class ReportPath implements AutoCloseable {
 
   private void run(Runnable task) {
     try {
-      thread.execute(task);
+      thread.execute(FatalErrors.essential(task));
     } catch (RejectedExecutionException e) {
       LOG.debug("Dropped a task while closing");
     }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.report;
 
+import org.highwater.wire.process.FatalErrors;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -61,16 +62,13 @@ final class SwitchInbox implements Executor {
   }
 
   private void runSlice() {
-    try {
-      Runnable task;
-      for (int run = 0; run < SLICE && (task = waiting.poll()) != null; run++) {
-        task.run();
-      }
-    } finally {
-      draining = !waiting.isEmpty();
-      if (draining) {
-        owner.execute(this::runSlice);
-      }
+    Runnable task;
+    for (int run = 0; run < SLICE && (task = waiting.poll()) != null; run++) {
+      FatalErrors.runIsolated(task);
+    }
+    draining = !waiting.isEmpty();
+    if (draining) {
+      owner.execute(this::runSlice);
     }
   }
 }

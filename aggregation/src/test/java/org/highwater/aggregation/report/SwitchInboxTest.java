@@ -40,6 +40,19 @@ class SwitchInboxTest {
     assertThat(inbox.waitMs(nowMs + 5_004)).isEqualTo(4);
   }
 
+  @Test
+  void aMessageThatThrowsReachesNeitherTheOwningThreadNorTheMessagesBehindIt() {
+    flood();
+    inbox.execute(
+        () -> {
+          throw new IllegalStateException("on purpose");
+        });
+    inbox.execute(() -> taken.add(-1));
+    runOwner();
+
+    assertThat(taken).hasSize(5_001).endsWith(-1);
+  }
+
   private void flood() {
     for (int i = 0; i < 5_000; i++) {
       int number = i;

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api;
 
+import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -127,7 +128,7 @@ final class Workers implements AutoCloseable {
       if (!threads.getQueue().isEmpty() && threads.getActiveCount() == threads.getCorePoolSize()) {
         inBacklog.run();
       }
-      task.run();
+      FatalErrors.runIsolated(task);
     } finally {
       startNext(id);
     }

@@ -1,5 +1,6 @@
 package org.highwater.coordinator.monitor;
 
+import org.highwater.wire.process.FatalErrors;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -35,10 +36,10 @@ public final class PeriodicGc implements AutoCloseable {
   private void scheduleNext() {
     long late = Math.floorMod(System.currentTimeMillis() - AFTER_CLOSE_MS, Epochs.LENGTH_MS);
     thread.schedule(
-        () -> {
+        FatalErrors.essential(() -> {
           System.gc();
           scheduleNext();
-        },
+        }),
         EVERY_MS - late,
         TimeUnit.MILLISECONDS);
   }
