@@ -135,7 +135,8 @@ class Operations(Scenario):
         self.all_ready()
         time.sleep(20)
         shown = self.settle(None, "GET", "/v1/devices")[1]["devices"]
-        self.expect("epochs_dropped_from_send_buffer" in json.dumps(shown), "a buffer was full: %s" % [d.get("events") for d in shown])
+        self.expect("epochs_dropped_from_send_buffer" not in json.dumps(shown), "no epoch was dropped: %s" % [d.get("events") for d in shown])
+        self.expect(any(d["spooled_bytes"] > 0 for d in shown), "a buffer overflowed to its spool")
         self.expect(all(map(self.alive, self.switches)), "the switches still run")
 
     def shared_process(self):

@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import org.highwater.agent.uplink.Spool;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -61,6 +62,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** A switch that opens an epoch this late will read much of it before any tuning comes. */
   private static final int BEHIND_MS = 1_000;
+
+  /** A disk that takes longer over one write is slower than the uplink. */
+  private static final int LONGEST_SPOOL_WAIT_MS = 1_000;
 
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {
@@ -185,6 +189,11 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   public void allowHelpers(int count) {
     helpers = count;
     stats.tellHelpers(count);
+  }
+
+  /** Has its send buffer overflow to this spool. Call it before the first poll. */
+  public void spoolTo(Spool spool) {
+    uplink.spoolTo(spool);
   }
 
   /** Does what is due, and returns the milliseconds until it should be called again. */
@@ -313,7 +322,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     boolean mayWait = pollSchedule.mayWaitForTuning(now - Epochs.startMs(epoch));
     BooleanSupplier paused = () -> mayWait && meter.wantsTuningFirst();
     batchBeganNanos = clock.monotonicNanos();
-    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now, paused);
+    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now, () -> paused.getAsBoolean() || waitsForSpool(now));
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
@@ -321,7 +330,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     if (!caughtUp) {
       // A rest, so that its status does not say that it is behind.
       restUntilMs = paused.getAsBoolean() ? now + WAITING_POLL_MS : 0;
-      return Math.max(0, restUntilMs - now);
+      return Math.max(waitsForSpool(now) ? PollSchedule.FASTEST_POLL_MS : 0, restUntilMs - now);
     }
     if (cursor.readUntilMs() >= closeMs && now >= closeMs) {
       seal();
@@ -401,7 +410,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return false;
     }
     readyMs = Math.min(readyMs, now);
-    if (plan.isWorthWaitingFor(epoch) || waitsForUplink(now)) {
+    if (plan.isWorthWaitingFor(epoch)) {
       return false;
     }
     events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
@@ -426,7 +435,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   /**
-   * Earlier epochs are finished, or would not fit the send buffer. A switch whose clock is slow
+   * Earlier epochs are finished, or are more than the send buffer keeps. A switch whose clock is slow
    * still measures, since its statistics are what shows that clock.
    */
   private long firstUsefulEpoch(long now) {
@@ -438,15 +447,13 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   /**
-   * A listener may release a minute of epochs at once, and measuring them is far quicker than
-   * sending their reports. So those that are late already wait in its buffer, unless that is about
-   * to lose records itself.
+   * A switch that catches up, or a listener that releases a minute of epochs at once, can make
+   * frames faster than a disk takes them. So an epoch that has closed waits for the spool. A disk
+   * that has stalled delays it by no more than {@link #LONGEST_SPOOL_WAIT_MS}.
    */
-  private boolean waitsForUplink(long now) {
-    RecordSource.Holding held = source.holding();
-    return now >= Epochs.closeMs(epoch) + Epochs.DEADLINE_MS
-        && held.bufferedBytes() < held.limitBytes() / 8 * 7
-        && !uplink.hasRoomForAnEpoch();
+  private boolean waitsForSpool(long now) {
+    return now - Epochs.closeMs(epoch) >= BEHIND_MS
+        && uplink.isSpillingSince(clock.monotonicMs() - LONGEST_SPOOL_WAIT_MS);
   }
 
   private void skipTo(long firstEpoch) {
@@ -528,6 +535,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     due.setBufferedBytes(holding.bufferedBytes()).setBufferLimitBytes(holding.limitBytes());
     due.setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond())
         .setUpstreamBytesTotal(sockets.totalBytes())
+        .setSpooledBytes(uplink.spooledBytes())
         .putAllEvents(events.snapshot())
         .putAllEvents(source.counters());
   }

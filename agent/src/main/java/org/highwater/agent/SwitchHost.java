@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import org.highwater.agent.uplink.SpoolFile;
 import org.highwater.wire.process.FatalErrors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -131,6 +132,7 @@ public final class SwitchHost implements AutoCloseable {
           receiptFiles.computeIfAbsent(
               settings.revocationsFile().resolveSibling("switches.receipt"),
               file -> new ReceiptFile(file, receiptWriter)));
+      node.spoolTo(SpoolFile.in(settings.revocationsFile().resolveSibling("")));
       node.describeAs(software);
     }
 

@@ -1,5 +1,7 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.core.time.Clock;
+import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -18,26 +20,25 @@ import org.highwater.wire.message.HeldFrames;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A switch's frames, kept until no revision can need them. Measuring never reads it. When it is
- * full, epochs in whose answers the switch is already go first, then frames that a coordinator has,
- * and then the oldest epoch.
+ * A switch's frames, kept until no revision can need them. Measuring never reads it. Once they take
+ * half of its memory, the oldest move to the {@link Spool}.
+ *
+ * <p>The memory fills only if the disk is full, broken or slower than the uplink. Whole epochs are
+ * then given up: first those that the coordinators have, and then the oldest.
  */
 final class SendBuffer {
-  /** Leaves room for the frame and the blocks that are still being built. */
-  private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
+  /** Leaves room for the frame and the blocks that are being built, and for frames read back. */
+  static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000 - FrameStore.READ_AHEAD_BYTES;
 
-  /** All that the uplink carries in an epoch. */
-  private static final int MAX_EPOCH_BYTES =
-      Budgets.UPLINK_BYTES_PER_SECOND * (Epochs.LENGTH_MS / 1_000);
+  /** The other half takes the frames that are made while the disk is at work. */
+  static final int SPILL_ABOVE_BYTES = CAPACITY / 2;
 
   /** One epoch's frames, by sequence number. */
   static final class Held {
     final long epoch;
+    private final List<FrameStore.Entry> frames = new ArrayList<>();
 
-    /** Null where one was discarded for lack of room. */
-    final List<byte[]> frames = new ArrayList<>();
-
-    /** Those that the present home has been sent, or had already, or that were discarded. */
+    /** Those that the present home has been sent, or had already. */
     final BitSet sent = new BitSet();
 
     /** Those of them that it is known to have. */
@@ -81,28 +82,53 @@ final class SendBuffer {
 
     /** Those that a new home need not be sent. */
     private BitSet unneededBy(Downstream probeAnswer) {
-      BitSet unneeded = new BitSet();
       for (HeldFrames held : probeAnswer.getHeldList()) {
         if (held.getEpoch() == epoch) {
-          unneeded =
-              BitSet.valueOf(held.getSequences().asReadOnlyByteBuffer()).get(0, frames.size());
+          return BitSet.valueOf(held.getSequences().asReadOnlyByteBuffer()).get(0, frames.size());
         }
       }
-      for (int i = 0; i < frames.size(); i++) {
-        unneeded.set(i, unneeded.get(i) || frames.get(i) == null);
-      }
-      return unneeded;
+      return new BitSet();
     }
   }
 
+  private static final Comparator<Held> LEAST_NEEDED_FIRST =
+      Comparator.comparing((Held held) -> !held.answered)
+          .thenComparing(held -> !held.heldWhole)
+          .thenComparing(held -> !(held.sealed && held.isDelivered()))
+          .thenComparingLong(held -> held.epoch);
+
   private final NavigableMap<Long, Held> epochs = new TreeMap<>();
   private final EventCounters events;
+  private final Clock clock;
+  private final FrameStore store;
+  private long spilledMs;
   private long droppedEpoch = Long.MIN_VALUE;
-  private int bytes;
   private int setAside;
 
-  SendBuffer(EventCounters events) {
+  SendBuffer(Clock clock, EventCounters events) {
+    this.clock = clock;
     this.events = events;
+    store = new FrameStore(events);
+  }
+
+  void spoolTo(Spool spool) {
+    store.spoolTo(spool);
+  }
+
+  long spooledBytes() {
+    return store.spooledBytes();
+  }
+
+  boolean isSpillingSince(long ms) {
+    return store.isWriting() && spilledMs > ms;
+  }
+
+  /** Takes the result of a write, and says whether the disk is still at work. */
+  boolean pollDisk() {
+    if (store.finishWrite()) {
+      spill();
+    }
+    return store.isWriting() || store.isReading();
   }
 
   void setAside(int otherBytes) {
@@ -110,68 +136,78 @@ final class SendBuffer {
     makeRoom(0);
   }
 
-  /** Whether the largest epoch would fit without the loss of an undelivered frame. */
-  boolean hasRoomForAnEpoch() {
-    long undelivered = unsentBytes(Long.MIN_VALUE) + Budgets.UNACKNOWLEDGED_BYTES;
-    return undelivered + MAX_EPOCH_BYTES <= CAPACITY;
-  }
-
-  private void makeRoom(int more) {
-    while (!epochs.isEmpty()
-        && (setAside + bytes + more > CAPACITY || epochs.size() > Uplink.MAX_EPOCHS)) {
-      if (epochs.size() > Uplink.MAX_EPOCHS || !(dropAnswered() || discardDeliveredFrame())) {
-        drop(epochs.firstEntry().getValue());
-      }
-    }
-  }
-
   void add(long epoch, byte[] frame, boolean sealed) {
     makeRoom(frame.length);
     if (epoch != droppedEpoch) {
       Held held = epochs.computeIfAbsent(epoch, Held::new);
-      held.frames.add(frame);
+      held.frames.add(store.add(frame));
       held.bytes += frame.length;
       held.sealed = sealed;
-      bytes += frame.length;
+    }
+    if (epochs.size() > Uplink.MAX_EPOCHS) {
+      drop(epochs.firstEntry().getValue());
+    }
+    // A write that has failed is tried again here, so a full disk is asked once for each frame.
+    spill();
+  }
+
+  private void spill() {
+    if (!store.isWriting() && setAside + store.memoryBytes() > SPILL_ABOVE_BYTES) {
+      spilledMs = clock.monotonicMs();
+      store.spill(epochs.values().stream().map(held -> held.frames).flatMap(List::stream));
     }
   }
 
-  /** One that the coordinators have goes before one that they have lost. */
-  private boolean dropAnswered() {
-    Optional<Held> victim =
-        epochs.values().stream()
-            .filter(held -> held.answered)
-            .min(Comparator.comparing(held -> !held.heldWhole));
-    victim.ifPresent(this::drop);
-    return victim.isPresent();
-  }
-
-  private boolean discardDeliveredFrame() {
-    for (Held held : epochs.values()) {
-      if (held.heldWhole) {
-        drop(held);
-        return true;
+  private void makeRoom(int more) {
+    pollDisk();
+    while (setAside + store.memoryBytes() + more > CAPACITY) {
+      Optional<Held> victim =
+          epochs.values().stream()
+              .filter(held -> held.frames.stream().anyMatch(FrameStore.Entry::isOnlyInMemory))
+              .min(LEAST_NEEDED_FIRST);
+      if (victim.isEmpty()) {
+        return;
       }
-      for (int i = held.acknowledged.nextSetBit(0);
-          i >= 0;
-          i = held.acknowledged.nextSetBit(i + 1)) {
-        if (held.frames.get(i) != null) {
-          int freed = held.frames.set(i, null).length;
-          held.bytes -= freed;
-          bytes -= freed;
-          return true;
-        }
-      }
+      drop(victim.get());
     }
-    return false;
   }
 
   private void drop(Held victim) {
     epochs.remove(victim.epoch);
-    bytes -= victim.bytes;
+    store.release(victim.frames);
     droppedEpoch = victim.sealed ? droppedEpoch : victim.epoch;
-    boolean delivered = victim.answered || victim.isDelivered();
+    boolean delivered = victim.sealed && (victim.answered || victim.isDelivered());
     events.count("epochs_dropped_from_send_buffer", delivered ? 0 : 1);
+  }
+
+  /** Lets go of every frame. */
+  void clear() {
+    epochs.values().forEach(held -> store.release(held.frames));
+    epochs.clear();
+    droppedEpoch = Long.MIN_VALUE;
+  }
+
+  void close() {
+    clear();
+    store.close();
+  }
+
+  /**
+   * The epoch's first frame that has yet to be sent. If that is spooled, this begins to read it
+   * back, and returns null until it is here. An epoch that the disk has damaged is given up.
+   */
+  byte @Nullable [] nextFrameOf(Held held) {
+    int first = held.nextUnsent();
+    byte[] frame = store.bytesOf(held.frames.get(first));
+    if (frame == null && store.isUnreadable(held.frames.get(first))) {
+      events.count("spool_reads_failed");
+      drop(held);
+    } else if (frame == null) {
+      store.readAhead(
+          IntStream.iterate(first, i -> i < held.frames.size(), i -> held.sent.nextClearBit(i + 1))
+              .mapToObj(held.frames::get));
+    }
+    return frame;
   }
 
   /**
@@ -275,7 +311,7 @@ final class SendBuffer {
     for (Iterator<Held> all = epochs.values().iterator(); all.hasNext(); ) {
       Held held = all.next();
       if (isFinalized(held, downstream)) {
-        bytes -= held.bytes;
+        store.release(held.frames);
         all.remove();
       }
       held.answered = isIn(downstream.getAnswered(), held, downstream);

@@ -35,10 +35,10 @@ final class Sender {
     long number;
     long sentMs;
 
-    InFlight(SendBuffer.Held held, int index) {
+    InFlight(SendBuffer.Held held, int index, byte[] frame) {
       this.held = held;
       this.index = index;
-      frame = held.frames.get(index);
+      this.frame = frame;
     }
   }
 
@@ -75,14 +75,10 @@ final class Sender {
   /** Since when frames have been waiting though the pacer had room for them. */
   private long heldUpSinceMs = Long.MAX_VALUE;
 
-  Sender(Clock clock, Pacer pacer, EventCounters events) {
+  Sender(Clock clock, Pacer pacer, SendBuffer buffer) {
     this.clock = clock;
     this.pacer = pacer;
-    buffer = new SendBuffer(events);
-  }
-
-  void setAside(int bytes) {
-    buffer.setAside(bytes);
+    this.buffer = buffer;
   }
 
   void enqueue(long epoch, byte[] frame, boolean sealed) {
@@ -125,10 +121,6 @@ final class Sender {
   long timelyBytes() {
     int restBytes = unfinished == null ? 0 : unfinished.frame.length - unfinished.sentBytes;
     return buffer.unsentBytes(firstTimelyEpoch()) + restBytes;
-  }
-
-  boolean hasRoomForAnEpoch() {
-    return buffer.hasRoomForAnEpoch();
   }
 
   long lateBytes() {
@@ -302,10 +294,11 @@ final class Sender {
       InFlight next = unfinished;
       if (next == null) {
         SendBuffer.Held held = nextToSend(firstTimely);
-        if (held == null) {
+        byte[] frame = held == null ? null : buffer.nextFrameOf(held);
+        if (held == null || frame == null) {
           return false;
         }
-        next = new InFlight(held, held.nextUnsent());
+        next = new InFlight(held, held.nextUnsent(), frame);
       }
       int before = next.sentBytes;
       if ((before == 0 && isWindowFull(next.frame)) || !sendWhatFits(home, next, now)) {

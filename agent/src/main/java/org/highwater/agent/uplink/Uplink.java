@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * after a close, when the present one has next to nothing of the open epoch.
  *
  * <p>While no coordinator serves, its home is one that only stores. So an outage of the majority
- * does not fill the send buffer.
+ * leaves the switch no backlog.
  */
 public final class Uplink implements Connection.Listener {
   /** It keeps an hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
@@ -88,6 +88,7 @@ public final class Uplink implements Connection.Listener {
   private final Pacer pacer = new Pacer();
   private final ClusterChoice cluster = new ClusterChoice();
   private final Routes routes;
+  private final SendBuffer buffer;
   private final long startedMs;
 
   /** From 0 to 1: how late it acts within a time that the whole fleet is to be spread over. */
@@ -121,7 +122,8 @@ public final class Uplink implements Connection.Listener {
     this.random = random;
     this.owner = owner;
     this.events = events;
-    sender = new Sender(clock, pacer, events);
+    buffer = new SendBuffer(clock, events);
+    sender = new Sender(clock, pacer, buffer);
     routes = new Routes(id, coordinators);
     startedMs = clock.monotonicMs();
     polledMs = startedMs;
@@ -137,7 +139,7 @@ public final class Uplink implements Connection.Listener {
 
   /** Keeps so much of the send buffer for encoded reports that are in no frame yet. */
   public void setAside(int bytes) {
-    sender.setAside(bytes);
+    buffer.setAside(bytes);
   }
 
   public void enqueue(long epoch, byte[] frame, boolean sealed) {
@@ -155,9 +157,18 @@ public final class Uplink implements Connection.Listener {
     return sender.lateBytes();
   }
 
-  /** Whether a whole epoch's frames could be enqueued at once, with none lost. */
-  public boolean hasRoomForAnEpoch() {
-    return sender.hasRoomForAnEpoch();
+  /** Has the send buffer overflow to this spool. Call it before the first frame. */
+  public void spoolTo(Spool spool) {
+    buffer.spoolTo(spool);
+  }
+
+  public long spooledBytes() {
+    return buffer.spooledBytes();
+  }
+
+  /** Whether a write to the spool is under way, which began after that monotonic time. */
+  public boolean isSpillingSince(long ms) {
+    return buffer.isSpillingSince(ms);
   }
 
   /** Whether a message that no answer needs would hold up no frame, here or at the home. */
@@ -212,7 +223,8 @@ public final class Uplink implements Connection.Listener {
     polledMs = now;
     pacer.observe(now);
     keepConnections(now);
-    if (sendFrames(now) || pacer.isWatchful()) {
+    boolean framesWait = sendFrames(now);
+    if (buffer.pollDisk() || framesWait || pacer.isWatchful()) {
       return 0;
     }
     return now > homeDueMs()
@@ -222,7 +234,7 @@ public final class Uplink implements Connection.Listener {
 
   private void changeCluster(String next) {
     events.count("cluster_changes");
-    close();
+    disconnect();
     owner.changeCluster(next);
     restart();
   }
@@ -537,13 +549,19 @@ public final class Uplink implements Connection.Listener {
 
   /** Forgets its frames and connects anew, for a new incarnation. The pacer's budget carries on. */
   public void restart() {
-    close();
+    disconnect();
     beganMs = clock.monotonicMs();
     hasRival = false;
-    sender = new Sender(clock, pacer, events);
+    buffer.clear();
+    sender = new Sender(clock, pacer, buffer);
   }
 
   public void close() {
+    disconnect();
+    buffer.close();
+  }
+
+  private void disconnect() {
     routes.forEach(Route::disconnect);
     home = null;
   }

@@ -1,5 +1,9 @@
 package org.highwater.agent.uplink;
 
+import java.util.Arrays;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import org.highwater.core.time.Clock;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,10 +26,10 @@ import org.highwater.wire.message.HeldFrames;
 
 /** Holds the buffer to a plain list of frames, through sending, overflow and changes of home. */
 class SendBufferTest {
-  private static final int CAPACITY = Budgets.SEND_BUFFER_BYTES - 300_000;
+  private static final int CAPACITY = SendBuffer.CAPACITY;
+  private static final Clock CLOCK = Clock.of(() -> 0);
   private static final long FIRST_EPOCH = 100;
 
-  /** The buffer never looks inside a frame, so a few arrays serve for all. */
   private static final byte[][] PAYLOADS = {new byte[40], new byte[9_000], new byte[60_000]};
 
   private static final class Frame {
@@ -34,7 +38,6 @@ class SendBufferTest {
     final byte[] bytes;
     boolean sent;
     boolean acknowledged;
-    boolean discarded;
 
     Frame(long epoch, int sequence, byte[] bytes) {
       this.epoch = epoch;
@@ -47,7 +50,7 @@ class SendBufferTest {
   private static final class Run {
     final SplittableRandom random;
     final EventCounters events = new EventCounters();
-    final SendBuffer buffer = new SendBuffer(events);
+    final SendBuffer buffer = new SendBuffer(CLOCK, events);
 
     /** In the order in which they were made. */
     final List<Frame> model = new ArrayList<>();
@@ -58,19 +61,24 @@ class SendBufferTest {
     boolean openEpochDropped;
     long epochsLost;
 
-    Run(long seed) {
+    final Queue<Runnable> diskTasks = new ArrayDeque<>();
+    final boolean hasSpool;
+
+    Run(long seed, boolean hasSpool) {
       random = new SplittableRandom(seed);
+      this.hasSpool = hasSpool;
+      if (hasSpool) {
+        buffer.spoolTo(new Spool(new FakeDisk(), diskTasks::add));
+      }
     }
 
     void add(boolean seals) {
-      Frame frame = new Frame(openEpoch, nextSequence++, PAYLOADS[random.nextInt(3)]);
+      Frame frame = new Frame(openEpoch, nextSequence++, PAYLOADS[random.nextInt(3)].clone());
+      Arrays.fill(frame.bytes, (byte) random.nextInt());
       buffer.add(frame.epoch, frame.bytes, seals);
-      while (bytes(model.stream().filter(each -> !each.discarded)) + frame.bytes.length
-          > CAPACITY) {
-        model.stream()
-            .filter(each -> each.acknowledged && !each.discarded)
-            .findFirst()
-            .ifPresentOrElse(each -> each.discarded = true, this::dropOldestEpoch);
+      runDisk();
+      while (!hasSpool && bytes(model.stream()) + frame.bytes.length > CAPACITY) {
+        dropAnEpoch();
       }
       if (!openEpochDropped) {
         model.add(frame);
@@ -82,12 +90,22 @@ class SendBufferTest {
       }
     }
 
-    void dropOldestEpoch() {
-      long oldest = model.get(0).epoch;
-      epochsLost +=
-          model.stream().anyMatch(each -> each.epoch == oldest && !each.acknowledged) ? 1 : 0;
-      model.removeIf(each -> each.epoch == oldest);
-      openEpochDropped |= oldest == openEpoch;
+    void runDisk() {
+      while (!diskTasks.isEmpty()) {
+        diskTasks.remove().run();
+        buffer.pollDisk();
+      }
+    }
+
+    /** The oldest that the home has whole, or else the oldest. */
+    void dropAnEpoch() {
+      Set<Long> undelivered = new HashSet<>(Set.of(openEpoch));
+      model.stream().filter(each -> !each.acknowledged).forEach(each -> undelivered.add(each.epoch));
+      long victim =
+          model.stream().map(each -> each.epoch).filter(epoch -> !undelivered.contains(epoch)).findFirst().orElse(model.get(0).epoch);
+      epochsLost += undelivered.contains(victim) ? 1 : 0;
+      model.removeIf(each -> each.epoch == victim);
+      openEpochDropped |= victim == openEpoch;
     }
 
     /**
@@ -110,7 +128,9 @@ class SendBufferTest {
         Frame frame = expected.orElseThrow();
         assertThat(held.epoch).isEqualTo(frame.epoch);
         assertThat(held.nextUnsent()).isEqualTo(frame.sequence);
-        assertThat(held.frames.get(frame.sequence) == frame.bytes).isTrue();
+        buffer.nextFrameOf(held);
+        runDisk();
+        assertThat(Arrays.equals(buffer.nextFrameOf(held), frame.bytes)).isTrue();
         frame.sent = true;
         frame.acknowledged = random.nextBoolean();
         held.sent.set(frame.sequence);
@@ -136,7 +156,7 @@ class SendBufferTest {
       for (long epoch : model.stream().mapToLong(each -> each.epoch).distinct().toArray()) {
         BitSet sequences = new BitSet();
         boolean isSmall =
-            bytes(model.stream().filter(each -> each.epoch == epoch && !each.discarded))
+            bytes(model.stream().filter(each -> each.epoch == epoch))
                 <= Budgets.UNACKNOWLEDGED_BYTES;
         if (epoch < openEpoch
             && model.stream().allMatch(each -> each.epoch != epoch || each.sent)) {
@@ -146,9 +166,9 @@ class SendBufferTest {
         for (Frame frame : model.stream().filter(each -> each.epoch == epoch).toList()) {
           boolean holds = frame.sent && random.nextInt(lackedOneIn) > 0;
           sequences.set(frame.sequence, holds);
-          lacked += holds || !frame.sent || frame.discarded ? 0 : 1;
+          lacked += holds || !frame.sent ? 0 : 1;
           holdsAllSent &= lacked == 0 || (epoch == openEpoch && (lacked == 1 || isSmall));
-          frame.sent = holds || frame.discarded;
+          frame.sent = holds;
           frame.acknowledged = frame.sent;
         }
         probeAnswer.addHeld(
@@ -176,7 +196,7 @@ class SendBufferTest {
 
   @Example
   void anEpochThatOnlyARevisionNeedsIsSentLastAndOnlyIfNoCoordinatorHasIt() {
-    SendBuffer buffer = new SendBuffer(new EventCounters());
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     for (int offset = 0; offset < 3; offset++) {
       buffer.add(FIRST_EPOCH + offset, PAYLOADS[0], true);
     }
@@ -194,7 +214,7 @@ class SendBufferTest {
 
   @Example
   void aReportThatADeadHomeHadIsSentAgainAheadOfAnOlderBacklog() {
-    SendBuffer buffer = new SendBuffer(new EventCounters());
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     buffer.add(FIRST_EPOCH, PAYLOADS[0], true);
     buffer.add(FIRST_EPOCH + 9, PAYLOADS[0], true);
     requireNonNull(buffer.next(FIRST_EPOCH + 9, true)).sent.set(0);
@@ -206,7 +226,7 @@ class SendBufferTest {
 
   @Example
   void aFullBufferGivesUpAnAnsweredEpochBeforeOneThatIsInNoAnswer() {
-    SendBuffer buffer = new SendBuffer(new EventCounters());
+    SendBuffer buffer = new SendBuffer(CLOCK, new EventCounters());
     buffer.add(FIRST_EPOCH, new byte[CAPACITY / 2], true);
     buffer.add(FIRST_EPOCH + 1, new byte[CAPACITY / 2], true);
     buffer.dropFinalized(window().setAnswered(0b10).build());
@@ -220,9 +240,9 @@ class SendBufferTest {
     return Downstream.newBuilder().setWindowStart(FIRST_EPOCH);
   }
 
-  @Property(tries = 60)
-  void itSendsKeepsAndDropsWhatAListWould(@ForAll long seed) {
-    Run run = new Run(seed);
+  @Property(tries = 120, seed = "55")
+  void itSendsKeepsAndDropsWhatAListWould(@ForAll long seed, @ForAll boolean hasSpool) {
+    Run run = new Run(seed, hasSpool);
     int framesAnEpoch = 1 << run.random.nextInt(1, 9);
     int sendsInAHundred = run.random.nextInt(60);
     for (int step = 0; step < 600; step++) {

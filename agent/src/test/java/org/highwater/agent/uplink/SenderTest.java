@@ -19,7 +19,8 @@ class SenderTest implements Connection {
 
   private long nowMs;
   private final EventCounters events = new EventCounters();
-  private final Sender sender = new Sender(Clock.of(() -> nowMs), new Pacer(), events);
+  private final Clock clock = Clock.of(() -> nowMs);
+  private final Sender sender = new Sender(clock, new Pacer(), new SendBuffer(clock, events));
   private final Route home = new Route("home");
   private final List<Byte> sentEpochs = new ArrayList<>();
 
@@ -81,14 +82,16 @@ class SenderTest implements Connection {
   }
 
   @Test
-  void aFullBufferDropsWhatCoordinatorsHoldBeforeWhatTheyLack() {
+  void aFullBufferWithoutASpoolDropsWhatCoordinatorsHoldBeforeWhatTheyLack() {
     nowMs = Epochs.closeMs(8);
-    enqueue(8, 100);
+    enqueue(7, 10);
+    enqueue(8, 20);
     sendAndAcknowledge();
-    enqueue(9, 135);
+    enqueue(9, 185);
     sender.restart(Downstream.getDefaultInstance());
 
-    assertThat(sender.timelyBytes()).isEqualTo(220 * FRAME_BYTES);
+    assertThat(sender.lateBytes()).isEqualTo(10 * FRAME_BYTES);
+    assertThat(sender.timelyBytes()).isEqualTo(185 * FRAME_BYTES);
     assertThat(events.snapshot()).doesNotContainKey("epochs_dropped_from_send_buffer");
   }
 

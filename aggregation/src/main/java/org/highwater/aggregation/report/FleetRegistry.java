@@ -277,7 +277,8 @@ final class FleetRegistry implements Fleet {
         heard.lastSealed(),
         heard.last().getEventsMap(),
         heard.last().getProblem(),
-        heard.last().getSourceDelayMs());
+        heard.last().getSourceDelayMs(),
+        heard.last().getSpooledBytes());
   }
 
   @Override

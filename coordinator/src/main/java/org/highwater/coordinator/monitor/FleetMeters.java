@@ -30,7 +30,8 @@ final class FleetMeters {
           "epochs_incomplete",
           "epochs_by_unconfirmed_plan",
           "epochs_skipped",
-          "records_out_of_order");
+          "records_out_of_order",
+          "spool_writes_failed");
 
   private final MeterRegistry metrics;
   private final Map<DoubleConsumer, ToDoubleFunction<List<Device>>> gauges = new LinkedHashMap<>();
@@ -66,6 +67,10 @@ final class FleetMeters {
         "max.report.bytes",
         "The largest reports of one switch in its last epoch",
         all -> stats(all, TrafficStats::reportBytes).max().orElse(0));
+    gauge(
+        "max.spooled.bytes",
+        "The most reports that one switch keeps on its disk",
+        all -> all.stream().filter(Device::connected).mapToLong(Device::spooledBytes).max().orElse(0));
     gauge(
         "worst.clock.offset.seconds",
         "How far the worst switch's clock is from the cluster's",

@@ -1488,6 +1488,7 @@ components:
         counters_peak: {type: integer}
         upstream_bits_per_second_peak: {type: integer}
         upstream_bytes_total: {type: integer}
+        spooled_bytes: {type: integer, description: Reports that it keeps on disk until their epochs are finalized.}
         stats:
           type: object
           description: Of its last sealed epoch.

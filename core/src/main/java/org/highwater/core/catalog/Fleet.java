@@ -35,7 +35,8 @@ public interface Fleet {
       @Nullable TrafficStats stats,
       Map<String, Long> counters,
       String problem,
-      int sourceDelayMs) {
+      int sourceDelayMs,
+      long spooledBytes) {
     /** Whether its input takes most of the time that an answer has. */
     public boolean waitsForExports() {
       return sourceDelayMs > Epochs.DEADLINE_MS / 2;

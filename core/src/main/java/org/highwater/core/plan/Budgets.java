@@ -64,6 +64,9 @@ public final class Budgets {
   /** Encoded reports that wait to be sent or acknowledged: ten seconds of a full uplink. */
   public static final int SEND_BUFFER_BYTES = 2_500_000;
 
+  /** Those that do not fit there wait on disk: an hour of a full uplink. */
+  public static final long SPOOL_BYTES = 3_600L * UPLINK_BYTES_PER_SECOND;
+
   /**
    * The most 64-bit words that one switch's reports of an epoch may be decoded into. Coordinators
    * allow at least so many words and so many reports, and take a switch that sends more for

@@ -210,13 +210,6 @@ final class Api {
       peaks.put(
           field, devices.findValues(field).stream().mapToLong(JsonNode::asLong).max().orElse(0));
     }
-    ObjectNode dropped = peaks.putObject("epochs_dropped");
-    for (JsonNode device : devices) {
-      long epochs = device.path("events").path("epochs_dropped_from_send_buffer").asLong();
-      if (epochs > 0) {
-        dropped.put(device.path("id").asText(), epochs);
-      }
-    }
     return peaks;
   }
 }

@@ -82,44 +82,6 @@ final class Conditions {
     return 2 * sound.size() > history.run.coordinators().size() ? sound : List.of();
   }
 
-  /** For how long of this while no switch could hand a report to any coordinator. */
-  long allStoppedMs(long fromMs, long untilMs) {
-    long sum = 0;
-    for (Fault fault : history.faults) {
-      // That fault only parts the coordinators from each other.
-      if (fault.coordinators().containsAll(history.run.coordinators())
-          && !fault.kind().startsWith("no-majority")) {
-        long backMs = Math.min(untilMs, firstReplyFrom(fault.endMs()));
-        sum += Math.max(0, backMs - Math.max(fromMs, fault.startMs()));
-      }
-    }
-    return sum;
-  }
-
-  /** A coordinator that answers at all must store reports, whether or not it is ready. */
-  private long firstReplyFrom(long fromMs) {
-    return history.calls(Ask.READY).stream()
-        .filter(call -> call.sentMs() >= fromMs && call.status() != 0)
-        .mapToLong(Call::receivedMs)
-        .min()
-        .orElse(Long.MAX_VALUE);
-  }
-
-  /** The switches that say in this while that they gave up an epoch for lack of room. */
-  DeviceSet overflowed(long fromMs, long untilMs) {
-    Map<String, Long> before = new HashMap<>();
-    Map<String, Long> after = new HashMap<>();
-    for (Call call : history.calls(Ask.DEVICES)) {
-      if (call.status() == 200 && call.receivedMs() <= untilMs) {
-        Map<String, Long> counts = call.receivedMs() < fromMs ? before : after;
-        for (var each : call.requiredReply().path("epochs_dropped").properties()) {
-          counts.merge(each.getKey(), each.getValue().asLong(), Math::max);
-        }
-      }
-    }
-    return enrolled(id -> after.getOrDefault("" + id, 0L) > before.getOrDefault("" + id, 0L));
-  }
-
   /** When the first outage ends that has not ended by then. */
   long firstReadyFrom(long fromMs) {
     return outages.stream()

@@ -176,13 +176,7 @@ final class EpochChecks {
     if (dueMs > history.run.endMs()) {
       return;
     }
-    // A busy switch's send buffer fills as fast as it empties, and then its reports never arrive.
-    long startMs = Epochs.startMs(epoch);
-    DeviceSet owed =
-        conditions.allStoppedMs(startMs - SENT_WITHIN_MS, dueMs) > SENT_WITHIN_MS
-            ? switches.minus(conditions.overflowed(startMs, dueMs))
-            : switches;
-    Function<PublishedAnswer, DeviceSet> absent = a -> owed.minus(revisedBy(a, dueMs).contributors);
+    Function<PublishedAnswer, DeviceSet> absent = a -> switches.minus(revisedBy(a, dueMs).contributors);
     checkNone(
         promise,
         answers.stream().filter(answer -> !absent.apply(answer).isEmpty()).toList(),

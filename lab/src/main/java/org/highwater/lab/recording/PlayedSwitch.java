@@ -1,5 +1,6 @@
 package org.highwater.lab.recording;
 
+import org.highwater.agent.uplink.Spool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -59,6 +60,7 @@ final class PlayedSwitch implements Uplink.Owner {
       List<String> coordinators,
       Connection.Dialer dialer,
       Switch.SocketMeter sockets,
+      Spool spool,
       PlanCompiler plans,
       FleetRecording recording,
       SealDelays seals,
@@ -73,6 +75,7 @@ final class PlayedSwitch implements Uplink.Owner {
     incarnation = random.nextLong();
     jitterMs = random.nextInt(MOST_JITTER_MS);
     uplink = new Uplink(id, coordinators, dialer, Clock.SYSTEM, random, this, new EventCounters());
+    uplink.spoolTo(spool);
   }
 
   /** Sends what is due, and returns the milliseconds until it should be called again. */
@@ -146,6 +149,7 @@ final class PlayedSwitch implements Uplink.Owner {
               .setPlanVersion(plan.version())
               .setCountersPeakEver(countersPeak)
               .setUpstreamBytesTotal(sockets.totalBytes())
+.setSpooledBytes(uplink.spooledBytes())
               .setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond()));
     } else {
       control.setProgress(control.getProgress().toBuilder().setEpoch(epoch));

@@ -1,5 +1,6 @@
 package org.highwater.lab.recording;
 
+import org.highwater.agent.uplink.SpoolFile;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -57,8 +58,7 @@ public final class Player {
             new TlsConnection(listener, thread)
                 .dial(address, tls, thread, pipeline -> pipeline.addLast(sockets));
     var played =
-        new PlayedSwitch(
-            id, coordinators, dialer, sockets, plans, recording, seals, () -> playlist);
+        new PlayedSwitch(id, coordinators, dialer, sockets, SpoolFile.in(credentials.certificate().resolveSibling("")), plans, recording, seals, () -> playlist);
     thread.execute(() -> poll(played, thread));
     Thread.sleep(START_GAP_MS);
   }

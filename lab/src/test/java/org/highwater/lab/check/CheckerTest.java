@@ -213,44 +213,11 @@ class CheckerTest {
   }
 
   @Test
-  void aLongOneExcusesOnlyASwitchWhoseSendBufferOverflowedInIt() throws IOException {
+  void aLongOutageExcusesNoSwitchThatSaysItDroppedAnEpoch() throws IOException {
     endMs = CLOSE_MS + 60_000;
     loseTheMajorityUntil(CLOSE_MS + 4_100);
     publish(1, PARTIAL, 5_000, 5_000, 5_000);
-    call(Ask.DEVICES, "a", "", CLOSE_MS - 9_000, 200, "{'epochs_dropped': {'1': 2}}");
-    call(Ask.DEVICES, "a", "", CLOSE_MS + 8_000, 200, "{'epochs_dropped': {'0': 1, '1': 2}}");
-    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
-
     call(Ask.DEVICES, "a", "", CLOSE_MS + 9_000, 200, "{'epochs_dropped': {'1': 3}}");
-    assertThat(check().broken()).isEmpty();
-  }
-
-  @Test
-  void anOverflowIsNotExcusedWhileACoordinatorRunsThatIsNotReady() throws IOException {
-    endMs = CLOSE_MS + 60_000;
-    faults.add(new Fault(1, "kill-all", CLOSE_MS - 6_000, CLOSE_MS, COORDINATORS, null, null));
-    call(Ask.READY, "a", "", CLOSE_MS + 1_000, 503, "{}");
-    COORDINATORS.forEach(each -> call(Ask.READY, each, "", CLOSE_MS + 4_100, 200, "{}"));
-    publish(1, PARTIAL, 5_000, 5_000, 5_000);
-    call(Ask.DEVICES, "a", "", CLOSE_MS + 9_000, 200, "{'epochs_dropped': {'1': 1}}");
-    assertThat(check().broken()).containsKey(Promise.LATE_REPORTS);
-  }
-
-  @Test
-  void norIsAnAbsenceByAMuchLaterOverflow() throws IOException {
-    endMs = CLOSE_MS + 60_000;
-    loseTheMajorityUntil(CLOSE_MS + 4_100);
-    publish(1, PARTIAL, 5_000, 5_000, 5_000);
-    call(Ask.DEVICES, "a", "", CLOSE_MS + 55_000, 200, "{'epochs_dropped': {'1': 1}}");
-    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
-  }
-
-  @Test
-  void aShortOneExcusesNoOverflow() throws IOException {
-    endMs = CLOSE_MS + 60_000;
-    loseTheMajorityUntil(CLOSE_MS + 1_000);
-    publish(1, PARTIAL, 2_000, 2_000, 2_000);
-    call(Ask.DEVICES, "a", "", CLOSE_MS + 9_000, 200, "{'epochs_dropped': {'1': 1}}");
     assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
   }
 

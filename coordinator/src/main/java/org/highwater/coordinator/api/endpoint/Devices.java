@@ -95,7 +95,7 @@ final class Devices {
             id ->
                 known.containsKey(id)
                     ? known.get(id)
-                    : new Device(id, false, null, 0, 0, 0, 0, null, Map.of(), "", 0))
+                    : new Device(id, false, null, 0, 0, 0, 0, null, Map.of(), "", 0, 0))
         .toList();
   }
 
@@ -169,6 +169,7 @@ final class Devices {
     json.writeNumberField("counters_peak", device.countersPeak());
     json.writeNumberField("upstream_bits_per_second_peak", device.upstreamBitsPerSecondPeak());
     json.writeNumberField("upstream_bytes_total", device.upstreamBytesTotal());
+    json.writeNumberField("spooled_bytes", device.spooledBytes());
     if (device.stats() != null) {
       json.writeFieldName("stats");
       write(json, device.stats());

@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.agent.uplink.Spool;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.PlanCompiler;
@@ -56,10 +57,12 @@ final class PaddingSwitch implements Uplink.Owner {
       List<String> coordinators,
       Connection.Dialer dialer,
       Clock clock,
+      Spool spool,
       SplittableRandom random) {
     this.clock = clock;
     incarnation = random.nextLong();
     uplink = new Uplink(id, coordinators, dialer, clock, random.split(), this, new EventCounters());
+    uplink.spoolTo(spool);
     frames = new FrameBuilder(uplink::enqueue);
     epoch = Epochs.at(clock.unixMs());
     frames.open(epoch);

@@ -209,7 +209,7 @@ public final class SimulatedCluster {
     List<String> addresses =
         coordinators.stream().map(each -> each.member().getSwitches()).toList();
     if (traffic.isPadding(id)) {
-      host.loop(new PaddingSwitch(id, addresses, network.dialerOf(host), host, random)::poll);
+      host.loop(new PaddingSwitch(id, addresses, network.dialerOf(host), host, SimulatedSpool.on(host), random)::poll);
       return;
     }
     Switch node =
@@ -222,6 +222,7 @@ public final class SimulatedCluster {
             new PlanCompiler(),
             host,
             random);
+    node.spoolTo(SimulatedSpool.on(host));
     host.loop(node::poll);
   }
 }

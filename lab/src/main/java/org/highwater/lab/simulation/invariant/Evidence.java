@@ -58,12 +58,6 @@ public final class Evidence {
     return expected;
   }
 
-  /** Whether its send buffer holds only a few epochs. */
-  boolean isBusy(Host device) {
-    int id = device.identity().switchId();
-    return cluster.traffic.isBusy(id) || cluster.traffic.isPadding(id);
-  }
-
   void forEachAnswer(BiConsumer<Expected, Answer> check) {
     for (Expected expected : expected()) {
       expected.revisions().forEach(revision -> check.accept(expected, revision.answer()));

@@ -12,15 +12,11 @@ import org.highwater.lab.simulation.world.Host;
 /**
  * Pauses and cuts, however many, make a switch late and no more: if it was never killed, and could
  * report within 30 s of the close, it is in the last revision. Even a long outage of the
- * coordinators loses nothing that fits in its send buffer.
+ * coordinators loses nothing.
  */
 final class LateNotLost implements Invariant {
   /** Leaves a switch time to reconnect before its report is 30 s late. */
   static final int BACK_WITHIN_MS = Epochs.LATE_REPORT_MS - 2 * Fault.RECOVERY_MS;
-
-  /** A full uplink's reports fill the send buffer in this time. */
-  private static final int BUFFERED_MS =
-      1_000 * (Budgets.SEND_BUFFER_BYTES / Budgets.UPLINK_BYTES_PER_SECOND);
 
   @Override
   public void check(Evidence run, Findings findings) {
@@ -45,34 +41,10 @@ final class LateNotLost implements Invariant {
     if (wasKilled(run, device, startMs, faults) || wasUninformed(run, expected, device)) {
       return true;
     }
-    if (run.isBusy(device) && mayOverflow(run, device, faults)) {
-      return true;
-    }
     if (faults.size() == 1 && !Faults.impair(faults, device)) {
       return false;
     }
     return faults.stream().anyMatch(fault -> fault.endMs() > expected.closeMs() + BACK_WITHIN_MS);
-  }
-
-  /** Whether the switch may have reached no coordinator for longer than its budget can bridge. */
-  static boolean mayOverflow(Evidence run, Host device, List<Fault> faults) {
-    List<Fault> stopping =
-        faults.stream().filter(fault -> fault.kind() != FaultKind.NO_MAJORITY).toList();
-    // A drain cannot end before the log has a leader again, so it lasts through a fault that it
-    // meets.
-    int drained =
-        stopping.stream()
-                .filter(fault -> fault.failures() > 0)
-                .flatMap(fault -> run.faults.during(fault.startMs(), fault.endMs()).stream())
-                .anyMatch(fault -> fault.kind() == FaultKind.DRAIN_TWO_COORDINATORS)
-            ? 2
-            : 0;
-    boolean allStopped = Faults.failures(stopping) + drained >= run.cluster.coordinators.size();
-    return stopping.stream()
-            .filter(f -> f.impaired().contains(device) || (allStopped && f.failures() > 0))
-            .mapToLong(fault -> fault.endMs() + Fault.RECOVERY_MS - fault.startMs())
-            .sum()
-        > BUFFERED_MS;
   }
 
   /** A restart costs more epochs if it then cannot get a plan, or if its clock is wrong. */

@@ -69,19 +69,7 @@ final class LateReportsRevised implements Invariant {
             .anyMatch(
                 fault ->
                     fault.endMs() > arrival.atMs() && fault.impaired().contains(arrival.from()));
-    return (failures > 0 && switchFails) || mayHaveOverflowed(run, arrival, fromMs, dueMs);
-  }
-
-  /** Its holders died as it arrived, and were then away for longer than the send buffer lasts. */
-  private static boolean mayHaveOverflowed(
-      Evidence run, Uplinks.Arrival arrival, long fromMs, long dueMs) {
-    List<Fault> kills =
-        run.faults.during(fromMs, arrival.atMs() + Epochs.LENGTH_MS).stream()
-            .filter(fault -> fault.kind().kills())
-            .toList();
-    return Faults.failures(kills) >= 2
-        && run.isBusy(arrival.from())
-        && LateNotLost.mayOverflow(run, arrival.from(), run.faults.during(fromMs, dueMs));
+    return failures > 0 && switchFails;
   }
 
   private static boolean includes(Evidence.Expected expected, Host device, long byMs) {

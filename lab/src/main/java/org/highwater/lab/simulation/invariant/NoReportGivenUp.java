@@ -8,7 +8,7 @@ import org.highwater.lab.simulation.world.Host;
 
 /**
  * Whatever befalls the coordinators, and for however long, each switch is in the last revision of
- * each epoch. Only these excuse it: its own death or long absence, its send buffer's size, or a
+ * each epoch. Only these excuse it: its own death or long absence, or a
  * query that it had not heard of. It needs a run that has been calm for long enough to send every
  * backlog.
  */
@@ -32,7 +32,6 @@ public final class NoReportGivenUp implements Invariant {
     List<Fault> faults = run.faults.during(startMs, run.endMs);
     long backByMs = expected.closeMs() + LateNotLost.BACK_WITHIN_MS;
     return LateNotLost.wasKilled(run, device, startMs, faults)
-        || (run.isBusy(device) && LateNotLost.mayOverflow(run, device, faults))
         || run.faults.during(startMs, backByMs).stream()
             .filter(fault -> fault.kind() != FaultKind.CUT_MINORITY)
             .anyMatch(fault -> fault.impaired().contains(device) && fault.endMs() > backByMs)

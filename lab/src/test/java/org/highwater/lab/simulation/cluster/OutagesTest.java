@@ -76,7 +76,7 @@ class OutagesTest {
     assertThat(missingFrom(EPOCH, EPOCH)).isEmpty();
   }
 
-  /** Switch 1 has lost its frames, as a busy one does when its buffer fills. */
+  /** Switch 1 has crashed, and so has lost its frames. */
   @Test
   void coordinatorsThatRestartInTurnHandTheReportsOn() {
     start(Scenario.STANDARD);
@@ -538,23 +538,15 @@ class OutagesTest {
         .allMatch(value -> value <= (1 + answer.epsilon()) * answer.threshold());
   }
 
-  @Test
-  void aBusySwitchLosesNoEpochInACutThatItsSendBufferBridges() {
-    assertThat(missingAfterABusySwitchIsCutOffFor(6_000)).isEmpty();
+  @ParameterizedTest
+  @ValueSource(ints = {6_000, 25_000})
+  void aSwitchAtAFullUplinkLosesNoEpochInACut(int cutMs) {
+    assertThat(missingAfterABusySwitchIsCutOffFor(cutMs)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "K-55: a full uplink's reports fill the send buffer in ten seconds",
-      withExceptions = AssertionError.class)
-  void norInALongerOne() {
-    assertThat(missingAfterABusySwitchIsCutOffFor(25_000)).isEmpty();
-  }
-
-  /** The busy switches must discard the frames that these coordinators acknowledge meanwhile. */
   @ParameterizedTest
   @ValueSource(ints = {9_700, 13_000, 16_500})
-  void norIsOneLostWhileRestartedCoordinatorsCatchUp(int rejoinMs) {
+  void noEpochIsLostWhileRestartedCoordinatorsCatchUp(int rejoinMs) {
     start(Scenario.FULL_UPLINKS);
     new Operator(cluster, new SplittableRandom(1)).workUntil(Timeline.START_MS);
     timeline.runUntil(Epochs.closeMs(EPOCH) + 2_900);
