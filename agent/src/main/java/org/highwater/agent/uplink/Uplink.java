@@ -1,5 +1,6 @@
 package org.highwater.agent.uplink;
 
+import org.highwater.wire.message.HeardIncarnation;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.catalog.Receipt;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Uplink implements Connection.Listener {
   /** It keeps an hour of an idle switch's seals, whose bookkeeping the bytes do not count. */
-  public static final int MAX_EPOCHS = 720;
+  public static final int MAX_EPOCHS = Epochs.LONGEST_BACKLOG_MS / Epochs.LENGTH_MS;
 
   /** The longest that it waits on average to dial again, while it has no working home. */
   private static final int REDIAL_MS = 1_500;
@@ -108,6 +109,11 @@ public final class Uplink implements Connection.Listener {
   private long beganMs;
 
   private boolean hasRival;
+
+  /** The other process of this switch that was heard last, and when that was. */
+  private @Nullable HeardIncarnation rival;
+
+  private long rivalHeardMs;
 
   public Uplink(
       int id,
@@ -446,6 +452,9 @@ public final class Uplink implements Connection.Listener {
     }
     if (!route.heard) {
       draft.setRunningMs(now - beganMs).setHasRival(hasRival);
+      if (rival != null) {
+        draft.setRival(rival.toBuilder().setAgoMs(now - rivalHeardMs));
+      }
     }
     SwitchStatus status = draft.build();
     byte[] bytes = Messages.control(Upstream.newBuilder().setStatus(status).build());
@@ -512,6 +521,11 @@ public final class Uplink implements Connection.Listener {
     Downstream downstream = heeded(route, said, now);
     route.hear(downstream, now);
     hasRival = downstream.getHasRival() || (hasRival && route != home);
+    long heardMs = now - downstream.getRival().getAgoMs();
+    if (downstream.hasRival() && (rival == null || heardMs > rivalHeardMs)) {
+      rival = downstream.getRival();
+      rivalHeardMs = heardMs;
+    }
     routes.forEach(each -> each.serving &= !downstream.getExcludedList().contains(each.address));
     if (route == home) {
       sender.hear(home, downstream, now);
@@ -552,6 +566,7 @@ public final class Uplink implements Connection.Listener {
     disconnect();
     beganMs = clock.monotonicMs();
     hasRival = false;
+    rival = null;
     buffer.clear();
     sender = new Sender(clock, pacer, buffer);
   }

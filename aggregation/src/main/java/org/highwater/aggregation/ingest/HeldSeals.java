@@ -24,6 +24,8 @@ final class HeldSeals {
   /** Returns false if its switch has no more room. */
   boolean add(Seal seal) {
     List<Seal> held = byDevice.computeIfAbsent(seal.from().switchId(), _ -> new ArrayList<>());
+    // A switch that connects again sends a held seal again, as the store lacks it.
+    held.removeIf(each -> each.epoch() == seal.epoch() && each.incarnation() == seal.incarnation());
     int bytes = held.stream().mapToInt(each -> each.frame().length + OVERHEAD_BYTES).sum();
     return bytes < Budgets.SEND_BUFFER_BYTES && held.add(seal);
   }

@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -24,7 +25,8 @@ import org.highwater.wire.tls.Identity;
  * of any switch that has two homes or a rival.
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
- * so it is taken for dead once it has been silent for as long as a late report is awaited.
+ * so it is taken for dead once it has been silent for as long as a late report is awaited. A
+ * switch is told when its rival ran, and says so again to a coordinator that has restarted.
  */
 final class Incarnations {
   static final String PROBLEM =
@@ -192,6 +194,28 @@ final class Incarnations {
       }
     }
     return false;
+  }
+
+  /** The other incarnation that was heard last, if that was after this one began. */
+  @Nullable HeardIncarnation lastBeside(int device, long incarnation, long now) {
+    Run own = null;
+    Run other = null;
+    for (Run run : byDevice.getOrDefault(device, List.of())) {
+      own = run.incarnation == incarnation ? run : own;
+      other = run.incarnation == incarnation ? other : run;
+    }
+    return own != null && other != null && other.lastHeardMs > own.beganMs
+        ? other.describe(now)
+        : null;
+  }
+
+  /** Takes a switch's word for an incarnation that this coordinator has never heard of. */
+  void remind(Identity from, HeardIncarnation news, long now) {
+    if (byDevice.getOrDefault(from.switchId(), List.of()).stream()
+        .noneMatch(run -> run.incarnation == news.getStatus().getIncarnation())) {
+      long agoMs = Math.clamp(news.getAgoMs(), 0, Integer.MAX_VALUE);
+      hearOf(from, news.toBuilder().setAgoMs(agoMs).build(), now);
+    }
   }
 
   /** Whether another incarnation of the switch is a rival, and is not yet taken for dead. */

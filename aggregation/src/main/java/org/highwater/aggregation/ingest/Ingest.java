@@ -377,9 +377,9 @@ public final class Ingest implements Connection.Listener {
       if (status != null && status.getHome() && session.isHeard(now)) {
         long planVersion = downstream.confirmedPlanVersion(status);
         long listsVersion =
-            status.getListsWantedCount() == 0
-                ? planVersion
-                : Math.min(planVersion, status.getListsWanted(0).getId() - 1);
+            status.getListsWantedList().stream()
+                .mapToLong(wanted -> wanted.getId() - 1)
+                .reduce(planVersion, Math::min);
         least = delivery.least(least, planVersion, listsVersion);
       }
     }
@@ -407,11 +407,7 @@ public final class Ingest implements Connection.Listener {
     atBoth.and(describedSwitches);
     incarnations.suspect(atBoth);
     for (HeardIncarnation news : heartbeat.getIncarnationsList()) {
-      Identity from =
-          new Identity(
-              Identity.Role.SWITCH,
-              news.getName(),
-              new BigInteger(1, news.getSerial().toByteArray()));
+      Identity from = identityOf(news.getName(), news);
       if (reasonToRefuse(from) == null) {
         incarnations.hearOf(from, news, clock.monotonicMs());
       }
@@ -522,9 +518,10 @@ public final class Ingest implements Connection.Listener {
       if (ranTwice(session.device, incarnation, head.epoch())) {
         frame = leftOut(frame);
       } else if (incarnations.hasRival(session.device, incarnation)) {
-        isHeld =
-            heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
-        frame = isHeld ? frame : leftOut(frame);
+        isHeld = true;
+        // If there is no room to hold it, the switch is asked for it again.
+        session.lostFrames |=
+            !heldSeals.add(new HeldSeals.Seal(session.identity, incarnation, head.epoch(), frame));
       }
     }
     if (!isHeld && unjudged.areJudged()) {
@@ -665,7 +662,7 @@ public final class Ingest implements Connection.Listener {
       takeReceipts(session, status);
     }
     session.status = status;
-    session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
+    noteRivals(session, status);
     EpochReports due = store.epochs().get(Epochs.at(mesh.time().nowMs() - Epochs.DEADLINE_MS));
     if (news && status.getHome() && !status.getReturning() && due != null) {
       due.adopt(session.device);
@@ -704,6 +701,28 @@ public final class Ingest implements Connection.Listener {
       session.dueMs =
           Math.min(session.dueMs, session.answeredMs + TimeBudget.SWITCH_HEARTBEAT_MS / 2);
     }
+  }
+
+  private void noteRivals(SwitchSession session, SwitchStatus status) {
+    if (status.hasRival()) {
+      // A switch speaks only of its own id, whatever name the message has.
+      Identity rival = identityOf(session.identity.name(), status.getRival());
+      if (reasonToRefuse(rival) == null) {
+        incarnations.remind(rival, status.getRival(), session.heardMs);
+      }
+    }
+    session.hasRival = incarnations.hasRival(session.device, status.getIncarnation());
+    HeardIncarnation rival =
+        incarnations.lastBeside(session.device, status.getIncarnation(), session.heardMs);
+    if (rival != null && rival.getStatus().getUnixMs() != session.rivalSpokeUnixMs) {
+      session.rivalSpokeUnixMs = rival.getStatus().getUnixMs();
+      session.untoldRival = rival;
+    }
+  }
+
+  private static Identity identityOf(String name, HeardIncarnation heard) {
+    return new Identity(
+        Identity.Role.SWITCH, name, new BigInteger(1, heard.getSerial().toByteArray()));
   }
 
   @Override

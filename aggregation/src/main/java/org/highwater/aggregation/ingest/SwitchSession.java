@@ -1,5 +1,6 @@
 package org.highwater.aggregation.ingest;
 
+import org.highwater.wire.message.HeardIncarnation;
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
 import org.highwater.core.catalog.Receipt;
@@ -83,6 +84,12 @@ final class SwitchSession {
 
   /** As of its last status. */
   boolean hasRival;
+
+  /** Another process that has run beside this one, until the switch has been told of it. */
+  @Nullable HeardIncarnation untoldRival;
+
+  /** When that process last spoke, by its own clock. */
+  long rivalSpokeUnixMs;
 
   boolean toldPaced;
   boolean toldServing;

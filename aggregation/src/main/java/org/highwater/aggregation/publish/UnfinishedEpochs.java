@@ -23,8 +23,11 @@ public final class UnfinishedEpochs {
     REVISES
   }
 
+  /** Even a twentieth of the uplink carries a full epoch in this time. */
+  private static final int BACKLOG_STEP_MS = 120_000;
+
   private final EpochClock taking = new EpochClock(Epochs.LONGEST_CLAIM_MS);
-  private final EpochClock revising = new EpochClock(Epochs.LONGEST_CLAIM_MS);
+  private final EpochClock revising = new EpochClock(Epochs.LONGEST_BACKLOG_MS);
 
   /** By epoch, when it was last claimed, by {@link #taking}. */
   private final NavigableMap<Long, Long> claims = new TreeMap<>();
@@ -35,6 +38,9 @@ public final class UnfinishedEpochs {
 
   /** When the last interruption ended, by {@link #taking}. */
   private long resumedMs;
+
+  /** When the oldest claim last ended before it was given up, by {@link #revising}. */
+  private long progressMs = Long.MIN_VALUE / 2;
 
   public UnfinishedEpochs(MeterRegistry metrics) {
     givenUp =
@@ -68,7 +74,11 @@ public final class UnfinishedEpochs {
     finishedBelow = logFinishedBelow;
     taking.forgetBefore(finishedBelow);
     revising.forgetBefore(finishedBelow);
+    Long oldest = claims.isEmpty() ? null : claims.firstKey();
     claims.values().removeIf(atMs -> taking.readingMs() - atMs > Epochs.REVISION_MS);
+    if (oldest != null && !claims.containsKey(oldest)) {
+      progressMs = revising.readingMs();
+    }
     givenUp.increment(claims.headMap(finishedBelow).size());
     claims.headMap(finishedBelow).clear();
   }
@@ -86,6 +96,10 @@ public final class UnfinishedEpochs {
     } else if (!claims.isEmpty()) {
       first = Math.min(first, claims.firstKey());
     }
-    return Math.max(first, revising.firstYoungerThan(Epochs.LONGEST_CLAIM_MS));
+    boolean isCatchingUp = revising.readingMs() - progressMs < BACKLOG_STEP_MS;
+    return Math.max(
+        first,
+        revising.firstYoungerThan(
+            isCatchingUp ? Epochs.LONGEST_BACKLOG_MS : Epochs.LONGEST_CLAIM_MS));
   }
 }

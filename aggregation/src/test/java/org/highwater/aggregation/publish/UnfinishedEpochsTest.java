@@ -70,6 +70,31 @@ class UnfinishedEpochsTest {
     assertThat(givenUp()).isOne();
   }
 
+  @Test
+  void aBacklogThatIsBeingWorkedOffIsAwaitedForUpToAnHour() {
+    claimed = 100;
+    for (long epoch = 104; epoch <= 1_000; epoch += 4) {
+      runUntil(epoch, Service.REVISES);
+      claimed++;
+    }
+    assertThat(givenUp()).isZero();
+
+    for (long epoch = 1_004; epoch <= 1_100; epoch += 4) {
+      runUntil(epoch, Service.REVISES);
+      claimed++;
+    }
+    assertThat(finishedBelow).isGreaterThanOrEqualTo(1_100 - 720);
+  }
+
+  @Test
+  void aSwitchThatOnlyDropsTheEpochsThatAreGivenUpGetsNoMoreTime() {
+    for (long epoch = 101; epoch <= 500; epoch++) {
+      claimed = Math.max(100, finishedBelow);
+      runUntil(epoch, Service.REVISES);
+    }
+    assertThat(finishedBelow).isGreaterThanOrEqualTo(500 - 120);
+  }
+
   private double givenUp() {
     return metrics.counter("highwater.epochs.given.up").count();
   }

@@ -18,9 +18,12 @@ public final class Epochs {
 
   /**
    * A report that is known to wait keeps its epoch open for at most this long, counted while the
-   * cluster makes revisions. The full send buffers of 4,000 switches take a quarter of it.
+   * cluster makes revisions, unless older reports keep arriving. Chosen by judgement.
    */
   public static final int LONGEST_CLAIM_MS = 600_000;
+
+  /** The same while older reports do keep arriving. A switch keeps its reports for this long. */
+  public static final int LONGEST_BACKLOG_MS = 3_600_000;
 
   /** A forecast from less of an epoch than this would be mostly noise. Chosen by judgement. */
   public static final int MIN_FORECAST_MS = 250;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * everything, so a run that fails can be replayed as often as it takes to see why.
  */
 public final class Simulation {
-  /** Long enough after the last fault for every gap to be filled and every revision made. */
+  /** Long enough after the last fault for every revision to be made, unless a switch has a backlog. */
   private static final int CALM_MS = 19_000;
 
   /**
@@ -61,7 +61,7 @@ public final class Simulation {
     List<String> violations = new ArrayList<>();
     try {
       timeline.runUntil(faults.endMs() + CALM_MS);
-      check(scenario, new Evidence(cluster, faults), checks, violations);
+      check(scenario, Evidence.afterBacklogs(cluster, faults), checks, violations);
     } catch (RuntimeException e) {
       violations.add(
           "Threw: at "

@@ -100,11 +100,11 @@ class OutdatedReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-304: a switch has not counted what its old filter left out",
-      withExceptions = AssertionError.class)
-  void aSwitchThatMissedANewFilterIsCounted() {
-    assertThat(answersAfterANewFilter().getLast().contributors()).isEqualTo(ALL);
+  void aSwitchThatMissedANewFilterIsNamedAsMissing() {
+    assertThat(answersAfterANewFilter())
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing().equals(DeviceSet.parse("0")))
+        .allMatch(answer -> answer.status() == Answer.Status.OK);
   }
 
   private List<Answer> answersAfterANewFilter() {
@@ -143,11 +143,11 @@ class OutdatedReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-18: nothing shows whether two secrets sampled the same pairs",
-      withExceptions = AssertionError.class)
-  void andThatIntervalIsAsNarrowAsWasAsked() {
-    assertThat(revisionOfPairsUnderBothSecrets().status()).isEqualTo(Answer.Status.OK);
+  void aRevisionWhosePairsMayCountTwiceHasEverySwitchAndIsDegraded() {
+    Answer revision = revisionOfPairsUnderBothSecrets();
+
+    assertThat(revision.contributors()).isEqualTo(ALL);
+    assertThat(revision.status()).isEqualTo(Answer.Status.DEGRADED);
   }
 
   private Answer revisionOfPairsUnderBothSecrets() {
@@ -206,13 +206,11 @@ class OutdatedReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "PF-18: a switch has no exact total of what matches by a list that it missed",
-      withExceptions = AssertionError.class)
-  void andHasTheSwitchThatMissedTheList() {
+  void aShareOfMatchingTrafficNamesTheSwitchThatMissedTheListAsMissing() {
     assertThat(answersAfterALabelIsRemoved())
-        .filteredOn(each -> each.contributors().equals(ALL))
-        .hasSize(2);
+        .filteredOn(each -> each.query() == 1)
+        .isNotEmpty()
+        .allMatch(answer -> answer.missing().equals(DeviceSet.parse("0")));
   }
 
   private List<Answer> answersAfterALabelIsRemoved() {

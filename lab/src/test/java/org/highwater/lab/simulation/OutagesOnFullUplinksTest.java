@@ -51,7 +51,7 @@ class OutagesOnFullUplinksTest {
     }
   }
 
-  /** In these, a backlog is still being sent when a {@link Simulation} ends. */
+  /** In these, a backlog is still being sent 19 s after the last fault. */
   @ParameterizedTest
   @ValueSource(longs = {38, 84, 100, 253})
   void aBacklogThatAStormHoldsUpIsNotLost(long seed) {
@@ -79,7 +79,6 @@ class OutagesOnFullUplinksTest {
   }
 
   private boolean isOfLateReports(String violation) {
-    return Invariant.ofLateReports().stream()
-        .anyMatch(invariant -> violation.startsWith(invariant.getClass().getSimpleName()));
+    return violation.startsWith(Invariant.ofRevisionTimes().getClass().getSimpleName());
   }
 }

@@ -204,6 +204,14 @@ public final class SimulatedCluster {
         Command.newBuilder().setTimestampMs(timeline.nowMs()).setForm(form).build().toByteArray());
   }
 
+  /** Starts a second process under that switch's id, on a host of its own. */
+  public Host startDuplicateOf(int id, SplittableRandom random) {
+    Host host = new Host(Identity.Role.SWITCH, "switch-" + id, timeline, random.split());
+    host.install(() -> startSwitch(host, random.split()));
+    host.start();
+    return host;
+  }
+
   private void startSwitch(Host host, SplittableRandom random) {
     int id = host.identity().switchId();
     List<String> addresses =

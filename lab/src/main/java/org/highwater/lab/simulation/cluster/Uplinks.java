@@ -1,5 +1,6 @@
 package org.highwater.lab.simulation.cluster;
 
+import org.highwater.core.time.Epochs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -95,6 +96,9 @@ public final class Uplinks implements Network.Tap {
   }
 
   public final List<Arrival> arrivals = new ArrayList<>();
+
+  /** When a coordinator last read a frame that was past its deadline, and that none had read before. */
+  public long lastLateFrameMs;
   private final Timeline timeline;
   private final Map<Host, Use> uses = new HashMap<>();
   private final Map<Host, Use> arrived = new HashMap<>();
@@ -173,6 +177,10 @@ public final class Uplinks implements Network.Tap {
                 seal == null ? "" : seal.isPartial() ? ", which abstains" : ", the seal"));
     Run run = new Run(from, incarnation, frame.epoch());
     Received received = runs.computeIfAbsent(run, unused -> new Received());
+    if (!received.sequences.get(frame.sequence())
+        && timeline.nowMs() > Epochs.closeMs(frame.epoch()) + Epochs.DEADLINE_MS) {
+      lastLateFrameMs = timeline.nowMs();
+    }
     received.sequences.set(frame.sequence());
     received.sealed = seal == null || seal.isPartial() ? received.sealed : frame;
     if (!received.whole

@@ -45,6 +45,26 @@ public final class Evidence {
     endMs = cluster.timeline.nowMs();
   }
 
+  /**
+   * Lets the run go on while an answer lacks a switch and late frames are still arriving, since a
+   * full uplink takes minutes to send a backlog.
+   */
+  public static Evidence afterBacklogs(SimulatedCluster cluster, Faults faults) {
+    while (true) {
+      Evidence evidence = new Evidence(cluster, faults);
+      if (evidence.endMs > cluster.seen.uplinks.lastLateFrameMs + Epochs.REVISION_MS
+          || evidence.endMs > faults.endMs() + Epochs.LONGEST_CLAIM_MS) {
+        return evidence;
+      }
+      Findings findings = new Findings();
+      new LateNotLost().check(evidence, findings);
+      if (findings.violations().isEmpty()) {
+        return evidence;
+      }
+      cluster.timeline.runUntil(evidence.endMs + Epochs.LENGTH_MS);
+    }
+  }
+
   /** Every epoch of every acknowledged query whose deadline passed within the run. */
   List<Expected> expected() {
     List<Expected> expected = new ArrayList<>();

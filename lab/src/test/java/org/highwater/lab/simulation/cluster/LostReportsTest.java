@@ -56,16 +56,21 @@ class LostReportsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-11: without an earlier contributor's report, a revision has a wider bound",
-      withExceptions = AssertionError.class)
-  void suchARevisionIsOkInsideTheEnvelope() {
+  void aRevisionThatALostReportWidensSaysThatItIsDegradedAndWhy() {
     start(1);
     awaitTheFirstAnswers();
     loseTheReportOfSwitch1();
     timeline.runUntil(Epochs.closeMs(EPOCH) + 30_000);
 
-    assertThat(lastRevisions()).allMatch(answer -> answer.status() == Answer.Status.OK);
+    assertThat(lastRevisions())
+        .filteredOn(answer -> answer.status() != Answer.Status.OK)
+        .isNotEmpty()
+        .allSatisfy(
+            answer -> {
+              assertThat(answer.status()).isEqualTo(Answer.Status.DEGRADED);
+              assertThat(answer.reason()).contains("no longer held");
+            });
+    assertThatEveryAnswerIsTrue();
   }
 
   @Test

@@ -409,14 +409,78 @@ class OutagesTest {
     putList("zenith");
     submit("src_ip@customers");
     cluster.switches.get(0).inbound.setBytesPerSecond(300_000);
+
+    assertThat(missingAfterACutWith(healMs, () -> putList(largeList()), 30_000))
+        .isEmpty();
+    assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 5);
+  }
+
+  @Test
+  void aSwitchThatWakesToALargeListWaitsForIt() {
+    start(Scenario.STANDARD);
+    putList("zenith");
+    submitJson(
+        "{'key': ['src_ip'], 'measure': 'bytes', 'threshold': {'share': 0.1, 'of': 'matched'},"
+            + " 'epsilon': 0.1, 'filter': {'src_ip@customers': ['zenith']}}");
+    cluster.switches.get(0).inbound.setBytesPerSecond(300_000);
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    cluster.switches.get(0).pause(24_000);
+    putList(largeList());
+    timeline.runUntil(timeline.nowMs() + 70_000);
+
+    assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 3);
+    assertThat(missingFrom(EPOCH, EPOCH + 8)).isEmpty();
+  }
+
+  @Test
+  void aRestartedSwitchFetchesTheListsInUseFirst() {
+    start(Scenario.STANDARD);
+    putList("zenith");
+    submit("src_ip@customers");
+    timeline.runUntil(Epochs.startMs(EPOCH));
+    putList("unused", largeList());
+    putList("idle", largeList());
+    timeline.runUntil(timeline.nowMs() + 1_000);
+    putList("acme");
+    long epoch = EPOCH + 8;
+    Host restarted = cluster.switches.get(0);
+    timeline.runUntil(Epochs.startMs(epoch) - 500);
+    cluster.network.crash(restarted, false);
+    restarted.start();
+    timeline.runUntil(timeline.nowMs() + 30_000);
+
+    assertThat(cluster.seen.plan().newestList("unused")).isPresent();
+    assertThat(newestList().firstEpoch()).isBetween(EPOCH, epoch);
+    assertThat(missingFrom(epoch, epoch + 2)).isEmpty();
+    assertThat(cluster.seen.revisions(1, epoch)).hasSize(1);
+  }
+
+  private static PrefixList largeList() {
     Map<Prefix, String> entries = new HashMap<>();
     new SplittableRandom(1)
         .longs(99_000)
         .forEach(n -> entries.put(new Prefix(false, 0, n >>> 32, 32), Long.toHexString(n)));
+    return PrefixList.of(entries);
+  }
 
-    assertThat(missingAfterACutWith(healMs, () -> putList(PrefixList.of(entries)), 30_000))
-        .isEmpty();
-    assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 5);
+  /** In the odd cases, every coordinator then restarts, and forgets the second process. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aSecondProcessCostsItsSwitchExactlyTheEpochsInWhichBothRan(int seed) {
+    start(Scenario.STANDARD);
+    submit("src_ip");
+    timeline.runUntil(Epochs.startMs(EPOCH) + 2_900);
+    Host second = cluster.startDuplicateOf(0, new SplittableRandom(seed));
+    timeline.runUntil(Epochs.startMs(EPOCH + 2) + 3_000);
+    cluster.network.crash(second, seed < 2);
+    timeline.runUntil(timeline.nowMs() + 1_000);
+    if (seed % 2 == 1) {
+      restartAll(1_000);
+    }
+    timeline.runUntil(timeline.nowMs() + 70_000);
+
+    assertThat(missingFrom(EPOCH, EPOCH + 2)).hasSize(3);
+    assertThat(missingFrom(EPOCH - 1, EPOCH + 10)).hasSize(3);
   }
 
   @Test
@@ -437,9 +501,10 @@ class OutagesTest {
   }
 
   @Test
-  @ExpectedToFail("PF-304: coordinators keep only so many of a query's earlier measurements")
-  void orSeventeen() {
-    assertThat(missingLongAfterEdits(17)).isEmpty();
+  void aSwitchThatMissedSeventeenMeasurementsIsMissingUntilItHasThePlan() {
+    assertThat(missingLongAfterEdits(17)).hasSize(3).allMatch(each -> each.endsWith("lacks 0"));
+    timeline.runUntil(timeline.nowMs() + Epochs.LENGTH_MS);
+    assertThat(missingFrom(EPOCH + 26, EPOCH + 26)).isEmpty();
   }
 
   private List<String> missingLongAfterEdits(int edits) {
@@ -1444,11 +1509,15 @@ class OutagesTest {
   }
 
   private void putList(PrefixList list) {
+    putList("customers", list);
+  }
+
+  private void putList(String name, PrefixList list) {
     commit(
         Command.newBuilder()
             .setPutList(
                 SavedList.newBuilder()
-                    .setName("customers")
+                    .setName(name)
                     .setContent(ByteString.copyFrom(list.encoded()))));
   }
 
