@@ -12,6 +12,7 @@ import org.highwater.core.plan.Plan;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.ListChunk;
 import org.highwater.wire.message.SwitchStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * The plan that a switch holds, and whether it is fit to begin an epoch with. An epoch cannot be
  * measured twice, so a query that is missing at its start is missing for good. A switch therefore
  * waits a little for a coordinator to send the plan watermark, which normally comes a second ahead.
- * It waits longer for an epoch through whose close it has slept.
+ * It waits longer for an epoch through whose close it has slept, and for as long as a prefix list
+ * that the epoch needs keeps arriving.
  */
 final class PlanCache {
   /**
@@ -42,6 +44,7 @@ final class PlanCache {
   private long compiledEpoch;
   private long polledMs;
   private long wokeMs;
+  private long listGrewMs = Long.MIN_VALUE / 2;
 
   /** It keeps its result in the compiler's cache. If it fails, so does {@link #compile}. */
   private Future<?> compiling = CompletableFuture.completedFuture(Plan.NONE);
@@ -108,7 +111,9 @@ final class PlanCache {
       wokeMs = isFirst && !plan.lists().isEmpty() ? clock.monotonicMs() : wokeMs;
       lists.follow(plan, compiledEpoch);
     }
-    news.getListsList().forEach(lists::take);
+    for (ListChunk chunk : news.getListsList()) {
+      listGrewMs = lists.take(chunk) ? clock.monotonicMs() : listGrewMs;
+    }
     // A coordinator whose clock is far ahead must not end all waiting.
     long watermark = Math.min(news.getPlanWatermarkEpoch(), Epochs.at(clock.unixMs()) + 2);
     watermarkEpoch = Math.max(watermarkEpoch, watermark);
@@ -135,6 +140,7 @@ final class PlanCache {
     if (!live && !isWholeFor(epoch) && lateMs - awakeMs >= Epochs.LENGTH_MS) {
       return awakeMs < Epochs.LATE_REPORT_MS;
     }
-    return Math.min(lateMs, awakeMs) < PATIENCE_MS;
+    boolean isListArriving = !hasListsFor(epoch) && clock.monotonicMs() - listGrewMs < PATIENCE_MS;
+    return Math.min(lateMs, awakeMs) < (isListArriving ? Epochs.LATE_REPORT_MS : PATIENCE_MS);
   }
 }

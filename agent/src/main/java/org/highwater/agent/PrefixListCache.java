@@ -1,5 +1,6 @@
 package org.highwater.agent;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,9 @@ final class PrefixListCache {
     final ListBuffer buffer;
     int received;
 
+    /** Whether some query of the plan reads it. It matters only until it is complete. */
+    boolean isUsed;
+
     Transfer(ListVersion version, ListBuffer buffer) {
       this.version = version;
       this.buffer = buffer;
@@ -35,7 +39,7 @@ final class PrefixListCache {
 
   private final PlanCompiler compiler;
 
-  /** By id, which is the order in which they are needed. */
+  /** By id. */
   private final Map<Long, Transfer> transfers = new TreeMap<>();
 
   PrefixListCache(PlanCompiler compiler) {
@@ -54,7 +58,11 @@ final class PrefixListCache {
         .retainAll(
             wanted.stream().flatMap(list -> Stream.of(list.id(), standInFor(list).id())).toList());
     for (ListVersion list : wanted) {
-      transfers.computeIfAbsent(list.id(), id -> new Transfer(list, compiler.bufferFor(list)));
+      Transfer transfer =
+          transfers.computeIfAbsent(list.id(), id -> new Transfer(list, compiler.bufferFor(list)));
+      transfer.isUsed =
+          !transfer.isComplete()
+              && plan.queries().stream().anyMatch(query -> query.uses(list.name()));
     }
   }
 
@@ -82,17 +90,21 @@ final class PrefixListCache {
         .orElse(list);
   }
 
+  /** Coordinators send in the order of the requests, so the lists in use are asked for first. */
   void askFor(SwitchStatus.Builder status) {
-    transfers.forEach(
-        (id, transfer) -> {
-          if (!transfer.isComplete()) {
-            status.addListsWanted(ListChunk.newBuilder().setId(id).setOffset(transfer.received));
-          }
-        });
+    transfers.values().stream()
+        .filter(transfer -> !transfer.isComplete())
+        .sorted(Comparator.comparing(transfer -> !transfer.isUsed))
+        .map(each -> ListChunk.newBuilder().setId(each.version.id()).setOffset(each.received))
+        .forEach(status::addListsWanted);
   }
 
-  /** A chunk may repeat bytes. One that would leave a gap is ignored, and is asked for again. */
-  void take(ListChunk chunk) {
+  /**
+   * A chunk may repeat bytes. One that would leave a gap is ignored, and is asked for again.
+   *
+   * @return whether it brought more of a list that is in use
+   */
+  boolean take(ListChunk chunk) {
     Transfer transfer = transfers.get(chunk.getId());
     long end = (long) chunk.getOffset() + chunk.getData().size();
     if (transfer != null
@@ -100,8 +112,11 @@ final class PrefixListCache {
         && chunk.getOffset() <= transfer.received
         && end <= transfer.buffer.size()) {
       transfer.buffer.write(chunk.getOffset(), chunk.getData());
+      boolean isMore = end > transfer.received;
       transfer.received = Math.max(transfer.received, (int) end);
+      return isMore && transfer.isUsed;
     }
+    return false;
   }
 
   /** Null unless all of it has arrived. */

@@ -1,6 +1,5 @@
 package org.highwater.agent;
 
-import org.highwater.agent.uplink.Spool;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.math.BigInteger;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import org.highwater.agent.lanes.Lanes;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.Backlog;
 import org.highwater.agent.uplink.EventCounters;
+import org.highwater.agent.uplink.Spool;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.catalog.Receipt;
 import org.highwater.core.flow.InputSampling;
@@ -322,7 +322,12 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
     boolean mayWait = pollSchedule.mayWaitForTuning(now - Epochs.startMs(epoch));
     BooleanSupplier paused = () -> mayWait && meter.wantsTuningFirst();
     batchBeganNanos = clock.monotonicNanos();
-    boolean caughtUp = cursor.read(Epochs.startMs(epoch), Math.min(now + 1, closeMs), now, () -> paused.getAsBoolean() || waitsForSpool(now));
+    boolean caughtUp =
+        cursor.read(
+            Epochs.startMs(epoch),
+            Math.min(now + 1, closeMs),
+            now,
+            () -> paused.getAsBoolean() || waitsForSpool(now));
     observe();
     // Also while behind: if the whole fleet is, nobody else can raise the sampling thresholds.
     reportProgress();
@@ -435,8 +440,8 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   }
 
   /**
-   * Earlier epochs are finished, or are more than the send buffer keeps. A switch whose clock is slow
-   * still measures, since its statistics are what shows that clock.
+   * Earlier epochs are finished, or are more than the send buffer keeps. A switch whose clock is
+   * slow still measures, since its statistics are what shows that clock.
    */
   private long firstUsefulEpoch(long now) {
     long current = Epochs.at(now);

@@ -1,7 +1,5 @@
 package org.highwater.agent;
 
-import org.highwater.agent.uplink.SpoolFile;
-import org.highwater.wire.process.FatalErrors;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -23,12 +21,14 @@ import java.util.stream.Stream;
 import org.highwater.agent.link.ConnectionLog;
 import org.highwater.agent.link.TlsDialer;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.uplink.SpoolFile;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
 import org.highwater.traffic.TraceException;
 import org.highwater.wire.build.Build;
 import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.message.Software;
+import org.highwater.wire.process.FatalErrors;
 import org.highwater.wire.tls.Credentials;
 import org.highwater.wire.tls.RevocationSignatures;
 import org.slf4j.Logger;

@@ -13,7 +13,8 @@ import org.highwater.wire.tls.Credentials;
  * @param coordinators {@code host:port} of coordinators' switch ports; it learns of others from
  *     them
  * @param revokedSerials of coordinators' certificates that it refuses from its start
- * @param revocationsFile where it keeps the revocations that it is told of; its receipts and its spool go beside that
+ * @param revocationsFile where it keeps the revocations that it is told of; its receipts and its
+ *     spool go beside that
  */
 public record SwitchSettings(
     int id,

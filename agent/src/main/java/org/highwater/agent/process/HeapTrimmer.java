@@ -1,11 +1,11 @@
 package org.highwater.agent.process;
 
-import org.highwater.wire.process.FatalErrors;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.highwater.agent.lanes.Lanes;
 import org.highwater.core.time.Clock;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.process.FatalErrors;
 
 /**
  * Keeps a switch's heap close to what is live. An epoch's filters and plan outlive the young

@@ -1,7 +1,5 @@
 package org.highwater.agent.uplink;
 
-import org.highwater.core.time.Clock;
-import java.util.stream.IntStream;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -12,8 +10,9 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.highwater.core.plan.Budgets;
-import org.highwater.core.time.Epochs;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.codec.EpochMasks;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;

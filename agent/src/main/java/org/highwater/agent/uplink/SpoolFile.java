@@ -65,7 +65,8 @@ public final class SpoolFile implements Spool.Storage {
       }
       File disk = folder.toFile();
       if (position + bytes.length > file.size()
-          && disk.getUsableSpace() < Math.min(RESERVE_BYTES, disk.getTotalSpace() / RESERVE_ONE_IN)) {
+          && disk.getUsableSpace()
+              < Math.min(RESERVE_BYTES, disk.getTotalSpace() / RESERVE_ONE_IN)) {
         throw new IOException("the disk is nearly full");
       }
       for (ByteBuffer rest = ByteBuffer.wrap(bytes); rest.hasRemaining(); ) {

@@ -1,6 +1,5 @@
 package org.highwater.agent.uplink;
 
-import org.highwater.wire.message.HeardIncarnation;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.catalog.Receipt;
@@ -15,6 +14,7 @@ import org.highwater.wire.codec.TrafficStatsCodec;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.Downstream;
+import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.message.Upstream;
 import org.highwater.wire.tls.Identity;

@@ -1,19 +1,18 @@
 package org.highwater.agent.uplink;
 
-import java.util.Arrays;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import org.highwater.core.time.Clock;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -21,6 +20,7 @@ import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.highwater.core.plan.Budgets;
+import org.highwater.core.time.Clock;
 import org.highwater.wire.message.Downstream;
 import org.highwater.wire.message.HeldFrames;
 
@@ -100,9 +100,15 @@ class SendBufferTest {
     /** The oldest that the home has whole, or else the oldest. */
     void dropAnEpoch() {
       Set<Long> undelivered = new HashSet<>(Set.of(openEpoch));
-      model.stream().filter(each -> !each.acknowledged).forEach(each -> undelivered.add(each.epoch));
+      model.stream()
+          .filter(each -> !each.acknowledged)
+          .forEach(each -> undelivered.add(each.epoch));
       long victim =
-          model.stream().map(each -> each.epoch).filter(epoch -> !undelivered.contains(epoch)).findFirst().orElse(model.get(0).epoch);
+          model.stream()
+              .map(each -> each.epoch)
+              .filter(epoch -> !undelivered.contains(epoch))
+              .findFirst()
+              .orElse(model.get(0).epoch);
       epochsLost += undelivered.contains(victim) ? 1 : 0;
       model.removeIf(each -> each.epoch == victim);
       openEpochDropped |= victim == openEpoch;

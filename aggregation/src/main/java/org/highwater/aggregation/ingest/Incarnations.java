@@ -1,6 +1,5 @@
 package org.highwater.aggregation.ingest;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -15,6 +14,7 @@ import org.highwater.core.time.TimeBudget;
 import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When each switch's last few incarnations ran, as far as this coordinator has heard. If two ran in
@@ -25,8 +25,8 @@ import org.highwater.wire.tls.Identity;
  * of any switch that has two homes or a rival.
  *
  * <p>Two that have run at once are <em>rivals</em>. A rival that falls silent may only be paused,
- * so it is taken for dead once it has been silent for as long as a late report is awaited. A
- * switch is told when its rival ran, and says so again to a coordinator that has restarted.
+ * so it is taken for dead once it has been silent for as long as a late report is awaited. A switch
+ * is told when its rival ran, and says so again to a coordinator that has restarted.
  */
 final class Incarnations {
   static final String PROBLEM =

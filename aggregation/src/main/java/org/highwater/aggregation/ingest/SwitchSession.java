@@ -1,6 +1,5 @@
 package org.highwater.aggregation.ingest;
 
-import org.highwater.wire.message.HeardIncarnation;
 import java.util.List;
 import org.highwater.aggregation.cluster.QueueDelay;
 import org.highwater.core.catalog.Receipt;
@@ -13,6 +12,7 @@ import org.highwater.wire.link.RevocationRelay;
 import org.highwater.wire.message.CreditRequest;
 import org.highwater.wire.message.EarlyTuning;
 import org.highwater.wire.message.Greeting;
+import org.highwater.wire.message.HeardIncarnation;
 import org.highwater.wire.message.SwitchStatus;
 import org.highwater.wire.tls.Identity;
 import org.jspecify.annotations.Nullable;

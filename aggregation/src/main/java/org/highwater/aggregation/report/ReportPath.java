@@ -1,6 +1,5 @@
 package org.highwater.aggregation.report;
 
-import org.highwater.wire.process.FatalErrors;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -31,6 +30,7 @@ import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.PeerCertificates;
 import org.highwater.wire.link.TlsConnection;
 import org.highwater.wire.link.TlsPort;
+import org.highwater.wire.process.FatalErrors;
 import org.highwater.wire.process.PeriodicTask;
 import org.highwater.wire.tls.Credentials;
 import org.slf4j.Logger;

@@ -1,10 +1,10 @@
 package org.highwater.aggregation.report;
 
-import org.highwater.wire.process.FatalErrors;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.highwater.core.time.TimeBudget;
+import org.highwater.wire.process.FatalErrors;
 
 /**
  * Hands what switches send to the owning thread, which collects it at each tick, so that no message

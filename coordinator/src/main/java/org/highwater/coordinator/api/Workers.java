@@ -1,6 +1,5 @@
 package org.highwater.coordinator.api;
 
-import org.highwater.wire.process.FatalErrors;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -13,6 +12,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.state.message.Token;
+import org.highwater.wire.process.FatalErrors;
 
 /**
  * The threads that run endpoints. Each token may occupy only a few, and so may all callers without

@@ -70,7 +70,8 @@ final class FleetMeters {
     gauge(
         "max.spooled.bytes",
         "The most reports that one switch keeps on its disk",
-        all -> all.stream().filter(Device::connected).mapToLong(Device::spooledBytes).max().orElse(0));
+        all ->
+            all.stream().filter(Device::connected).mapToLong(Device::spooledBytes).max().orElse(0));
     gauge(
         "worst.clock.offset.seconds",
         "How far the worst switch's clock is from the cluster's",

@@ -1,6 +1,5 @@
 package org.highwater.coordinator.monitor;
 
-import org.highwater.wire.process.FatalErrors;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
@@ -8,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.highwater.core.time.Epochs;
+import org.highwater.wire.process.FatalErrors;
 
 /**
  * Starts a concurrent collection twice a minute, in mid-epoch. G1 gives memory back only after one,
@@ -36,10 +36,11 @@ public final class PeriodicGc implements AutoCloseable {
   private void scheduleNext() {
     long late = Math.floorMod(System.currentTimeMillis() - AFTER_CLOSE_MS, Epochs.LENGTH_MS);
     thread.schedule(
-        FatalErrors.essential(() -> {
-          System.gc();
-          scheduleNext();
-        }),
+        FatalErrors.essential(
+            () -> {
+              System.gc();
+              scheduleNext();
+            }),
         EVERY_MS - late,
         TimeUnit.MILLISECONDS);
   }

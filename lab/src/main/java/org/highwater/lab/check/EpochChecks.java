@@ -176,7 +176,8 @@ final class EpochChecks {
     if (dueMs > history.run.endMs()) {
       return;
     }
-    Function<PublishedAnswer, DeviceSet> absent = a -> switches.minus(revisedBy(a, dueMs).contributors);
+    Function<PublishedAnswer, DeviceSet> absent =
+        a -> switches.minus(revisedBy(a, dueMs).contributors);
     checkNone(
         promise,
         answers.stream().filter(answer -> !absent.apply(answer).isEmpty()).toList(),

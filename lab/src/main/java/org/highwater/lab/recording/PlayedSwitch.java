@@ -1,6 +1,5 @@
 package org.highwater.lab.recording;
 
-import org.highwater.agent.uplink.Spool;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.highwater.agent.Switch;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.EventCounters;
+import org.highwater.agent.uplink.Spool;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.bound.PairSampling;
 import org.highwater.core.plan.Measurement;
@@ -149,7 +149,7 @@ final class PlayedSwitch implements Uplink.Owner {
               .setPlanVersion(plan.version())
               .setCountersPeakEver(countersPeak)
               .setUpstreamBytesTotal(sockets.totalBytes())
-.setSpooledBytes(uplink.spooledBytes())
+              .setSpooledBytes(uplink.spooledBytes())
               .setUpstreamBitsPerSecondPeak(8 * sockets.peakBytesPerSecond()));
     } else {
       control.setProgress(control.getProgress().toBuilder().setEpoch(epoch));

@@ -1,6 +1,5 @@
 package org.highwater.lab.recording;
 
-import org.highwater.agent.uplink.SpoolFile;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.highwater.agent.SocketCounter;
 import org.highwater.agent.plan.PlanCompiler;
+import org.highwater.agent.uplink.SpoolFile;
 import org.highwater.wire.link.Connection;
 import org.highwater.wire.link.KernelSockets;
 import org.highwater.wire.link.TlsConnection;
@@ -58,7 +58,16 @@ public final class Player {
             new TlsConnection(listener, thread)
                 .dial(address, tls, thread, pipeline -> pipeline.addLast(sockets));
     var played =
-        new PlayedSwitch(id, coordinators, dialer, sockets, SpoolFile.in(credentials.certificate().resolveSibling("")), plans, recording, seals, () -> playlist);
+        new PlayedSwitch(
+            id,
+            coordinators,
+            dialer,
+            sockets,
+            SpoolFile.in(credentials.certificate().resolveSibling("")),
+            plans,
+            recording,
+            seals,
+            () -> playlist);
     thread.execute(() -> poll(played, thread));
     Thread.sleep(START_GAP_MS);
   }

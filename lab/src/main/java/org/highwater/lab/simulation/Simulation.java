@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
  * everything, so a run that fails can be replayed as often as it takes to see why.
  */
 public final class Simulation {
-  /** Long enough after the last fault for every revision to be made, unless a switch has a backlog. */
+  /**
+   * Long enough after the last fault for every revision to be made, unless a switch has a backlog.
+   */
   private static final int CALM_MS = 19_000;
 
   /**

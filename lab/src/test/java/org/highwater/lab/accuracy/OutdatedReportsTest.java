@@ -41,7 +41,6 @@ import org.highwater.traffic.InputQuality;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Switches that have not heard of a change, on real meters and merges, held to the oracle. */
 class OutdatedReportsTest {

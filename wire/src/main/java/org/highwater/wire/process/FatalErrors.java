@@ -1,7 +1,7 @@
 package org.highwater.wire.process;
 
-import java.util.concurrent.RejectedExecutionException;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

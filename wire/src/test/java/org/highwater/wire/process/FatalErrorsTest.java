@@ -16,7 +16,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** D-11. Each case runs in a process of its own, with little direct memory. */
 class FatalErrorsTest {
   @ParameterizedTest
-  @CsvSource({"task, true", "thread, true", "socket, true", "harmless, false", "ended thread, true", "essential, true", "isolated, false"})
+  @CsvSource({
+    "task, true",
+    "thread, true",
+    "socket, true",
+    "harmless, false",
+    "ended thread, true",
+    "essential, true",
+    "isolated, false"
+  })
   void aServiceEndsOnlyIfItCannotGoOn(String place, boolean ends) throws Exception {
     Process process =
         new ProcessBuilder(
@@ -37,9 +45,10 @@ class FatalErrorsTest {
     public static void main(String[] args) throws Exception {
       FatalErrors.endThisProcess();
       Runnable allocate = () -> ByteBuffer.allocateDirect(2 << 20);
-      Runnable fail = () -> {
-        throw new IllegalStateException("on purpose");
-      };
+      Runnable fail =
+          () -> {
+            throw new IllegalStateException("on purpose");
+          };
       switch (args[0]) {
         case "ended thread" -> Thread.ofPlatform().start(fail).join();
         case "essential" -> runPeriodically(FatalErrors.essential(fail));

@@ -1,10 +1,10 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.agent.uplink.Spool;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.agent.plan.PlanCompiler;
 import org.highwater.agent.uplink.EventCounters;
+import org.highwater.agent.uplink.Spool;
 import org.highwater.agent.uplink.Uplink;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.query.Field;

@@ -217,7 +217,10 @@ public final class SimulatedCluster {
     List<String> addresses =
         coordinators.stream().map(each -> each.member().getSwitches()).toList();
     if (traffic.isPadding(id)) {
-      host.loop(new PaddingSwitch(id, addresses, network.dialerOf(host), host, SimulatedSpool.on(host), random)::poll);
+      host.loop(
+          new PaddingSwitch(
+                  id, addresses, network.dialerOf(host), host, SimulatedSpool.on(host), random)
+              ::poll);
       return;
     }
     Switch node =

@@ -1,6 +1,5 @@
 package org.highwater.lab.simulation.cluster;
 
-import org.highwater.core.time.Epochs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.highwater.agent.Switch;
+import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Network;
 import org.highwater.lab.simulation.world.Timeline;
@@ -97,8 +97,11 @@ public final class Uplinks implements Network.Tap {
 
   public final List<Arrival> arrivals = new ArrayList<>();
 
-  /** When a coordinator last read a frame that was past its deadline, and that none had read before. */
+  /**
+   * When a coordinator last read a frame that was past its deadline, and that none had read before.
+   */
   public long lastLateFrameMs;
+
   private final Timeline timeline;
   private final Map<Host, Use> uses = new HashMap<>();
   private final Map<Host, Use> arrived = new HashMap<>();

@@ -14,7 +14,6 @@ import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
 import org.highwater.lab.simulation.fault.Faults;
-import org.highwater.lab.simulation.world.Host;
 
 /** A finished run: what was done to the cluster, what was seen of it, and the exact counts. */
 public final class Evidence {

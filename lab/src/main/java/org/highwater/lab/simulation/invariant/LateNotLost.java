@@ -1,11 +1,9 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
-import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.fault.Fault;
-import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
 

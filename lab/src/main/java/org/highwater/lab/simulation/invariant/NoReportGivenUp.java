@@ -8,9 +8,8 @@ import org.highwater.lab.simulation.world.Host;
 
 /**
  * Whatever befalls the coordinators, and for however long, each switch is in the last revision of
- * each epoch. Only these excuse it: its own death or long absence, or a
- * query that it had not heard of. It needs a run that has been calm for long enough to send every
- * backlog.
+ * each epoch. Only these excuse it: its own death or long absence, or a query that it had not heard
+ * of. It needs a run that has been calm for long enough to send every backlog.
  */
 public final class NoReportGivenUp implements Invariant {
   @Override

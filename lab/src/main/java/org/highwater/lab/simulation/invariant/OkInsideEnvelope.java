@@ -18,7 +18,9 @@ final class OkInsideEnvelope implements Invariant {
                 () -> expected + " is degraded: " + answer.reason()));
   }
 
-  /** A switch cannot measure by a secret or a list that it has not heard of: see docs/protocol.md. */
+  /**
+   * A switch cannot measure by a secret or a list that it has not heard of: see docs/protocol.md.
+   */
   private static boolean isWidenedByAnOutdatedReport(Evidence run, Answer answer) {
     return run.cluster.scenario == Scenario.CHANGES
         && answer.revision() > 0

@@ -410,8 +410,7 @@ class OutagesTest {
     submit("src_ip@customers");
     cluster.switches.get(0).inbound.setBytesPerSecond(300_000);
 
-    assertThat(missingAfterACutWith(healMs, () -> putList(largeList()), 30_000))
-        .isEmpty();
+    assertThat(missingAfterACutWith(healMs, () -> putList(largeList()), 30_000)).isEmpty();
     assertThat(newestList().firstEpoch()).isBetween(EPOCH, EPOCH + 5);
   }
 
