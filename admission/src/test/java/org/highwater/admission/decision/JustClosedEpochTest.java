@@ -79,7 +79,7 @@ class JustClosedEpochTest implements Fleet {
   @Override
   public List<Device> devices() {
     return IntStream.range(0, SWITCHES)
-        .mapToObj(id -> new Device(id, true, null, 0, 0, 0, 0, null, Map.of(), "", 0, 0))
+        .mapToObj(id -> new Device(id, true, null, 0, 0, 0, 0, null, Map.of(), "", 0))
         .toList();
   }
 

@@ -229,7 +229,7 @@ class StatsCoverageTest implements Fleet {
   @Override
   public List<Device> devices() {
     return IntStream.range(0, SWITCHES)
-        .mapToObj(id -> new Device(id, id < connected, null, 0, 0, 0, 0, null, Map.of(), "", 0, 0))
+        .mapToObj(id -> new Device(id, id < connected, null, 0, 0, 0, 0, null, Map.of(), "", 0))
         .toList();
   }
 

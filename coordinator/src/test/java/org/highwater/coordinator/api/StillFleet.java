@@ -69,8 +69,8 @@ final class StillFleet implements Fleet {
             0,
             false);
     return List.of(
-        new Device(0, true, "a", 3, 10, 8_000, 1_000, stats, Map.of("resends", 2L), "", 0, 0),
-        new Device(1, false, null, 0, 0, 0, 0, null, Map.of(), "", 0, 0));
+        new Device(0, true, "a", 3, 10, 8_000, 1_000, stats, Map.of("resends", 2L), "", 0),
+        new Device(1, false, null, 0, 0, 0, 0, null, Map.of(), "", 0));
   }
 
   @Override

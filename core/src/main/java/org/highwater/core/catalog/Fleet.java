@@ -37,6 +37,34 @@ public interface Fleet {
       String problem,
       int sourceDelayMs,
       long spooledBytes) {
+    /** One that has nothing in its spool. */
+    public Device(
+        int id,
+        boolean connected,
+        @Nullable String home,
+        long clockOffsetMs,
+        int countersPeak,
+        long upstreamBitsPerSecondPeak,
+        long upstreamBytesTotal,
+        @Nullable TrafficStats stats,
+        Map<String, Long> counters,
+        String problem,
+        int sourceDelayMs) {
+      this(
+          id,
+          connected,
+          home,
+          clockOffsetMs,
+          countersPeak,
+          upstreamBitsPerSecondPeak,
+          upstreamBytesTotal,
+          stats,
+          counters,
+          problem,
+          sourceDelayMs,
+          0);
+    }
+
     /** Whether its input takes most of the time that an answer has. */
     public boolean waitsForExports() {
       return sourceDelayMs > Epochs.DEADLINE_MS / 2;

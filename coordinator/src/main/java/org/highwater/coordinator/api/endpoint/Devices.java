@@ -95,7 +95,7 @@ final class Devices {
             id ->
                 known.containsKey(id)
                     ? known.get(id)
-                    : new Device(id, false, null, 0, 0, 0, 0, null, Map.of(), "", 0, 0))
+                    : new Device(id, false, null, 0, 0, 0, 0, null, Map.of(), "", 0))
         .toList();
   }
 
