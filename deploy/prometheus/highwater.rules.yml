@@ -37,6 +37,13 @@ groups:
         annotations:
           summary: "Answers lack {{ $value }} switches."
           description: "highwater devices --problems names them, and says why."
+      - alert: HighwaterKeysCrowdedOut
+        expr: 'count by (job) (max by (job, query) (highwater_answer_keys_crowded_out > 0 or highwater_answer_peaks_crowded_out > 0))'
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scrapes leave out keys of {{ $value }} queries, so their history has holes."
+          description: "highwater_answer_keys_crowded_out names them. Raise max_keys, lower top, or scrape some queries in a job of their own."
 
   - name: highwater-coordinators
     rules:

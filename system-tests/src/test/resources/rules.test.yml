@@ -16,6 +16,17 @@ tests:
       - expr: count by (alertname) (ALERTS)
         eval_time: 10m
         exp_samples: [{labels: '{alertname="HighwaterCoordinatorNotReady"}', value: 1}]
+  - name: a scrape has no room for keys within top, while top alone cuts another query
+    interval: 1m
+    input_series:
+      - {series: 'highwater_answer_keys_omitted{job="highwater-answers", query="q-1"}', values: 500x10}
+      - {series: 'highwater_answer_keys_crowded_out{job="highwater-answers", query="q-1"}', values: 0x10}
+      - {series: 'highwater_answer_keys_crowded_out{job="highwater-answers", query="q-2"}', values: 0x5 9x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 5m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="HighwaterKeysCrowdedOut"}', value: 1}]
   - name: every coordinator is down
     interval: 1m
     input_series:

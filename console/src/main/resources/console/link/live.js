@@ -1,11 +1,12 @@
 // What every page shares: the caller, the cluster's status, the queries, and their recent answers.
 // One stream carries all queries, with only the largest key of each answer.
-import { EPOCH_MS, closeOf, countIds, switchNames } from '../format.js';
+import { EPOCH_MS, closeOf, countIds, spannedSeconds, switchNames } from '../format.js';
 import { observable } from '../view.js';
 import { get, learnMembers, pause, request } from './api.js';
 import { follow } from './stream.js';
 
 export const RECENT_EPOCHS = 24;
+const PEAK_MS = 60_000;
 const BACKFILL_ANSWERS = 1500;
 const STATUS_EVERY_MS = 2000;
 /** A query is about 600 bytes of the list, so a long list is read less often. */
@@ -34,6 +35,7 @@ export const live = observable(state);
 const nowMs = () => Date.now() + clockOffsetMs;
 export const dueEpoch = () => Math.floor((nowMs() - OVERDUE_MS) / EPOCH_MS) - 1;
 export const closedEpoch = () => Math.floor(nowMs() / EPOCH_MS) - 1;
+export const ageSeconds = ({ epoch }) => Math.round((nowMs() - closeOf(epoch)) / 1000);
 export const isLost = ({ lostAtMs }) => lostAtMs !== null && Date.now() - lostAtMs > 2000;
 
 function change(changes) {
@@ -65,6 +67,14 @@ export function trailingOf(id, recent) {
 export function currentOf(id, recent) {
   const named = trailingOf(id, recent);
   return named ? recent.find(({ epoch, revision }) => epoch === named.epoch && revision >= named.revision) : recent.at(-1);
+}
+
+/** Of the answers and revisions that were published in the last minute, the one with the largest key. */
+export function peakOf(recent) {
+  const rate = (answer) => answer.keys[0].estimate / spannedSeconds(answer);
+  return recent
+    .filter((answer) => answer.keys.length && answer.published_at_ms >= nowMs() - PEAK_MS)
+    .reduce((peak, answer) => (peak && rate(peak) > rate(answer) ? peak : answer), undefined);
 }
 
 function onAnswer(answer) {

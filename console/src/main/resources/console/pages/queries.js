@@ -1,6 +1,6 @@
 // Every query with its newest answer, and those that need a look counted above them.
 import { epochTime, keyLabel, keyText, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
-import { RECENT_EPOCHS, currentOf, dueEpoch } from '../link/live.js';
+import { RECENT_EPOCHS, currentOf, dueEpoch, peakOf } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf, partOfEnvelope } from '../parts/condition.js';
 import { QueryText } from '../parts/query-text.js';
@@ -12,7 +12,7 @@ const NOTHING = [];
 
 const VIEWS = {
   all: { label: 'Standing', holds: () => true },
-  listing: { label: 'Listing keys', holds: (row) => row.answer?.key_count > 0 },
+  listing: { label: 'Listing keys', holds: (row) => row.listing?.key_count > 0 },
   degraded: { label: 'Degraded', tone: 'bad', holds: (row) => row.answer && row.answer.status !== 'ok' },
   outside: { label: 'Outside envelope', tone: 'warn', holds: (row) => partOfEnvelope(row.saved, row.answer) > 1 },
   late: { label: 'Late or overdue', tone: 'warn', holds: (row) => row.overdue || row.answer?.late },
@@ -21,7 +21,7 @@ const VIEWS = {
   cancelled: { label: 'Cancelled', holds: () => true },
 };
 
-const excess = ({ answer }) => (answer?.keys[0] ? answer.keys[0].estimate / thresholdOf(answer.keys[0], answer) : 0);
+const excess = ({ listing: answer }) => (answer?.keys[0] ? answer.keys[0].estimate / thresholdOf(answer.keys[0], answer) : 0);
 const trouble = ({ overdue, answer }) => (overdue ? 100 : !answer ? 0 : (answer.status === 'ok' ? 0 : 10) + flawsOf(answer).length);
 
 /** Sorting is stable, and rows start newest first. */
@@ -36,11 +36,14 @@ const ORDERS = {
 function rowOf(saved, catchingUp, recent = NOTHING) {
   const answer = currentOf(saved.id, recent);
   const overdue = !catchingUp && saved.state === 'standing' && (recent.at(-1)?.epoch ?? saved.first_epoch - 1) < dueEpoch();
-  return { saved, recent, answer, overdue };
+  // The largest key is the current answer's, unless another key was larger in the last minute.
+  const peak = peakOf(recent);
+  const isSameKey = answer?.keys[0] && peak && keyText(answer.keys[0].key) === keyText(peak.keys[0].key);
+  return { saved, recent, answer, listing: isSameKey ? answer : (peak ?? answer), overdue };
 }
 
-function matches({ saved, answer }, search) {
-  const largest = answer?.keys[0]?.key;
+function matches({ saved, listing }, search) {
+  const largest = listing?.keys[0]?.key;
   const text = `${saved.id} ${saved.owner} ${saved.name ?? ''} ${saved.text} ${largest ?? ''} ${largest ? keyLabel(keyText(largest), saved.query.key) : ''}`.toLowerCase();
   return search.every((word) => text.includes(word));
 }
@@ -60,11 +63,11 @@ function Strip({ recent, newest }) {
 
 class Row extends Component {
   shouldComponentUpdate(next) {
-    return ['saved', 'recent', 'answer', 'overdue'].some((name) => next[name] !== this.props[name]);
+    return ['saved', 'recent', 'answer', 'listing', 'overdue'].some((name) => next[name] !== this.props[name]);
   }
 
-  render({ saved, recent, answer, overdue }) {
-    const top = answer?.keys[0];
+  render({ saved, recent, answer, listing, overdue }) {
+    const top = listing?.keys[0];
     const cancelled = saved.state === 'cancelled';
     return html`
       <tr class=${overdue || (answer && answer.status !== 'ok') ? 'troubled' : ''}>
@@ -79,9 +82,9 @@ class Row extends Component {
         </div></td>
         <td><${Strip} recent=${recent} newest=${answer?.epoch} /></td>
         <td class="number">${answer && whole(answer.key_count)}</td>
-        <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}</td>
+        <td class="clipped mono">${top ? keyLabel(keyText(top.key), saved.query.key) : answer && html`<small>none</small>`}${listing !== answer && html`<br /><small>at ${epochTime(listing.epoch)}</small>`}</td>
         <td class="number">
-          ${top && html`${unitsIn(answer, saved.query).amount(top.estimate)}<br /><small>${scaled(top.estimate / thresholdOf(top, answer))}× threshold</small>`}
+          ${top && html`${unitsIn(listing, saved.query).amount(top.estimate)}<br /><small>${scaled(top.estimate / thresholdOf(top, listing))}× threshold</small>`}
         </td>
       </tr>
     `;

@@ -3,7 +3,7 @@ import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsIn, whol
 import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
-import { digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
+import { ageSeconds, digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
 import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { EndingRules } from '../../parts/ending-rules.js';
@@ -15,6 +15,7 @@ import { FollowUpButton } from '../follow-up.js';
 import { useHistory } from './history.js';
 import { KeyHistory } from './key-history.js';
 import { Keys } from './keys.js';
+import { RecentKeys } from './recent-keys.js';
 import { Timeline } from './timeline.js';
 
 const SPANS = [[60, '5 min'], [180, '15 min'], [720, '1 hour']];
@@ -122,7 +123,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
       <div class="row">
         <h2 data-epoch=${shown?.epoch}>${shown ? `Answer at ${epochTime(shown.epoch)}` : 'Answers'}</h2>
         <div class="badges">${shown && html`<${AnswerBadges} answer=${{ ...shown, late: shown.late || latest.late }} />`}</div>
-        <span class="grow">${pinned !== null && html`<${Badge} tone="info">a past epoch: not live<//>`}</span>
+        <span class="grow">${pinned !== null && html`<${Badge} tone="info">a past epoch: not live<//>`}${trailing && shown && html`<${Badge} tone="info">${ageSeconds(shown)} s old<//>`}</span>
         <${Legend} />
         <div class="choice" role="group" aria-label="Epoch">
           <button aria-label="Earlier epoch" onClick=${() => step(-1)}>‹</button>
@@ -158,6 +159,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
           ${key && html`
             <${KeyHistory} saved=${saved} versionOf=${versionOf} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} onPick=${pick} />
           `}
+          ${pinned === null && saved.state === 'standing' && html`<${RecentKeys} key=${id} id=${id} query=${version.query} shown=${shown} />`}
           <${Contributors} answer=${shown} />
         </div>
       </div>

@@ -248,7 +248,7 @@ public final class AnswerPrinter {
       warnings.add(
           "MISSING "
               + switches(answer.missing())
-              + ": not counted here; flow exports and late reports come in a revision");
+              + ": not counted here; `highwater devices --problems` says why, and whether revisions will have them");
     }
     if (!answer.gaps().isEmpty()) {
       warnings.add(

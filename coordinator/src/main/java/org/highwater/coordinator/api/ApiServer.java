@@ -27,6 +27,7 @@ import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.endpoint.Endpoints;
 import org.highwater.coordinator.api.endpoint.Health;
+import org.highwater.coordinator.api.endpoint.RecentKeys;
 import org.highwater.coordinator.api.stream.StreamMeters;
 import org.highwater.coordinator.api.stream.Streams;
 import org.highwater.coordinator.config.ApiConfig;
@@ -50,6 +51,7 @@ public final class ApiServer implements AutoCloseable {
   private final int loops =
       Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
   private final Connections connections;
+  private final RecentKeys recentKeys;
   private final Vertx vertx;
   private final Map<Work, Workers> workers = new EnumMap<>(Work.class);
 
@@ -66,6 +68,7 @@ public final class ApiServer implements AutoCloseable {
 
   private ApiServer(Backend backend) throws IOException {
     this.backend = backend;
+    recentKeys = new RecentKeys(backend);
     config = backend.config().api();
     keyPair = config.certificate() == null ? null : ApiKeyPair.following(config);
     AnswersFirst answersFirst = new AnswersFirst(backend);
@@ -143,7 +146,7 @@ public final class ApiServer implements AutoCloseable {
     Thread.currentThread().setPriority(Thread.MAX_PRIORITY);
     Streams streams = new Streams(loop, backend, limits, diskReaders, meters);
     Dispatcher dispatcher = new Dispatcher(backend, new Authorizer(backend, limits), workers);
-    Router router = dispatcher.router(vertx, Endpoints.of(backend, streams));
+    Router router = dispatcher.router(vertx, Endpoints.of(backend, streams, recentKeys));
     // To Vert.x, -1 means one free port for all loops, and 0 one for each.
     int asked = config.listen().getPort() == 0 ? -1 : config.listen().getPort();
     return vertx

@@ -201,14 +201,48 @@ paths:
           in: path
           required: true
           description: >-
-            An epoch's number, an RFC 3339 time within it, or latest: the newest answer that has had time
-            for its revisions, whatever revision says.
+            An epoch's number, an RFC 3339 time within it, or latest: the newest answer that has the
+            switches which are steadily late, whatever revision says.
           schema: {type: string}
         - {$ref: "#/components/parameters/Revision"}
       responses:
         "200":
           description: The same bytes on every coordinator, for ever.
+          headers:
+            Highwater-Age-Ms: {description: "For latest: how long ago its epoch closed.", schema: {type: integer}}
           content: {application/json: {schema: {$ref: "#/components/schemas/Answer"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/queries/{id}/recent-keys:
+    get:
+      operationId: readRecentKeys
+      summary: Every key of the answers and revisions that were published in the last minute
+      x-role: viewer
+      parameters:
+        - {$ref: "#/components/parameters/Id"}
+        - {name: top, in: query, schema: {type: integer, default: 2000, maximum: 2000}}
+      responses:
+        "200":
+          description: Highest rate first. Each key is as it was in the answer that gave it its highest rate.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [complete, keys]
+                properties:
+                  complete: {type: boolean, description: False if top left keys out.}
+                  keys:
+                    type: array
+                    items:
+                      type: object
+                      required: [key, estimate, lower, upper, epoch, revision, covered_epochs]
+                      properties:
+                        key: {type: array, items: {type: [string, integer]}}
+                        estimate: {type: number}
+                        lower: {type: number}
+                        upper: {type: number}
+                        epoch: {type: integer}
+                        revision: {type: integer}
+                        covered_epochs: {type: integer, description: How many epochs the figures are for.}
         default: {$ref: "#/components/responses/Problem"}
   /v1/answers/stream:
     get:

@@ -24,7 +24,7 @@ class AccessTest extends TwoNodes {
   void everyEndpointRefusesWhoeverIsBelowItsRole() {
     String viewer = a.issue("\"owner\": \"v\", \"role\": \"viewer\"").text("token");
     String operator = a.issue(ANA).text("token");
-    for (Endpoint endpoint : Endpoints.of(a.backend, null)) {
+    for (Endpoint endpoint : Endpoints.of(a.backend, null, null)) {
       String method = endpoint.method().name();
       String path = endpoint.path().replaceAll("\\{\\w+}", "1");
       if (path.startsWith("/sign-on") && method.equals("POST")) {

@@ -47,7 +47,7 @@ class AdministrationTest extends TwoNodes {
     }
     assertThat(documented)
         .containsExactlyInAnyOrderElementsOf(
-            Endpoints.of(a.backend, null).stream()
+            Endpoints.of(a.backend, null, null).stream()
                 .map(one -> one.method() + " " + one.path() + " " + one.role())
                 .map(line -> line.toLowerCase(Locale.ROOT))
                 .toList());

@@ -8,23 +8,53 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.highwater.core.answer.Answer;
+import org.highwater.core.catalog.Fleet.Device;
+import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.flow.UnknownFields;
 import org.highwater.core.json.AnswerJson;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.Samples;
+import org.highwater.wire.codec.TrafficStatsCodec;
+import org.highwater.wire.message.StatsMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CurrentAnswersTest extends TwoNodes {
   private long first;
+  private int lackingFields;
+
+  /** What switches 0 and 1 state at the next tick. */
+  private final int[] delaysMs = {0, 0};
+
+  private final String[] problems = {"", ""};
+  private final boolean[] connected = {true, true};
 
   @BeforeEach
   void submit() {
     first = a.submit().number("first_epoch");
+    fleet.heldEpoch = first;
+    fleet.devices = () -> List.of(device(0), device(1));
+  }
+
+  private Device device(int id) {
+    long epoch = Epochs.at(fleet.nowMs - delaysMs[id]) - 1;
+    TrafficStats stats = TrafficStatsCodec.decode(stats(id).setEpoch(epoch).build());
+    return new Device(
+        id, connected[id], "a", 0, 0, 0, 0, stats, Map.of(), problems[id], delaysMs[id]);
+  }
+
+  private StatsMessage.Builder stats(int id) {
+    return StatsMessage.newBuilder()
+        .setDevice(id)
+        .setSamplingRate(fleet.samplingRate)
+        .setLackingFields(lackingFields)
+        .setEpochUnknownFields(lackingFields);
   }
 
   private ObjectNode answer(int epoch, int revision, String contributors) throws IOException {
@@ -33,7 +63,13 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   private void publish(ObjectNode answer, int msAfterClose) {
-    fleet.nowMs = Epochs.closeMs(answer.path("epoch").asLong()) + msAfterClose;
+    long closeMs = Epochs.closeMs(answer.path("epoch").asLong());
+    if (answer.path("revision").asInt() == 0) {
+      // The tick in the middle of this epoch.
+      fleet.nowMs = closeMs - 2_500;
+      a.periodicCommands.run();
+    }
+    fleet.nowMs = closeMs + msAfterClose;
     a.publish(List.of(AnswerJson.parse(answer.put("published_at_ms", fleet.nowMs))));
   }
 
@@ -80,6 +116,7 @@ class CurrentAnswersTest extends TwoNodes {
 
   @Test
   void aSwitchThatComesInRevisionsIsLateAndNotMissing() throws IOException {
+    delaysMs[0] = 17_000;
     for (int epoch = 0; epoch < 5; epoch++) {
       publish(answer(epoch, 0, "1-15"), 100);
       if (epoch >= 3) {
@@ -87,7 +124,7 @@ class CurrentAnswersTest extends TwoNodes {
       }
     }
     assertThat(health().path("missing").asText()).isEmpty();
-    assertThat(health().path("late").asText()).isEqualTo("0");
+    assertThat(health().path("delayed_by_exports").asText()).isEqualTo("0");
     assertThat(health().path("trailing"))
         .hasToString("[{\"epoch\":%d,\"revision\":1,\"queries\":[\"q-1\"]}]", first + 1);
     assertThat(a.get("/v1/queries/q-1/answers/latest").text("missing")).isEmpty();
@@ -99,6 +136,7 @@ class CurrentAnswersTest extends TwoNodes {
 
   @Test
   void aRouterWhoseRevisionsComeOnceAMinuteIsInEveryLatestAnswer() throws IOException {
+    delaysMs[0] = 60_000;
     for (int epoch = 0; epoch < 38; epoch++) {
       publish(answer(epoch, 0, "1-15"), 100);
       if (epoch > 13) {
@@ -111,7 +149,8 @@ class CurrentAnswersTest extends TwoNodes {
   }
 
   @Test
-  void soIsOneWhoseDelayGrows() throws IOException {
+  void aRouterWhoseDelayGrowsStaysInTheLatestAnswer() throws IOException {
+    delaysMs[0] = 17_000;
     for (int epoch = 0; epoch < 14; epoch++) {
       publish(answer(epoch, 0, "1-15"), 100);
       if (epoch == 3) {
@@ -123,7 +162,9 @@ class CurrentAnswersTest extends TwoNodes {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 30})
-  void aFloodWhileItsDelayGrowsSendsNothingBackInTime(int floodEpochs) throws IOException {
+  void aFloodWhileARoutersDelayGrowsIsShownAtOnceAndSendsNothingBackInTime(int floodEpochs)
+      throws IOException {
+    delaysMs[0] = 17_000;
     List<Long> shown = new ArrayList<>();
     for (int epoch = 0; epoch < 36; epoch++) {
       int revised = epoch < 7 ? epoch - 3 : epoch < 19 ? -1 : epoch - 15;
@@ -134,6 +175,7 @@ class CurrentAnswersTest extends TwoNodes {
         publish(isFlooded ? withFlood(answer) : answer, delayMs);
         if (epoch > 3) {
           shown.add(latestEpoch());
+          assertThat(recentKeys().contains("203.0.113.0/24") || epoch < 9 || epoch > 20).isTrue();
         }
       }
     }
@@ -142,6 +184,7 @@ class CurrentAnswersTest extends TwoNodes {
 
   @Test
   void aScrapeThatWaitsForADeadRouterStillHasAFloodElsewhere() throws IOException {
+    delaysMs[0] = 17_000;
     for (int epoch = 0; epoch < 4; epoch++) {
       publish(answer(epoch, 0, "1-15"), 100);
     }
@@ -150,31 +193,148 @@ class CurrentAnswersTest extends TwoNodes {
 
     assertThat(latestEpoch()).isZero();
     assertThat(a.get("/v1/answers/metrics").raw().body())
-        .containsPattern("highwater_newest_key_lower_bps.*203.0.113.0/24.* 4.8E12");
+        .containsPattern("highwater_key_peak_bps.*203.0.113.0/24.* 9.6E12");
   }
 
-  @Test
-  void andOnceThatRouterIsOverdueTheLatestAnswerMovesOnToShowIt() throws IOException {
-    loseARouterAfter(answer(0, 1, "0-15"));
-  }
-
-  @Test
-  @ExpectedToFail("A-811: one answer cannot show both floods")
-  void evenIfTheRouterHadALargerFlood() throws IOException {
-    loseARouterAfter(withFlood(answer(0, 1, "0-15"), "192.0.2.0/24", 5e12));
-  }
-
-  private void loseARouterAfter(ObjectNode itsLast) throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloodAtOneLateRouterIsShownAsSoonAsItIsPublishedThoughAnotherHasDied(
+      boolean amidLargerFlood) throws IOException {
+    Arrays.fill(delaysMs, 17_000);
+    ObjectNode itsLast = answer(0, 1, "0-15");
     for (int epoch = 0; epoch < 18; epoch++) {
+      connected[0] = epoch <= 3;
       publish(answer(epoch, 0, "2-15"), 100);
-      if (epoch >= 12) {
-        assertThat(latestEpoch()).isEqualTo(epoch - 5);
+      if (epoch >= 5) {
+        assertThat(latestEpoch()).isEqualTo(epoch - 4);
       }
-      if (epoch >= 3) {
-        ObjectNode revision = epoch == 3 ? itsLast : answer(epoch - 3, 1, "1-15");
+      if (epoch == 3) {
+        publish(amidLargerFlood ? withFlood(itsLast, "192.0.2.0/24", 5e12) : itsLast, 17_000);
+      } else if (epoch > 3) {
+        ObjectNode revision = answer(epoch - 3, 1, "1-15");
         publish(epoch - 3 == 7 ? withFlood(revision) : revision, 17_000);
       }
+      if (epoch == 10) {
+        assertThat(recentKeys()).contains("203.0.113.0/24");
+        assertThat(recentKeys().contains("192.0.2.0/24")).isEqualTo(amidLargerFlood);
+      }
     }
+  }
+
+  private List<String> recentKeys() {
+    return a.get("/v1/queries/q-1/recent-keys")
+        .json()
+        .path("keys")
+        .valueStream()
+        .map(key -> key.at("/key/0").asText())
+        .toList();
+  }
+
+  @Test
+  void aKeyKeepsItsPeakAndItsEpochForAMinuteAfterThatAnswerWasPublished() throws IOException {
+    for (int epoch = 0; epoch < 19; epoch++) {
+      ObjectNode answer = answer(epoch, 0, "1-15");
+      publish(epoch == 4 ? withFlood(answer, "203.0.113.0/24", 1e12) : answer, 100);
+      if (epoch == 5) {
+        publish(withFlood(answer(1, 1, "0-15")), 21_000);
+      }
+      if (epoch == 17) {
+        JsonNode peak = a.get("/v1/queries/q-1/recent-keys").json().at("/keys/0");
+        assertThat(peak.path("epoch").asLong()).isEqualTo(first + 1);
+        assertThat(peak.path("revision").asInt()).isOne();
+        assertThat(peak.path("estimate").asDouble()).isEqualTo(6e12);
+        assertThat(a.get("/v1/answers/metrics").raw().body())
+            .containsPattern(
+                "highwater_key_peak_close_timestamp_seconds.*203.0.113.0/24.* "
+                    + Epochs.closeMs(first + 1) / 1000.0);
+      }
+    }
+    assertThat(recentKeys()).doesNotContain("203.0.113.0/24");
+    assertThat(a.get("/v1/answers/metrics").raw().body()).doesNotContain("203.0.113.0/24");
+  }
+
+  @Test
+  void aListOfRecentKeysSaysWhetherItIsComplete() throws IOException {
+    publish(withFlood(answer(0, 0, "0-15")), 100);
+    publish(withFlood(answer(1, 0, "0-15"), "192.0.2.0/24", 1e12), 100);
+    assertThat(a.get("/v1/queries/q-1/recent-keys?top=2").text("complete")).isEqualTo("true");
+    assertThat(a.get("/v1/queries/q-1/recent-keys?top=1").text("complete")).isEqualTo("false");
+    assertThat(a.get("/v1/queries/q-1/recent-keys?top=2001").text("field")).isEqualTo("top");
+  }
+
+  @Test
+  void theLatestAnswerStatesItsAge() throws IOException {
+    publish(answer(0, 0, "0-15"), 1_234);
+    assertThat(
+            a.get("/v1/queries/q-1/answers/latest").raw().headers().firstValue("Highwater-Age-Ms"))
+        .hasValue("1234");
+  }
+
+  @Test
+  void aSwitchThatCameLateOnceAndThenHasADuplicateHoldsNoAnswerBack() throws IOException {
+    for (int epoch = 0; epoch < 12; epoch++) {
+      problems[0] = epoch > 4 ? "duplicate_switch" : "";
+      publish(answer(epoch, 0, epoch < 2 ? "0-15" : "1-15"), 100);
+      if (epoch == 3) {
+        publish(answer(2, 1, "0-15"), 6_000);
+      }
+      assertThat(latestEpoch()).isEqualTo(epoch);
+    }
+  }
+
+  @Test
+  void aSwitchWhoseReportsAreSteadilyLateIsAwaitedThoughItStatesNoDelay() throws IOException {
+    List<Long> shown = new ArrayList<>();
+    for (int epoch = 0; epoch < 12; epoch++) {
+      publish(answer(epoch, 0, epoch < 2 ? "0-15" : "1-15"), 100);
+      shown.add(latestEpoch());
+      if (epoch >= 3) {
+        publish(answer(epoch - 1, 1, "0-15"), 6_000);
+      }
+    }
+    assertThat(shown).isSorted().endsWith(9L);
+    assertThat(health().path("late").asText()).isEqualTo("0");
+  }
+
+  @Test
+  void aRouterThatComesBackSendsNothingBackInTime() throws IOException {
+    delaysMs[0] = 17_000;
+    List<Long> shown = new ArrayList<>();
+    for (int epoch = 0; epoch < 24; epoch++) {
+      connected[0] = epoch < 8 || epoch >= 12;
+      publish(answer(epoch, 0, "1-15"), 100);
+      if (epoch >= 3 && connected[0]) {
+        publish(answer(epoch - 3, 1, "0-15"), 17_000);
+      }
+      shown.add(latestEpoch());
+    }
+    assertThat(shown.subList(3, 24)).isSorted().endsWith(20L);
+  }
+
+  @Test
+  void queriesThatListNothingTakeNoRoomFromOneThatListsMuch() {
+    List<Answer> answers = new ArrayList<>(List.of(Samples.answer(1, first, 0, "0-15", 90)));
+    for (int query = 2; query <= 10; query++) {
+      a.send(Node.ADMIN, "POST", "/v1/queries", Node.QUERY.replace("big", "other" + query));
+      answers.add(Samples.answer(query, first, 0, "0-15", query == 2 ? 10 : 0));
+    }
+    a.publish(answers);
+
+    assertThat(keysIn("?top=2000&max_keys=100")).hasSize(100);
+    assertThat(a.get("/v1/answers/metrics?top=80&max_keys=60").raw().body())
+        .contains(
+            "highwater_answer_keys_crowded_out{query=\"q-1\",name=\"big\"} 30.0\n",
+            "highwater_answer_keys_omitted{query=\"q-1\",name=\"big\"} 40.0\n",
+            "highwater_answer_keys_crowded_out{query=\"q-2\",name=\"other2\"} 0.0\n");
+  }
+
+  @Test
+  void aSampledRouterThatLacksAFieldIsSaidToLackItAndNotJustToSample() throws IOException {
+    fleet.samplingRate = 1_024;
+    lackingFields = UnknownFields.TCP_FLAGS;
+    publish(answer(0, 0, "1-15"), 100);
+    assertThat(a.get("/v1/devices/0").json().at("/devices/0/problem").asText())
+        .contains("does not show every packet's", "flags");
   }
 
   private static ObjectNode withFlood(ObjectNode answer) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
@@ -31,6 +32,10 @@ final class StillFleet implements Fleet {
   volatile Runnable whileListing = () -> {};
   volatile boolean hasMajority = true;
   volatile int samplingRate;
+
+  /** If it is set, it stands in for the two idle switches. */
+  volatile Supplier<List<Device>> devices;
+
   volatile boolean hasHeardSwitchClocks = true;
   final List<Consumer<EarlyNotice>> noticeListeners = new CopyOnWriteArrayList<>();
 
@@ -47,6 +52,9 @@ final class StillFleet implements Fleet {
   @Override
   public List<Device> devices() {
     whileListing.run();
+    if (devices != null) {
+      return devices.get();
+    }
     TrafficStats stats =
         new TrafficStats(
             0,

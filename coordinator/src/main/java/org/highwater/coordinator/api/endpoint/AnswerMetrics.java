@@ -1,6 +1,8 @@
 package org.highwater.coordinator.api.endpoint;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +14,9 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.call.Work;
 import org.highwater.coordinator.api.endpoint.CurrentAnswers.Current;
+import org.highwater.coordinator.api.endpoint.RecentKeys.Listing;
+import org.highwater.coordinator.api.endpoint.RecentKeys.Peak;
+import org.highwater.coordinator.api.endpoint.RecentKeys.Peaks;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.Answer.ListedKey;
 import org.highwater.core.answer.DeviceSet;
@@ -28,7 +33,9 @@ import org.highwater.state.model.PublicNames;
  * The {@link CurrentAnswers} as Prometheus text, so that Prometheus can keep their history.
  *
  * <p>Keys come from the traffic, and so from attackers too. A scrape therefore has a limit on the
- * keys of one query and another on all of them, and says for each query how many it left out.
+ * keys of one query and another on all of them, and says for each query how many it left out. The
+ * room is shared by max-min fairness: no query loses a key while another has more. The peaks of the
+ * {@link RecentKeys} have as many keys again, in the bytes that are left.
  */
 final class AnswerMetrics {
   private static final int DEFAULT_TOP = 20;
@@ -36,11 +43,25 @@ final class AnswerMetrics {
   /** Ten keys for each of 500 queries. */
   private static final int DEFAULT_MAX_KEYS = 5_000;
 
-  /** Chosen, not measured: ten times the default, which is 150,000 series with their bounds. */
+  /** Chosen, not measured: ten times the default, which is 250,000 series with bounds and peaks. */
   private static final int MAX_KEYS = 50_000;
 
   /** Names and labels can make a key take 5 kB. The API holds at least 32 MB for its replies. */
   private static final int MAX_BYTES = 24 << 20;
+
+  /**
+   * One query's part of a scrape.
+   *
+   * @param query under its public name
+   * @param largest the first keys of its current answer
+   * @param wanted how many keys it has, as far as that is known before they are read
+   */
+  private record Claim(Query query, Answer head, Listing largest, int wanted) {}
+
+  private interface KeyWriter {
+    /** Returns how many keys it added, which it stops doing when the text has its full size. */
+    int add(Claim claim, int mostKeys, long fullSize);
+  }
 
   /** The text format wants all lines of one metric together. */
   private static final class Exposition {
@@ -71,8 +92,10 @@ final class AnswerMetrics {
 
   private final Backend backend;
   private final CurrentAnswers current;
+  private final RecentKeys recent;
 
-  AnswerMetrics(Backend backend, CurrentAnswers current) {
+  AnswerMetrics(Backend backend, CurrentAnswers current, RecentKeys recent) {
+    this.recent = recent;
     this.backend = backend;
     this.current = current;
   }
@@ -84,10 +107,11 @@ final class AnswerMetrics {
     if (room > MAX_KEYS) {
       throw Problem.malformed("max_keys", "may be " + MAX_KEYS + " at most");
     }
-    return new Continued(Work.SCRAPING, () -> write(call, top, room));
+    return new Continued(
+        Work.SCRAPING, () -> write(call, (int) Math.min(top, MAX_KEYS), (int) room));
   }
 
-  private Reply write(Call call, long top, long room) {
+  private Reply write(Call call, int top, int room) {
     if (!backend.isReady()) {
       throw backend.notReady();
     }
@@ -105,40 +129,72 @@ final class AnswerMetrics {
                         || named.contains(QueryIds.of(one.query().number()))
                         || named.contains(nameOf(one, names)))
             .toList();
-    Exposition text = new Exposition();
-    int queriesLeft = wanted.size();
-    long share = Math.min(top, room / Math.max(1, queriesLeft));
+    RecentKeys.Minute minute = recent.lastMinute();
+    int evenPart = Math.min(top, room / Math.max(1, wanted.size()));
+    List<Claim> keys = new ArrayList<>();
+    List<Claim> peaks = new ArrayList<>();
     for (Current one : wanted) {
       Answer head = one.head();
-      // Each query gets an equal part of the room, and leaves what it does not use to later ones.
-      long most = Math.min(top, room / queriesLeft);
-      long fullSize = text.size + (MAX_BYTES - text.size) / queriesLeft--;
       Query query = one.query().query().withName(nameOf(one, names));
-      room -= current.whole(head).map(answer -> add(text, query, answer, most, fullSize)).orElse(0);
-      if (one.newest().epoch() > head.epoch()) {
-        current
-            .whole(one.newest())
-            .ifPresent(newest -> addNewest(text, query, newest, share, fullSize));
+      Listing listing = recent.read(head.query(), head.epoch(), head.revision(), evenPart);
+      if (listing != null) {
+        keys.add(new Claim(query, head, listing, listing.keyCount()));
+        peaks.add(
+            new Claim(
+                query,
+                head,
+                listing,
+                recent.peaks(head.query(), minute, evenPart).leastKeyCount()));
       }
     }
+    Exposition text = new Exposition();
+    share(keys, top, room, text, (claim, most, fullSize) -> add(text, claim, top, most, fullSize));
+    share(
+        peaks,
+        top,
+        room,
+        text,
+        (claim, most, fullSize) ->
+            addPeaks(text, claim, recent.peaks(claim.head().query(), minute, most), top, fullSize));
     return Reply.of(Health.PROMETHEUS_TEXT, text.bytes());
   }
 
-  /**
-   * The current answer passes over epochs when its lag shrinks, and while a late router is awaited
-   * in vain. These series have every epoch of the switches that are on time.
-   */
-  private void addNewest(
-      Exposition text, Query query, Answer newest, long mostKeys, long fullSize) {
-    Query covered = query.withWindowEpochs(newest.coveredEpochs());
-    for (int i = 0; i < Math.min(mostKeys, newest.keys().size()) && text.size < fullSize; i++) {
-      ListedKey key = newest.keys().get(i);
-      text.add(
-          "newest_key_lower_" + unit(query.measure().kind()),
-          "The least that a key has by the newest answer, which lacks the late switches",
-          labelsOf(query, newest) + keyLabels(query, key),
-          Rates.perSecond(covered, key.lower()));
+  /** The smallest claim goes first, and leaves what it does not use of an even part to the rest. */
+  private static void share(
+      List<Claim> claims, int top, int room, Exposition text, KeyWriter writer) {
+    int left = claims.size();
+    for (Claim claim : claims.stream().sorted(Comparator.comparingInt(Claim::wanted)).toList()) {
+      room -=
+          writer.add(claim, Math.min(top, room / left), text.size + (MAX_BYTES - text.size) / left);
+      left--;
     }
+  }
+
+  private int addPeaks(Exposition text, Claim claim, Peaks peaks, int top, long fullSize) {
+    Query query = claim.query();
+    String labels = labelsOf(query, claim.head());
+    int keys = 0;
+    while (keys < peaks.largest().size() && text.size < fullSize) {
+      Peak peak = peaks.largest().get(keys++);
+      String all = labels + keyLabels(query, peak.listed());
+      text.add(
+          "key_peak_" + unit(query.measure().kind()),
+          "A key's highest estimate in the answers and revisions that were published in the last minute",
+          all,
+          Rates.perSecond(
+              query.withWindowEpochs(peak.source().coveredEpochs()), peak.listed().estimate()));
+      text.add(
+          "key_peak_close_timestamp_seconds",
+          "When the epoch of that estimate closed",
+          all,
+          Epochs.closeMs(peak.source().epoch()) / 1000.0);
+    }
+    text.add(
+        "answer_peaks_crowded_out",
+        "At least this many peaks within top were left out by max_keys or the scrape's size",
+        labels,
+        Math.min(top, peaks.leastKeyCount()) - keys);
+    return keys;
   }
 
   private static String labelsOf(Query query, Answer answer) {
@@ -150,8 +206,9 @@ final class AnswerMetrics {
     return backend.state().queries().find(number).map(names::of).orElse(QueryIds.of(number));
   }
 
-  /** Returns how many keys it added, which it stops doing when the text has its full size. */
-  private int add(Exposition text, Query query, Answer answer, long mostKeys, long fullSize) {
+  private int add(Exposition text, Claim claim, int top, int mostKeys, long fullSize) {
+    Query query = claim.query();
+    Answer answer = claim.head();
     String labels = labelsOf(query, answer);
     for (Answer.Status status : Answer.Status.values()) {
       text.add(
@@ -184,21 +241,27 @@ final class AnswerMetrics {
           labels,
           answer.gaps().values().stream().mapToInt(DeviceSet::size).sum());
     }
-    text.add("answer_keys", "Keys that it lists", labels, answer.keys().size());
+    text.add("answer_keys", "Keys that it lists", labels, claim.wanted());
     int keys =
         answer.status() == Answer.Status.NO_DATA
             ? 0
-            : addFigures(text, labels, query, answer, mostKeys, fullSize);
+            : addFigures(text, labels, claim, mostKeys, fullSize);
     text.add(
         "answer_keys_omitted",
         "Keys left out of this scrape by top, max_keys or its size",
         labels,
-        answer.keys().size() - keys);
+        claim.wanted() - keys);
+    text.add(
+        "answer_keys_crowded_out",
+        "Those of them that were within top",
+        labels,
+        Math.min(top, claim.wanted()) - keys);
     return keys;
   }
 
-  private int addFigures(
-      Exposition text, String labels, Query query, Answer answer, long mostKeys, long fullSize) {
+  private int addFigures(Exposition text, String labels, Claim claim, int mostKeys, long fullSize) {
+    Query query = claim.query();
+    Answer answer = claim.head();
     String unit = unit(query.measure().kind());
     Query covered = query.withWindowEpochs(answer.coveredEpochs());
     text.add("answer_epsilon_ratio", "The error bound that it achieved", labels, answer.epsilon());
@@ -222,8 +285,13 @@ final class AnswerMetrics {
           Rates.perSecond(covered, answer.unlistedUpper()));
     }
     int keys = 0;
-    while (keys < Math.min(mostKeys, answer.keys().size()) && text.size < fullSize) {
-      ListedKey key = answer.keys().get(keys++);
+    Listing listing =
+        claim.largest().hasRead(mostKeys)
+            ? claim.largest()
+            : recent.read(answer.query(), answer.epoch(), answer.revision(), mostKeys);
+    List<ListedKey> listed = listing == null ? List.of() : listing.keys();
+    while (keys < Math.min(mostKeys, listed.size()) && text.size < fullSize) {
+      ListedKey key = listed.get(keys++);
       String all = labels + keyLabels(query, key);
       text.add(
           "key_" + unit, "A listed key's estimate", all, Rates.perSecond(covered, key.estimate()));

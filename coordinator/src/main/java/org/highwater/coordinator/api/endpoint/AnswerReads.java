@@ -1,8 +1,10 @@
 package org.highwater.coordinator.api.endpoint;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Optional;
@@ -14,6 +16,8 @@ import org.highwater.coordinator.api.call.Problem;
 import org.highwater.coordinator.api.call.Reply;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.stream.AnswerExcerpt;
+import org.highwater.core.answer.Answer;
+import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
 import org.highwater.state.machine.AnswerState;
@@ -32,10 +36,15 @@ final class AnswerReads {
   /** An eighth of the least that the API holds for all its replies. */
   private static final int PAGE_BYTES = 4 << 20;
 
+  /** A list of recent keys parses this many of each answer of a minute. */
+  private static final int MAX_RECENT_KEYS = 2_000;
+
   private final Backend backend;
   private final CurrentAnswers current;
+  private final RecentKeys recent;
 
-  AnswerReads(Backend backend, CurrentAnswers current) {
+  AnswerReads(Backend backend, CurrentAnswers current, RecentKeys recent) {
+    this.recent = recent;
     this.backend = backend;
     this.current = current;
   }
@@ -72,9 +81,50 @@ final class AnswerReads {
     return current
         .of(Queries.find(backend, call.pathParameter("id")).planned())
         .map(CurrentAnswers.Current::head)
-        .map(head -> readKept(head.query(), head.epoch(), head.revision()))
-        .map(Reply::json)
+        .flatMap(this::withItsAge)
         .orElseThrow(() -> new Problem(Problem.Kind.NOT_FOUND, "this query has no recent answer"));
+  }
+
+  /** The age is a header, since an answer's bytes never change. */
+  private Optional<Reply> withItsAge(Answer head) {
+    long ageMs = Math.max(0, backend.fleet().clusterTimeMs() - Epochs.closeMs(head.epoch()));
+    return Optional.ofNullable(readKept(head.query(), head.epoch(), head.revision()))
+        .map(json -> Reply.json(json).withHeader("Highwater-Age-Ms", Long.toString(ageMs)));
+  }
+
+  /** Each key of the last minute's answers and revisions, at its peak. */
+  Reply recentKeys(Call call) {
+    long top = call.number("top").orElse(MAX_RECENT_KEYS);
+    if (top > MAX_RECENT_KEYS) {
+      throw Problem.malformed("top", "may be " + MAX_RECENT_KEYS + " at most");
+    }
+    backend.catchUp();
+    backend.requireWholeLog();
+    long query = Queries.find(backend, call.pathParameter("id")).number();
+    return Reply.inItsTurn(
+        () -> {
+          RecentKeys.Peaks peaks = recent.peaks(query, recent.lastMinute(), (int) top);
+          return Reply.json(Json.written(json -> write(json, peaks)));
+        });
+  }
+
+  private static void write(JsonGenerator json, RecentKeys.Peaks peaks) throws IOException {
+    json.writeStartObject();
+    json.writeBooleanField("complete", peaks.leastKeyCount() == peaks.largest().size());
+    json.writeArrayFieldStart("keys");
+    for (RecentKeys.Peak peak : peaks.largest()) {
+      json.writeStartObject();
+      AnswerJson.writeKeyParts(json, peak.listed().key());
+      json.writeNumberField("estimate", peak.listed().estimate());
+      json.writeNumberField("lower", peak.listed().lower());
+      json.writeNumberField("upper", peak.listed().upper());
+      json.writeNumberField("epoch", peak.source().epoch());
+      json.writeNumberField("revision", peak.source().revision());
+      json.writeNumberField("covered_epochs", peak.source().coveredEpochs());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeEndObject();
   }
 
   /** Oldest first. An epoch that is not published is left out. */

@@ -17,7 +17,6 @@ import org.highwater.core.catalog.Fleet.Device;
 import org.highwater.core.catalog.NodeVersion;
 import org.highwater.core.flow.TrafficStats;
 import org.highwater.core.flow.UnknownFields;
-import org.highwater.core.time.Epochs;
 import org.jspecify.annotations.Nullable;
 
 /** The switches, as this coordinator sees them now. */
@@ -99,11 +98,6 @@ final class Devices {
         .toList();
   }
 
-  /** Whether its input takes most of the time that an answer has. */
-  static boolean waitsForExports(Device device) {
-    return device.sourceDelayMs() > Epochs.DEADLINE_MS / 2;
-  }
-
   /** Why the switch is not in the answers, or not in revision 0; null if it is. */
   private static @Nullable String problem(Device device, DeviceSet missing, DeviceSet late) {
     if (!device.connected()) {
@@ -115,22 +109,22 @@ final class Devices {
     if (!missing.contains(device.id()) && !late.contains(device.id())) {
       return null;
     }
-    if (missing.contains(device.id())
-        && device.stats() != null
-        && device.stats().input().sampling().isSampled()) {
-      return "sees only a sample of the packets, so it is missing from distinct counts, and from sums that it sampled nothing of; a device filter leaves it out of those";
-    }
     int unknown =
         device.stats() == null ? UnknownFields.NONE : device.stats().input().unknownFields();
     if (missing.contains(device.id()) && unknown != UnknownFields.NONE) {
       return "its input does not show every packet's "
           + UnknownFields.describe(unknown)
           + ", so it is missing from the queries that use that"
-          + (waitsForExports(device)
+          + (device.waitsForExports()
               ? ". It waits for its exports, so it is only in revisions of the others"
               : "; see its log");
     }
-    if (waitsForExports(device)) {
+    if (missing.contains(device.id())
+        && device.stats() != null
+        && device.stats().input().sampling().isSampled()) {
+      return "sees only a sample of the packets, so it is missing from distinct counts, and from sums that it sampled nothing of; a device filter leaves it out of those";
+    }
+    if (device.waitsForExports()) {
       return String.format(
           Locale.ROOT,
           "waits %.0f s for its exports, so it can only be in revisions",

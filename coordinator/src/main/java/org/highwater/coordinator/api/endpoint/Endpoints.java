@@ -34,17 +34,17 @@ public final class Endpoints {
 
   private Endpoints() {}
 
-  public static List<Endpoint> of(Backend backend, Streams streams) {
+  public static List<Endpoint> of(Backend backend, Streams streams, RecentKeys recent) {
     Submissions submissions = new Submissions(backend);
     Edits edits = new Edits(backend);
     Queries queries = new Queries(backend);
     CurrentAnswers current = new CurrentAnswers(backend);
-    AnswerReads answers = new AnswerReads(backend, current);
+    AnswerReads answers = new AnswerReads(backend, current, recent);
     StreamRequests streaming = new StreamRequests(backend, streams);
     Devices devices = new Devices(backend, current);
     PrefixLists lists = new PrefixLists(backend);
     Health health = new Health(backend, current);
-    AnswerMetrics metrics = new AnswerMetrics(backend, current);
+    AnswerMetrics metrics = new AnswerMetrics(backend, current, recent);
     Tokens tokens = new Tokens(backend);
     Membership members = new Membership(backend);
     Upgrades upgrades = new Upgrades(backend);
@@ -78,6 +78,7 @@ public final class Endpoints {
         new Endpoint(DELETE, "/v1/queries/{id}", OPERATOR, queries::cancel),
         new Endpoint(GET, "/v1/queries/{id}/answers", VIEWER, answers::history),
         new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),
+        new Endpoint(GET, "/v1/queries/{id}/recent-keys", VIEWER, answers::recentKeys),
         new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
         new Endpoint(GET, "/v1/lists", VIEWER, lists::list),
         new Endpoint(GET, LIST, VIEWER, lists::show),

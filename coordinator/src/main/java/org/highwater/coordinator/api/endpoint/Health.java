@@ -126,7 +126,7 @@ public final class Health {
     ObjectNode implausible = json.withObjectProperty("switches").putObject("implausible");
     backend.admission().implausible().forEach((id, why) -> implausible.put(id.toString(), why));
     if (backend.isReady()) {
-      addAnswers(json.putObject("answers"), ids(devices, Devices::waitsForExports));
+      addAnswers(json.putObject("answers"), ids(devices, Fleet.Device::waitsForExports));
     }
     addCoordinators(json.putArray("coordinators"), catalog);
     return Reply.json(
@@ -184,7 +184,7 @@ public final class Health {
   private void addTrailing(ArrayNode json) {
     Map<ObjectNode, ArrayNode> groups = new LinkedHashMap<>();
     for (CurrentAnswers.Current one : current.all()) {
-      if (one.head().epoch() < one.newest().epoch() || !one.late().isEmpty()) {
+      if (one.head().epoch() < one.newestEpoch() || !one.late().isEmpty()) {
         Answer head = one.head();
         groups
             .computeIfAbsent(

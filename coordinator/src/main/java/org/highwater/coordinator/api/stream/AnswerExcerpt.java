@@ -40,6 +40,10 @@ public final class AnswerExcerpt {
     this.openings = openings;
   }
 
+  public static AnswerExcerpt ofLargest(int keys) {
+    return new AnswerExcerpt(keys, List.of());
+  }
+
   /**
    * A key is read by the fields of each query, and refused if none of them could list it.
    *
