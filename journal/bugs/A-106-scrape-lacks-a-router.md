@@ -23,3 +23,7 @@ The first try awaited a switch only for as long again as it had been late. Two s
 ## Cost
 
 If a switch dies just after a report that was over 5 s late, scrapes lag for up to 90 s. With both a dead and a late switch, up to 44 epochs of each query are read.
+
+## Since
+
+[The roster](../switch-roster.md) has replaced this fix. Its tests still hold.

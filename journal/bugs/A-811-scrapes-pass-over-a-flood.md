@@ -1,6 +1,6 @@
 # A-811. Prometheus lacked 100 s of answers after a router's switch died
 
-**Open.** If a router that exports flows fails amid a flood, live views and scrapes show that flood for up to 90 s more, and can pass over one of up to twice its size elsewhere.
+**Fixed.** Live lists and a peak series show every key of the last minute's answers and revisions.
 
 ## How it showed
 
@@ -26,3 +26,8 @@ What is left has no fix in the choice of one answer. Until its 90 s are over, a 
 ## Cost
 
 With flow exports a scrape parses two answers of each query, and has up to a third more series. A user's own PromQL has to name the new series. When the lag ends, or a router's revisions come in bursts, the main series still passes over epochs.
+
+## Closed
+
+The choice among overdue answers and `highwater_newest_key_lower_bps` are deleted: see [Live views](../live-views.md). A router whose switch is killed holds the current answer back for two ticks. One that only falls silent does so until its switch gives it up, and meanwhile the peaks have every other flood.
+`CurrentAnswersTest.aFloodAtOneLateRouterIsShownAsSoonAsItIsPublishedThoughAnotherHasDied` has the case that was expected to fail.

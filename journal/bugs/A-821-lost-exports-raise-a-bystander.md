@@ -26,3 +26,7 @@ On real processes a key with 4.5% fired the rule on 30% within 25 s of the resta
 ## Cost
 
 For five minutes after a flood at such a switch, a share needs more to fire. A rule's progress grows by about 25 bytes a peak, and holds only the 1,000 largest.
+
+## Since
+
+[The roster](../switch-roster.md) has replaced this fix. Its tests still hold.

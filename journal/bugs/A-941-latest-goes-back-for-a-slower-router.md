@@ -21,3 +21,7 @@ The choice is also made as it was just before each of the last revisions, by the
 ## Cost
 
 The current answer stands still, without the router, until the revisions reach it. With flow exports the choice reads about twice as many answers' heads.
+
+## Since
+
+[The roster](../switch-roster.md) has replaced this fix. Its tests still hold.

@@ -21,3 +21,7 @@ It also does if a revision comes after the next epoch's answer, and the last eig
 ## Cost
 
 When such a router dies, alerts that are due to be resolved wait a minute longer, once. A router that has been under 5 s late is awaited for 40 s, like any switch.
+
+## Since
+
+[The roster](../switch-roster.md) has replaced this fix. Its tests still hold.

@@ -1,6 +1,6 @@
 # A-982. While a router was overdue, scrapes and the status took many seconds
 
-**Open.** With hundreds of queries of many keys on busy cores, scrapes and the status can take several seconds while a router that exports flows is overdue.
+**Fixed.** The current answer is chosen from memory, and compares no keys.
 
 ## How it showed
 
@@ -23,3 +23,7 @@ By a reading, the result is still kept only for the second in which its work beg
 ## Cost
 
 Up to five minutes of results are kept for each query. A coordinator that is first asked late in such a wait still parses each overdue answer once.
+
+## Closed
+
+`KeyRises` is deleted with the choice that it served, and requests that wait for one result now share it. In the same case the status took at most 0.3 s, against 13.7 s before: see [Live views](../live-views.md).

@@ -1,0 +1,35 @@
+# Live views: every key of the last minute
+
+## The problem
+
+A scrape and the console showed one answer. With a late router that is an older one, and when the router fails, no choice of one answer shows both its last flood and a new flood elsewhere ([A-811](bugs/A-811-scrapes-pass-over-a-flood.md)).
+Three fixes had tried to choose better. The last compared the keys of overdue answers, which took many seconds ([A-982](bugs/A-982-overdue-router-stalls-the-status.md)).
+
+## The design
+
+The current answer has a plain rule: the newest that has the switches which [the roster](switch-roster.md) calls late. It is chosen from memory. Beside it, `RecentKeys` gives each key's peak over every answer and revision that was published in the last minute.
+
+| option | result |
+| --- | --- |
+| Put the peaks in `highwater_key_bps` | Not built. A scrape would mix answers under one status and one bound |
+| Keep every key of every answer in memory | Not built. A minute at the limit of 200,000 keys an epoch is about 500 MB |
+| Read only the first keys of each answer, and remember lists of up to 20 | Built first. A default scrape took 0.5 to 2.2 s, but one of 50,000 keys took 9 to 22 s, since it parsed 1.2 million keys each time |
+| Also drop each key that a later answer surpasses, and remember the rest within a tenth of the heap | Chosen. See below |
+
+## Sharing a scrape's room
+
+Each query in turn got an even part of what was left, so the first of 501 queries got 9 of 5,000 keys though the others were empty ([A-993](bugs/A-993-empty-queries-cut-a-scrape.md)).
+The queries now go in order of their number of keys, which is max-min fairness. `answer_keys_omitted` could not be watched by a rule, since `top` cuts keys on purpose. `answer_keys_crowded_out` counts only the others.
+
+## Measured
+
+500 queries listed 301 keys each, and a router's switch was killed amid a flood. One coordinator had 700 MB and only the first compiler, on three cores of a busy machine. Each column is one run of 100 s, so these show the order of magnitude only.
+
+| request, in seconds | `2fe60105` | first version | chosen |
+| --- | ---: | ---: | ---: |
+| status | 0.3 to 13.7 | 0.01 to 0.25 | not yet measured |
+| default scrape, after the first | 0.6 to 3.0 | 0.5 to 2.2 | not yet measured |
+| the first scrape | 2.9 | 3.9 | not yet measured |
+| scrape of 50,000 keys, every 25 s | 0.7 to 3.5 | 9 to 22 | not yet measured |
+
+A default scrape grew from 1.8 to 3.0 MB, since each peak is two more series.
