@@ -10,3 +10,11 @@ A chat or paging service's URL is a credential. It was shown to administrators, 
 | Destinations that were saved so? | They go on working, and are listed with `secret_in_the_clear`. | Stopping them. An upgrade would silence a pager, to guard a secret that has already crossed the network. |
 
 `DestinationSecretsTest` and `AdministrationTest` cover these.
+
+## The whole path after all
+
+The first row was the wrong choice. The pattern missed 40 of 40 hexadecimal secrets and was widened, then took `/Team1Alerts` for a secret, and still showed `/hook/swordfish` ([K-52](bugs/K-52-short-secret-is-shown.md)). A flag to mark a URL as secret helped only those who knew of it.
+
+Everything after the host is now secret, and the pattern and the flag are gone. Both objections were answered more cheaply: a restore decrypts the backup itself when it is given the authority's folder, and loopback needs no flag, since nothing crosses a network.
+
+A password for Basic authentication is saved in the same field as a bearer token, beside a user's name. So hiding it, encrypting it and keeping it from another server needed no new code.

@@ -1,6 +1,6 @@
 # A-981. An alert that fired after a backup is never resolved after its restore
 
-**Open.** After a restore, a webhook never hears `resolved` for an alert that fired after the backup.
+After a restore, a webhook never heard `resolved` for an alert that fired after the backup.
 
 ## How it showed
 
@@ -14,12 +14,12 @@ The webhook alone still knows of that alert. [A-19](A-19-restore-leaves-alerts-f
 
 ## Fix
 
-None is possible from a backup: the id needs the key and the epoch, which were lost with the disks, and a webhook cannot be asked. A new message that ends all earlier alerts would mean nothing to existing receivers. Alertmanager and `mitigate` are not affected, since their leases lapse.
+No backup can name that alert: its id needs the key and the epoch, which were lost with the disks. So every alert now has `cluster`, and after a restore or a forced start each webhook first gets [one event that ends the alerts of all other clusters](../queued-alerts.md#after-a-restore). Alertmanager and `mitigate` need none, since their leases lapse.
 
 ## Test
 
-`AlertsTest.soIsOneThatFiredAfterTheBackup` is expected to fail.
+`AlertsTest.anAlertThatFiredAfterABackupIsEndedOnceAfterItsRestore` and `aFloodFiresAnewAfterAForcedStartThoughLessThanItsHoldDownWasLost`.
 
 ## Cost
 
-None.
+A receiver that keeps open alerts must learn the kind `former_cluster`. One that does not sees the end of an unknown incident, and is no worse off than before. A webhook that was added after the backup is unknown to the new cluster, and hears nothing.

@@ -1,6 +1,6 @@
 # K-301. An alert that waits past the retention is never delivered
 
-**Open.** A webhook that is down for longer than answers are kept, an hour by default, never hears of floods whose answers have expired. Alertmanager gets only each alert's last state after an outage.
+A webhook that was down for longer than answers are kept, an hour by default, never heard of floods whose answers had expired.
 
 ## How it showed
 
@@ -14,8 +14,12 @@ Alertmanager is sent states, not events. Sending it an ended flood as firing wou
 
 ## Fix
 
-None has been tried. Keeping answers until they are delivered would let one dead webhook fill the disks. A saved queue of alerts would be smaller, and would need a limit too.
+A webhook's rules now follow the answers whatever the webhook does, and their alerts wait in [a queue in the replicated state](../queued-alerts.md). Alertmanager is still sent states, by design.
 
 ## Test
 
-`AlertsTest.anAlertThatWaitsPastRetentionIsStillDelivered` is marked as expected to fail. It holds delivery up by starting the alerter late, and passes with a wait of 2 epochs in place of 30. Alertmanager's part has no marked test.
+`AlertsTest.anAlertThatWaitsPastRetentionIsStillDelivered` keeps a webhook down until the answers are gone, and then changes the leader. Its first form ran no leader at all until then, which no queue can survive: answers cannot be published without a leader. `AlertQueuesTest` covers the limits.
+
+## Cost
+
+One more command in the log for each request that a webhook accepts, and up to about 8 MB of heap for an owner whose webhook is down.

@@ -1,0 +1,33 @@
+# Safe rules for routes
+
+All options here were weighed by reasoning, and only the chosen ones were built. They added 374 lines to the product, and removed 126.
+
+## Who decides what is dropped
+
+`mitigate` obeys one owner's rules, but whoever owned a rule's query or list could change what it fired on ([A-822](bugs/A-822-query-owner-steers-anothers-routes.md)). The first fix judged each edit, and refused those that could list more keys. It refused harmless ones too ([A-883](bugs/A-883-needless-refusal-of-edits.md)), and could not cover lists: a new customer widens a rule just as a hostile entry does, so every import from a timer would have failed.
+
+Now the rule's owner must own the query and its lists, so there is nothing to judge. Shares and limits, which the guide only warned of, are refused in the same place.
+
+| for stored rules that do not comply | verdict |
+| --- | --- |
+| Stop their routes, or hold them for approval | The next attack gets through, and nobody learns of it until then. |
+| Only refuse to finish the upgrade | They stay steerable until someone acts, and a restored backup brings them back. |
+| Give the query or list to the rule's owner | It takes them from a colleague, whose imports then fail for good. |
+| **Keep their routes, refuse the other owners' changes, mark them in `alert list`, and refuse to finish the upgrade** | Chosen. An import can fail, but only under such a rule, and its error names the rule. |
+
+A stored rule on a share keeps working, and does not hold up the upgrade. An edit is refused only for a fault that it adds, and a destination's rules are checked only when its kind changes. Otherwise one old rule would have prevented a change of `mitigate`'s secret.
+
+The coordinators cannot tell a `mitigate` that was set up as an Alertmanager. So alerts to that kind name any other owners, and `mitigate` holds those routes for approval.
+
+## A flood on one host
+
+With rules for hosts and for /20s, a flood on one host [discarded the /20](bugs/A-1001-host-flood-drops-a-prefix.md).
+
+| option | verdict |
+| --- | --- |
+| Subtract the hosts' traffic from the prefix's | Exact only if both queries have one measure, filter and window, and leases carry figures that are a minute old. |
+| Refuse rules for prefixes | It ends automatic defence against spread floods. |
+| Refuse the prefix while a host's route stands | When a host's short hold-down ends, the prefix's long one would announce it, after the flood. One host that fired late would also lift a real spread flood's route. |
+| **Hold the prefix for approval, for its alert's whole life, if a part of it fired no later** | Chosen. It errs towards dropping less, and a person can overrule it. |
+
+If the prefix's alert arrives first, as when only its query has early notices, its route stands until the host's arrives with the same epoch's answer. `mitigate list` shows that change only at the next renewal, within a minute. A `mitigate` that restarts after the host's alert has ended no longer knows of it.
