@@ -9,6 +9,7 @@ import { ComposePage, EditPage } from './pages/compose/page.js';
 import { FleetPage } from './pages/fleet/page.js';
 import { FollowUpPage } from './pages/follow-up.js';
 import { IncidentsPage } from './pages/incident/page.js';
+import { OverviewPage } from './pages/overview/page.js';
 import { QueriesPage } from './pages/queries.js';
 import { QueryPage } from './pages/query/page.js';
 import { SignInPage } from './pages/sign-in.js';
@@ -19,7 +20,7 @@ import { toggleTheme } from './theme.js';
 import { html, render, useEffect, useErrorBoundary, useLayoutEffect, useRef, useState } from './view.js';
 
 const PAGES = new Map(
-  Object.entries({ '': QueriesPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, incidents: IncidentsPage, access: AccessPage }),
+  Object.entries({ '': OverviewPage, queries: QueryPage, 'follow-up': FollowUpPage, new: ComposePage, edit: EditPage, fleet: FleetPage, cluster: ClusterPage, alerts: AlertsPage, incidents: IncidentsPage, access: AccessPage }),
 );
 
 function Page({ state, path, params }) {
@@ -27,7 +28,7 @@ function Page({ state, path, params }) {
   const [error] = useErrorBoundary((thrown) => console.error(thrown));
   const Chosen = path[0] === 'queries' && !path[1] ? QueriesPage : PAGES.get(path[0]);
   if (error) return html`<${Notice} tone="bad" title="This page failed">${error.message}<//>`;
-  if (!Chosen) return html`<${Empty} title="There is no such page"><a href="#/">See the queries</a><//>`;
+  if (!Chosen) return html`<${Empty} title="There is no such page"><a href="#/queries">See the queries</a><//>`;
   if (state.queries || (Chosen === ClusterPage && state.status)) return html`<${Chosen} ...${state} id=${path[1]} params=${params} />`;
   return html`<${Empty} title="Connecting…">${state.status?.waiting_for ?? state.trouble}<//>`;
 }
@@ -48,7 +49,8 @@ function SignedIn() {
     document.title = isLost(state) ? `Not live · ${title}` : title;
   });
   useShortcuts({
-    q: () => go(''),
+    o: () => go(''),
+    q: () => go('queries'),
     n: () => go('new'),
     f: () => go('fleet'),
     c: () => go('cluster'),

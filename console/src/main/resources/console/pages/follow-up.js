@@ -169,7 +169,7 @@ export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { ke
   // Two operators may click at once. Whoever came second takes theirs back.
   const doubles = standing.flatMap((same) => same.slice(1)).filter((saved) => saved.owner === me.owner && saved.version === 1 && tried.has(saved.name));
   useEffect(() => void (doubles.length && Promise.allSettled(doubles.map(cancel))), [doubles.map(({ id }) => id).join()]);
-  if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/">See the queries</a><//>`;
+  if (!followUps.length) return html`<${Empty} title="There is no such key to follow up"><a href="#/queries">See the queries</a><//>`;
   const cards = followUps.map(({ title, query: { name } }) => ({ title, saved: standingAs(queries, name), attempt: tried.get(name) }));
   const unmarked = followUps.map(({ query }) => query.name.replace(FILTER_MARK, ''));
   const own = [...queries.values()].filter((saved) => saved.state === 'standing' && mayChange(me, saved.owner) && unmarked.includes(firstName(saved)?.replace(FILTER_MARK, '')));

@@ -7,7 +7,7 @@ import { html } from '../view.js';
 import { Badge, Dialog, Facts, Notice, isAdministrator } from './basics.js';
 
 const SHORTCUTS = [
-  ['q f c a i', 'Queries, fleet, cluster, alerts, incidents'],
+  ['o q f c a i', 'Overview, queries, fleet, cluster, alerts, incidents'],
   ['n', 'New query'],
   ['/', 'Search'],
   ['j k', 'Next and previous row; Enter opens it'],
@@ -21,7 +21,7 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
   const away = status ? status.switches.enrolled - status.switches.connected : 0;
   const down = status?.coordinators.filter((member) => !member.reachable).length ?? 0;
   const link = (path, label, trouble) => html`
-    <a href="#/${path}" aria-current=${page === path || (page === 'queries' && !path) ? 'page' : null}>
+    <a href="#/${path}" aria-current=${page === path ? 'page' : null}>
       ${label}${trouble && html`<${Badge} tone="bad">${trouble}<//>`}
     </a>
   `;
@@ -30,7 +30,7 @@ export function Header({ me, status, lostAtMs, page, onHelp }) {
     <header class="top">
       <a class="brand" href="#/"><img src="icon.svg" alt="" width="24" height="24" />Highwater</a>
       <nav>
-        ${link('', 'Queries')} ${link('incidents', 'Incidents')} ${link('fleet', 'Fleet', away > 0 && `${whole(away)} disconnected`)}
+        ${link('', 'Overview')} ${link('queries', 'Queries')} ${link('incidents', 'Incidents')} ${link('fleet', 'Fleet', away > 0 && `${whole(away)} disconnected`)}
         ${link('cluster', 'Cluster', down > 0 && `${down} down`)} ${link('alerts', 'Alerts', status?.firing_alerts > 0 && `${whole(status.firing_alerts)} firing`)}
         ${isAdministrator(me) && link('access', 'Access')}
       </nav>

@@ -16,6 +16,7 @@ import org.highwater.cli.exit.CheckedOutput;
 import org.highwater.cli.exit.ErrorLine;
 import org.highwater.cli.fleet.DevicesCommand;
 import org.highwater.cli.fleet.FleetCommand;
+import org.highwater.cli.fleet.OverviewCommand;
 import org.highwater.cli.fleet.StatusCommand;
 import org.highwater.cli.fleet.UpgradeCommand;
 import org.highwater.cli.incident.IncidentCommand;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpAutoWidth = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      OverviewCommand.class,
       QueryCommand.class,
       AlertCommand.class,
       IncidentCommand.class,

@@ -42,6 +42,7 @@ import org.highwater.coordinator.maintenance.PeriodicCommands;
 import org.highwater.coordinator.monitor.CertificateMeters;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
+import org.highwater.coordinator.overview.OverviewThresholds;
 import org.highwater.core.answer.EarlyNotice;
 import org.highwater.core.catalog.DiskRoom;
 import org.highwater.core.catalog.Fleet;
@@ -51,6 +52,7 @@ import org.highwater.core.time.Epochs;
 import org.highwater.identity.NodeCertificate;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.MemberCertificate;
+import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.store.Store;
 import org.highwater.state.submit.AnswerProposer;
 import org.highwater.state.submit.CommandSubmitter;
@@ -196,16 +198,20 @@ public final class Coordinator implements AutoCloseable {
     owned(new PeriodicGc());
     CertificateMeters.register(config, metrics);
 
-    Runnable raiseEnvelopes =
+    Runnable followTraffic =
         () -> {
           if (periodicCommands.leads()) {
             admission
                 .earlyForAlerts(state.alerts().queriesAlertingAtOnce(), state.catalog())
                 .or(() -> admission.raise(state.catalog()))
+                .map(AdmissionCodec::raise)
                 .ifPresent(periodicCommands::propose);
+            if (Epochs.at(clusterTimeMs()) % OverviewThresholds.EVERY_EPOCHS == 0) {
+              OverviewThresholds.dueEdits(state, admission).forEach(periodicCommands::propose);
+            }
           }
         };
-    owned(Monitor.start(state, log::recovered, fleet, admission, raiseEnvelopes, metrics));
+    owned(Monitor.start(state, log::recovered, fleet, admission, followTraffic, metrics));
     Supplier<MemberCertificate> certificate = config.tls().following(this::ownCertificate);
     var repeating =
         PeriodicTask.start(

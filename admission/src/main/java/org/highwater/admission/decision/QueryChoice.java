@@ -75,7 +75,7 @@ final class QueryChoice {
   private Optional<Query> epsilon() {
     Scale scale =
         new Scale(draft::withEpsilon, RoundNumbers.LOOSEST_EPSILON, RoundNumbers.LOOSEST_EPSILON);
-    return scale.fits(USEFUL_EPSILON)
+    return scale.fitsAtAll(USEFUL_EPSILON)
         ? scale.lowestSmall(TIGHTEST_EPSILON, USEFUL_EPSILON)
         : scale.lowestFitting(USEFUL_EPSILON).map(draft::withEpsilon);
   }
@@ -113,14 +113,19 @@ final class QueryChoice {
               case Threshold.Share _ -> RoundNumbers.LARGEST_SHARE;
             });
     double round = RoundNumbers.between(Math.nextDown(least), useful).getLast();
-    if (scale.fits(round)) {
+    if (scale.fitsAtAll(round)) {
       return scale.leavesRoom(round)
           ? scale.lowestSmall(least, round)
           : scale.lowestSmall(least, MOST_TIMES_USEFUL * useful);
     }
+    // The traffic may be twice what was assumed, so a value up to twice as high may still be
+    // useful.
     return scale
         .lowestFitting(round)
-        .flatMap(lowest -> scale.lowestSmall(lowest, MOST_TIMES_LOWEST * lowest));
+        .flatMap(
+            lowest ->
+                scale.lowestSmall(
+                    lowest, lowest <= 2 * useful ? lowest : MOST_TIMES_LOWEST * lowest));
   }
 
   /**
@@ -143,7 +148,13 @@ final class QueryChoice {
       return ofDraft.loosened(with.apply(value));
     }
 
-    boolean fits(double value) {
+    /** A useful value is taken even if it only just fits. */
+    boolean fitsAtAll(double value) {
+      AdmissionCheck check = at(value);
+      return check.shortage(1) == null && check.share() <= maxShare;
+    }
+
+    private boolean fits(double value) {
       return fits(at(value));
     }
 

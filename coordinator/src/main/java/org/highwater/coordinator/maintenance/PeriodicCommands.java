@@ -13,7 +13,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.consensus.ReplicatedLog;
 import org.highwater.coordinator.config.CoordinatorConfig;
-import org.highwater.core.budget.EnvelopeIncrease;
 import org.highwater.core.catalog.Fleet;
 import org.highwater.core.revocation.Revocation;
 import org.highwater.core.time.Epochs;
@@ -29,7 +28,6 @@ import org.highwater.state.message.MemberCertificate;
 import org.highwater.state.message.RosterChange;
 import org.highwater.state.message.RotateSecret;
 import org.highwater.state.message.SavedCluster;
-import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.submit.Retention;
 import org.highwater.state.submit.RosterKeeper;
 import org.highwater.wire.tls.WireVersion;
@@ -203,10 +201,8 @@ public final class PeriodicCommands implements Runnable {
 
   /** Safe for any thread. If the command is lost, the next epoch's answers call for it again. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  public void propose(EnvelopeIncrease raise) {
-    log.append(
-        AdmissionCodec.raise(raise).setTimestampMs(fleet.clusterTimeMs()).build().toByteArray(),
-        TIMEOUT);
+  public void propose(Command.Builder command) {
+    log.append(command.setTimestampMs(fleet.clusterTimeMs()).build().toByteArray(), TIMEOUT);
   }
 
   private Form.Builder form() {

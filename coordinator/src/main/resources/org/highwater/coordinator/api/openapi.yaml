@@ -174,6 +174,7 @@ paths:
         - {name: from, in: query, description: A time in place of from_epoch., schema: {type: string, format: date-time}}
         - {name: to_epoch, in: query, description: Inclusive., schema: {type: integer}}
         - {name: to, in: query, description: A time in place of to_epoch., schema: {type: string, format: date-time}}
+        - {name: step_epochs, in: query, description: "Only the epochs that are multiples of this. A page then spans as many times more.", schema: {type: integer, minimum: 1, maximum: 17280, default: 1}}
         - {$ref: "#/components/parameters/Top"}
         - {$ref: "#/components/parameters/Key"}
         - {$ref: "#/components/parameters/Revision"}
@@ -496,6 +497,31 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [name], properties: {name: {type: string}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/overview:
+    get:
+      operationId: showOverview
+      summary: The standing queries behind the console's first page
+      x-role: viewer
+      responses:
+        "200": {$ref: "#/components/responses/Overview"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: turnOverviewOn
+      summary: Submit those of the overview's queries that do not stand
+      description: They are the caller's, and the cluster chooses their thresholds again as the fleet changes. It is a 422 only if none stands afterwards.
+      x-role: administrator
+      parameters:
+        - {name: customers, in: query, description: "The prefix list that labels customers. By default it is the one named customers, if there is one.", schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/Overview"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: turnOverviewOff
+      summary: Cancel the overview's queries
+      x-role: administrator
+      responses:
+        "200": {$ref: "#/components/responses/Overview"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/lists:
     get:
@@ -1056,6 +1082,24 @@ components:
             type: object
             required: [devices]
             properties: {devices: {type: array, items: {$ref: "#/components/schemas/Device"}}}
+    Overview:
+      description: No panels if the overview is off.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [panels]
+            properties:
+              panels:
+                type: array
+                items:
+                  type: object
+                  required: [panel]
+                  properties:
+                    panel: {enum: [bits, packets, destinations, sources, services, customers, entry_points]}
+                    id: {type: string, description: Of its query.}
+                    text: {type: string}
+                    refused: {type: string, description: "In place of the id, in the reply to a PUT: why its query does not fit."}
     PrefixList:
       description: The list's newest version.
       content: {application/json: {schema: {$ref: "#/components/schemas/PrefixList"}}}

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.highwater.client.AnswerEvent;
 import org.highwater.client.AnswerStream;
 import org.highwater.client.HighwaterClient;
+import org.highwater.client.Request;
 import org.highwater.client.SavedQuery;
 import org.highwater.client.StreamStart;
 import org.highwater.core.answer.Answer;
@@ -82,6 +83,8 @@ final class DemoScript {
         queries.add(query);
         out.printf("Saved %s: %s%n", query.id(), example.text());
       }
+      client.call(Request.put("/v1/overview", null));
+      out.println("The overview is on: it is the console's first page.");
       long first = queries.stream().mapToLong(SavedQuery::firstEpoch).max().orElseThrow();
       Event flood = planFlood(first + Math.min(QUIET_EPOCHS, epochs - 1));
       out.printf("The first answers come at %s.%n", closeTime(first));

@@ -107,7 +107,7 @@ final class RequestApplier {
   }
 
   /** The leader asks for these by itself. Each may be repeated, and none is audited. */
-  Outcome changeFollowUps(Command command) {
+  Outcome changeForLeader(Command command) {
     Token owner =
         Token.newBuilder()
             .setOwner(IncidentArchive.FOLLOW_UP_OWNER)
@@ -117,6 +117,14 @@ final class RequestApplier {
     try {
       for (long number : command.getEndFollowUps().getQueriesList()) {
         parts.queries.cancel(number, owner, lastEpoch(command), parts.timeMs, List.of());
+      }
+      if (command.hasOverviewEdit()) {
+        parts.queries.edit(
+            command.toBuilder().setEdit(command.getOverviewEdit()).build(),
+            owner.toBuilder().setRole(Role.ADMINISTRATOR).build(),
+            firstEpoch(command),
+            parts.timeMs,
+            new SizeLimits(parts, command.getCaller()));
       }
       if (command.hasFollowUp()) {
         parts.queries.submit(

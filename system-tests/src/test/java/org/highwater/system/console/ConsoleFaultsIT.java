@@ -65,7 +65,7 @@ class ConsoleFaultsIT extends ConsoleLab {
     browser.awaitText(".notice", "more than 3 s after");
 
     // The list's bars come from the stream alone, so a gap there is an event that was lost.
-    browser.go("?search=heavy-prefixes");
+    browser.go("queries?search=heavy-prefixes");
     browser.await("one row", () -> browser.texts(".strip").size() == 1);
     assertThat(browser.has(".strip :not(.none) + .none")).isFalse();
     assertThat(browser.texts(".strip :not(.none)"))

@@ -42,7 +42,7 @@ class ConsoleFiguresIT extends ConsoleLab {
       assertThat(Double.parseDouble(csv.get(1).split(",", -1)[column])).isCloseTo(bps, within(0.1));
 
       // These show later epochs of the same flood.
-      browser.go("?search=slow");
+      browser.go("queries?search=slow");
       browser.await("one row", () -> browser.texts(".strip").size() == 1);
       assertThat(rateIn(".queries td:last-child")).isBetween(bps / 4, bps * 4);
       browser.go("alerts?query=" + windowed.id());

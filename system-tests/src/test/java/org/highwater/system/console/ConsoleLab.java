@@ -28,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Real coordinators and switches under a flood, one query, and a browser that is signed in. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class ConsoleLab {
+  static final String WORKLOAD = "demo,seed=5,switches=4,flood";
   static final String VICTIM = "203.0.113.0/24";
 
   Browser browser;
@@ -38,7 +39,7 @@ abstract class ConsoleLab {
   @BeforeAll
   void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws IOException {
     browser = new Browser();
-    Workload workload = Workload.parse("demo,seed=5,switches=4,flood");
+    Workload workload = Workload.parse(WORKLOAD);
     cluster =
         Cluster.up(
             new LabSpec(directory, new SwitchTraffic.Generated(workload))
@@ -53,6 +54,8 @@ abstract class ConsoleLab {
   @BeforeEach
   void signIn() {
     browser.open(cluster.apis().get(0) + "/#token=" + cluster.token());
+    browser.awaitText("h1", "Overview");
+    browser.go("queries");
     browser.awaitText("h1", "Queries");
   }
 

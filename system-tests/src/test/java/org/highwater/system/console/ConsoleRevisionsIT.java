@@ -43,6 +43,7 @@ class ConsoleRevisionsIT {
           lab.client.submit(
               QueryText.parse("SELECT dst_ip HAVING bytes > 10 Gbps WITHIN 10% NAMED 'floods'"));
       browser.open(lab.cluster.apis().get(0) + "/#token=" + lab.cluster.token());
+      browser.go("queries");
       browser.awaitText(".queries", "Gbps\n4× threshold");
       browser.screenshot("revisions-queries");
       assertThat(browser.texts(".queries .badges")).containsExactly("revised");

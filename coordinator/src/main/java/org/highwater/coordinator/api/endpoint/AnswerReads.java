@@ -33,6 +33,9 @@ final class AnswerReads {
   /** An hour, which is the default retention. */
   private static final int PAGE_EPOCHS = 720;
 
+  /** A day. */
+  private static final int MAX_STEP_EPOCHS = 17_280;
+
   /** An eighth of the least that the API holds for all its replies. */
   private static final int PAGE_BYTES = 4 << 20;
 
@@ -154,11 +157,16 @@ final class AnswerReads {
     long last = Math.min(newest, call.epoch("to").orElse(newest));
     long oldest = Math.max(query.firstEpoch(), stored.oldestEpoch());
     long epoch = Math.max(oldest, call.epoch("from").orElse(last - DEFAULT_EPOCHS + 1));
-    long pageEnd = Math.min(last, epoch + PAGE_EPOCHS - 1);
+    long step = call.number("step_epochs").orElse(1);
+    if (step < 1 || step > MAX_STEP_EPOCHS) {
+      throw Problem.malformed("step_epochs", "must be from 1 to " + MAX_STEP_EPOCHS);
+    }
+    epoch = Math.ceilDiv(Math.min(epoch, last + 1), step) * step;
+    long pageEnd = Math.min(last, epoch + step * PAGE_EPOCHS - 1);
 
     ObjectNode json = Json.object();
     ArrayNode answers = json.putArray("answers");
-    for (long bytes = 0; epoch <= pageEnd && bytes < PAGE_BYTES; epoch++) {
+    for (long bytes = 0; epoch <= pageEnd && bytes < PAGE_BYTES; epoch += step) {
       byte[] answer = read(stored, query.number(), epoch, revision);
       if (answer != null) {
         answers.addRawValue(new RawValue(new String(excerpt.of(answer), StandardCharsets.UTF_8)));

@@ -19,6 +19,7 @@ import org.highwater.coordinator.api.incident.Incidents;
 import org.highwater.coordinator.api.incident.Mitigations;
 import org.highwater.coordinator.api.query.Batch;
 import org.highwater.coordinator.api.query.Edits;
+import org.highwater.coordinator.api.query.Overview;
 import org.highwater.coordinator.api.query.Queries;
 import org.highwater.coordinator.api.query.Submissions;
 import org.highwater.coordinator.api.signon.SignOn;
@@ -37,6 +38,7 @@ public final class Endpoints {
   public static List<Endpoint> of(Backend backend, Streams streams, RecentKeys recent) {
     Submissions submissions = new Submissions(backend);
     Edits edits = new Edits(backend);
+    Overview overview = new Overview(backend);
     Queries queries = new Queries(backend);
     CurrentAnswers current = new CurrentAnswers(backend);
     AnswerReads answers = new AnswerReads(backend, current, recent);
@@ -80,6 +82,13 @@ public final class Endpoints {
         new Endpoint(GET, "/v1/queries/{id}/answers/{epoch}", VIEWER, answers::one),
         new Endpoint(GET, "/v1/queries/{id}/recent-keys", VIEWER, answers::recentKeys),
         new Endpoint(GET, "/v1/answers/stream", VIEWER, streaming::open),
+        new Endpoint(GET, "/v1/overview", VIEWER, overview::show),
+        new Endpoint(
+            PUT,
+            "/v1/overview",
+            ADMINISTRATOR,
+            backend.onceLastEpochIsKnown(Work.PLANNING, overview::turnOn)),
+        new Endpoint(DELETE, "/v1/overview", ADMINISTRATOR, overview::turnOff),
         new Endpoint(GET, "/v1/lists", VIEWER, lists::list),
         new Endpoint(GET, LIST, VIEWER, lists::show),
         new Endpoint(PUT, LIST, OPERATOR, lists::put),
