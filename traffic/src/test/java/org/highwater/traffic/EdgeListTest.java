@@ -67,7 +67,7 @@ class EdgeListTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aShortStayInAnUnlistedBundleCostsItsEpochs(boolean bundleIsBusy) {
-      list("1", 9L);
+      list("1");
       delayMs = 17_000;
       run(
           90,

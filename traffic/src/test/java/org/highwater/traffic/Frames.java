@@ -92,8 +92,8 @@ final class Frames {
     return block(false, 5, body.add(option(false, 7, big().ints(8, inKernel).bytes())));
   }
 
-  /** A block with this frame of the first interface. */
+  /** A block with this frame, which enters by the first interface. */
   static byte[] packetAt(long timeMs, byte[] frame) {
-    return enhanced(false, 0, timeMs * 1_000, frame);
+    return enhanced(false, 0, timeMs * 1_000, frame, option(false, 2, big().ints(4, 1).bytes()));
   }
 }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.highwater.traffic.Frames.TCP_V4;
 import static org.highwater.traffic.Frames.block;
-import static org.highwater.traffic.Frames.enhanced;
 import static org.highwater.traffic.Frames.option;
 import static org.highwater.traffic.Frames.ownSection;
 import static org.highwater.traffic.Frames.pcapHeader;
@@ -45,7 +44,7 @@ class LiveCaptureRulesTest extends DrivenPipe {
   private void packetAt(long timeMs) throws Exception {
     nowMs = timeMs;
     int packets = given.size() + 1;
-    write(enhanced(false, 0, timeMs * 1_000, TCP_V4));
+    write(Frames.packetAt(timeMs, TCP_V4));
     readUntil(() -> given.size() == packets);
   }
 

@@ -220,7 +220,7 @@ class LiveSourcesIT {
                   Thread.sleep(1);
                 }
               })
-          .hasMessageEndingWith("byte 3600072: a block header is cut short");
+          .hasMessageEndingWith("byte 4000072: a block header is cut short");
       assertThat(records[0]).isEqualTo(50_000);
       written.get();
     }
