@@ -8,6 +8,7 @@ const PROTOCOLS = new Map(
 const WHOLE = new Intl.NumberFormat('en-US', { maximumFractionDigits: 0 });
 const CLOCK = new Intl.DateTimeFormat('en-GB', { timeStyle: 'medium' });
 const DATE = new Intl.DateTimeFormat('sv-SE', { dateStyle: 'short', timeStyle: 'medium' });
+const ZONE = new Intl.DateTimeFormat('en-GB', { timeZoneName: 'short' });
 
 /** An answer writes the largest double for a bound that it does not have. */
 export const isUnbounded = (value) => value > 1e300;
@@ -44,7 +45,8 @@ export function unitsOf({ measure, window_seconds: seconds = EPOCH_MS / 1000 }) 
 /** As `unitsOf`, for a window that covers so many seconds yet. `threshold` shows a threshold: an absolute one is for the whole window. */
 export function unitsOver(query, seconds) {
   const covered = unitsOf({ ...query, window_seconds: seconds });
-  return { ...covered, threshold: (query.threshold.share ? covered : unitsOf(query)).amount };
+  const ofThreshold = query.threshold.share ? covered : unitsOf(query);
+  return { ...covered, threshold: ofThreshold.amount, thresholdFactor: ofThreshold.factor };
 }
 
 export const spannedSeconds = ({ epoch, window_start_epoch: start = epoch }) => ((epoch - start + 1) * EPOCH_MS) / 1000;
@@ -68,13 +70,14 @@ export function unlistedAtMost(answer, query, units) {
 
 export const clock = (ms) => CLOCK.format(ms);
 export const dateTime = (ms) => DATE.format(ms);
+export const zonedTime = (ms) => `${dateTime(ms)} ${ZONE.formatToParts(ms).find(({ type }) => type === 'timeZoneName').value}`;
 export const closeOf = (epoch) => (epoch + 1) * EPOCH_MS;
 export const epochTime = (epoch) => clock(closeOf(epoch));
 
 export function duration(ms) {
   if (ms < 1000) return `${Math.round(ms)} ms`;
   if (ms < 120_000) return `${Number((ms / 1000).toFixed(1))} s`;
-  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Math.round(ms / 3_600_000)} h`;
+  return ms < 7_200_000 ? `${Math.round(ms / 60_000)} min` : `${Number((ms / 3_600_000).toFixed(2))} h`;
 }
 
 const rangesIn = (list) => (list ? list.split(',').map((range) => range.split('-').map(Number)) : []);
@@ -113,4 +116,8 @@ function partLabel(part, field) {
 }
 
 export const keyLabel = (text, fields) => partsOf(text).map((part, i) => partLabel(part, fields[i])).join('\u00a0· ') || 'total';
+
+/** Whether what a page shows has every word of a search, in any order and any case. */
+export const matches = (shown, search) => search.toLowerCase().split(/\s+/).every((word) => shown.toLowerCase().includes(word));
+
 export const words = (name) => name.replaceAll('_', ' ').replace(/^./, (first) => first.toUpperCase());

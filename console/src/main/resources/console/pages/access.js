@@ -1,5 +1,5 @@
 // For administrators: tokens, and who changed what.
-import { dateTime, percent, words } from '../format.js';
+import { dateTime, matches, percent, words } from '../format.js';
 import { request } from '../link/api.js';
 import { useRead } from '../link/hooks.js';
 import { Badge, Card, Empty, Failure, Field, FormButton, Notice, Table, isAdministrator } from '../parts/basics.js';
@@ -28,7 +28,7 @@ function Token({ token, me, nowMs, onDone }) {
   const state = token.revoked_at_ms ? 'revoked' : token.expires_at_ms <= nowMs ? 'expired' : token.suspended ? 'suspended' : 'valid';
   return html`
     <tr>
-      <td><b>${token.owner}</b> ${token.person} ${token.id === me.id && html`<small>this one</small>`}</td>
+      <td><b>${token.owner}</b> <span title=${token.person_id}>${token.person}</span> ${token.id === me.id && html`<small>this one</small>`}</td>
       <td class="mono muted">${token.id}</td>
       <td>${token.role}</td>
       <td><${Badge} tone=${state === 'valid' ? 'good' : 'plain'}>${state}<//></td>
@@ -46,14 +46,16 @@ function Token({ token, me, nowMs, onDone }) {
   `;
 }
 
-function Access({ me, status }) {
+function Access({ me, status, queries }) {
   const tokens = useRead('/v1/tokens', 30_000);
   const audit = useRead(`/v1/audit?limit=${AUDIT_ENTRIES}`, 10_000);
   const [issued, setIssued] = useState(null);
   const [search, setSearch] = useState('');
   const reload = () => (tokens.reload(), audit.reload());
   const owners = new Map(tokens.data?.tokens.map((token) => [token.id, token.owner]));
-  const found = (items) => items?.filter((item) => [...Object.values(item), words(item.action ?? ''), owners.get(item.subject)].join(' ').toLowerCase().includes(search.toLowerCase()));
+  const nameOf = (subject) => (queries.has(subject) ? queries.get(subject).name : owners.has(subject) && `token of ${owners.get(subject)}`);
+  const textOf = (item) => [...Object.values(item), words(item.action ?? ''), nameOf(item.subject) || '', dateTime(item.time_ms ?? item.created_at_ms)].join(' ');
+  const found = (items) => items?.filter((item) => matches(textOf(item), search));
   return html`
     <div class="row">
       <h1 class="grow">Access</h1>
@@ -75,11 +77,12 @@ function Access({ me, status }) {
     <//>
     <${Card} title="Audit log" aside="the newest ${AUDIT_ENTRIES} changes; highwater audit has the rest" flush>
       <div class="scrolled" tabindex="0">
-        <${Table} name="audit" columns=${['Time', 'Owner', 'From', 'Action', 'Subject', 'Outcome']}>
+        <${Table} name="audit" columns=${['Time', 'Owner', 'Token', 'From', 'Action', 'Subject', 'Outcome']}>
           ${found(audit.data?.entries)?.reverse().map((entry) => html`
             <tr key=${entry.sequence}>
-              <td>${dateTime(entry.time_ms)}</td><td>${entry.owner} ${entry.person && html`<small>${entry.person}</small>`}</td><td class="mono muted">${entry.address}</td>
-              <td>${words(entry.action)}</td><td>${entry.subject}</td><td>${words(entry.outcome)}</td>
+              <td>${dateTime(entry.time_ms)}</td><td>${entry.owner} ${entry.person && html`<small title=${entry.person_id}>${entry.person}</small>`}</td>
+              <td class="mono muted">${entry.token_id}</td><td class="mono muted">${entry.address}</td>
+              <td>${words(entry.action)}</td><td>${entry.subject} <small><bdi>${nameOf(entry.subject)}</bdi></small></td><td>${words(entry.outcome)}</td>
             </tr>
           `)}
         <//>

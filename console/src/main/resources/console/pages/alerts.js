@@ -1,5 +1,5 @@
 // What is firing, the rules that raise alerts, and where they may send.
-import { EPOCH_MS, dateTime, duration, keyLabel, keyText, titleOf, unitsOf, unitsOver, whole } from '../format.js';
+import { EPOCH_MS, dateTime, duration, keyLabel, keyText, matches, titleOf, unitsOf, unitsOver, whole } from '../format.js';
 import { Problem, request } from '../link/api.js';
 import { useRead } from '../link/hooks.js';
 import { Badge, Card, Empty, Failure, Field, FormButton, Notice, Table, isAdministrator, mayChange } from '../parts/basics.js';
@@ -12,6 +12,15 @@ const KINDS = ['webhook', 'alertmanager', 'blackhole', 'flowspec'];
 const epochsIn = (seconds) => Math.ceil((1000 * seconds) / EPOCH_MS);
 const destinationPath = (name) => `/v1/alerts/destinations/${encodeURIComponent(name)}`;
 
+/** The coordinator cancels this owner's queries within minutes, and their rules with them. */
+const FOLLOW_UP_OWNER = '(incidents)';
+
+/** Keeps the choices that it opened with, since a browser replaces a chosen one that goes with another. */
+function SteadySelect({ name, options }) {
+  const [offered] = useState(options);
+  return html`<select name=${name} required>${offered.map(([value, label]) => html`<option value=${value}>${label}</option>`)}</select>`;
+}
+
 function AddRule({ owner, queries, destinations, preferred, onDone }) {
   const add = async ({ query, destination, on, after, hold }) => {
     const body = { query, destination, on_keys: on !== 'degraded', on_degraded: on !== 'keys', for_epochs: epochsIn(after), hold_down_epochs: epochsIn(hold) };
@@ -20,11 +29,13 @@ function AddRule({ owner, queries, destinations, preferred, onDone }) {
     if (same) throw new Problem({ title: 'You have that rule already', detail: `It is ${same.id}.` });
     return request('POST', '/v1/alerts/rules', { body }).then(onDone);
   };
-  const standing = [...queries.values()].filter((saved) => saved.state === 'standing' && (!preferred || saved.id === preferred));
+  const standing = [...queries.values()].filter((saved) => saved.state === 'standing' && saved.owner !== FOLLOW_UP_OWNER && (!preferred || saved.id === preferred));
   return html`
     <${FormButton} label="Add a rule" small onSubmit=${add}>
-      <${Field} label="Query"><select name="query" required>${standing.map((saved) => html`<option key=${saved.id} value=${saved.id}>${titleOf(saved)} (${saved.id})</option>`)}</select><//>
-      <${Field} label="Send to"><select name="destination" required>${destinations.map(({ name }) => html`<option key=${name}>${name}</option>`)}</select><//>
+      <${Field} label="Query" hint="An incident's follow-ups last only minutes, so they take no rules.">
+        <${SteadySelect} name="query" options=${standing.map((saved) => [saved.id, `${titleOf(saved)} (${saved.id})`])} />
+      <//>
+      <${Field} label="Send to"><${SteadySelect} name="destination" options=${destinations.map(({ name }) => [name, name])} /><//>
       <${Field} label="When">
         <select name="on">
           <option value="both">a key is listed, or the query is degraded</option><option value="keys">a key is listed</option>
@@ -86,6 +97,9 @@ const keyOf = (alert, { key: fields }) => keyText(Object.values(alert.key).map((
 const unitsOfAlert = ({ estimate, rate }, query) =>
   unitsOver(query, rate ? (estimate * unitsOf({ ...query, window_seconds: 1 }).factor) / rate : query.window_seconds);
 
+const textOf = (alert, saved) =>
+  [alert.summary, alert.key && saved && keyLabel(keyOf(alert, saved.query), saved.query.key), alert.query_name, alert.rule, dateTime(Date.parse(alert.since))].join(' ');
+
 function FiringAlert({ alert, me, queries }) {
   const saved = queries.get(alert.query);
   const key = alert.key && saved && keyOf(alert, saved.query);
@@ -120,7 +134,7 @@ function Firing({ alerts, me, queries }) {
     figures are up to a minute old
     <input type="search" aria-label="Search alerts" placeholder="Search" value=${search} onInput=${(event) => setSearch(event.target.value)} />
   `;
-  const sorted = alerts.filter((alert) => alert.summary.toLowerCase().includes(search.trim().toLowerCase())).sort((a, b) => excess(b) - excess(a) || b.since_epoch - a.since_epoch);
+  const sorted = alerts.filter((alert) => !search || matches(textOf(alert, queries.get(alert.query)), search)).sort((a, b) => excess(b) - excess(a) || b.since_epoch - a.since_epoch);
   return html`
     <${Card} title=${alerts.length ? `${whole(alerts.length)} firing` : 'Firing'} aside=${alerts.length > 0 && tools} flush>
       ${alerts.length ? html`

@@ -1,17 +1,17 @@
 // The next questions about one listed key: which protocols and ports, from whom, and where it enters.
 // They are ordinary queries, found again by their first names, so a colleague who opens the link sees the same ones.
-import { epochTime, keyLabel, keyText, partsOf, percent, titleOf, unitsOf } from '../format.js';
+import { closeOf, dateTime, epochTime, keyLabel, keyText, partsOf, percent, titleOf, unitsOf } from '../format.js';
 import { isKeyOf } from '../key-check.js';
 import { newIdempotencyKey, request } from '../link/api.js';
 import { useRead } from '../link/hooks.js';
 import { currentOf, digest, dueEpoch, noteQuery } from '../link/live.js';
-import { Badge, Card, Empty, Failure, FormButton, Meter, Table, mayChange } from '../parts/basics.js';
+import { Badge, Card, Empty, Failure, FormButton, FormDialog, Meter, Table, mayChange } from '../parts/basics.js';
 import { AnswerBadges } from '../parts/condition.js';
 import { EndingRules } from '../parts/ending-rules.js';
 import { QueryText } from '../parts/query-text.js';
 import { allBut, covers } from '../prefixes.js';
 import { go, href } from '../route.js';
-import { html, observable, useEffect, useMemo, useRef } from '../view.js';
+import { html, observable, useEffect, useMemo, useRef, useState } from '../view.js';
 
 const ROWS = 8;
 const NOTHING = [];
@@ -108,15 +108,29 @@ function submitMissing(parent, key, queries) {
   for (const { query } of followUpsOf(parent, key)) if (!standingAs(queries, query.name)) submit(query);
 }
 
-/** Only a click submits anything: opening a link never does. */
-export function FollowUpButton({ parent, keyText: key, me, queries }) {
-  const start = (event) => {
-    event.stopPropagation();
+/**
+ * Only a click submits anything: opening a link never does.
+ *
+ * @param pastEpoch of the answer that lists the key, unless that is the live one
+ */
+export function FollowUpButton({ parent, keyText: key, pastEpoch, me, queries }) {
+  const [asking, setAsking] = useState(false);
+  const start = async () => {
     if (me.role !== 'viewer') submitMissing(parent, key, queries);
     go(`follow-up/${parent.id}`, { key });
   };
   const what = keyLabel(key, parent.query.key);
-  return html`<button class="small" aria-label="Follow up ${what}" title="Ask by protocol and port, by source, and where it enters" onClick=${start}>Follow up</button>`;
+  return html`
+    <span onClick=${(event) => event.stopPropagation()}>
+      <button class="small" aria-label="Follow up ${what}" title="Ask by protocol and port, by source, and where it enters" onClick=${pastEpoch ? () => setAsking(true) : start}>Follow up</button>
+      ${asking && html`
+        <${FormDialog} title="Follow-ups see only new traffic" confirm="Ask about the present" onSubmit=${start} onClose=${() => setAsking(false)}>
+          <p>This answer is from ${dateTime(closeOf(pastEpoch))}. No query can be asked about that time any more, so follow-ups show what <bdi>${what}</bdi> has now.</p>
+          <p>If it raised an alert then, <a href=${href('incidents', { target: partsOf(key)[0] })}>its incident</a> has its ports and sources.</p>
+        <//>
+      `}
+    </span>
+  `;
 }
 
 function Breakdown({ saved, recent, catchingUp }) {
@@ -146,7 +160,7 @@ function Breakdown({ saved, recent, catchingUp }) {
         `)}
       <//>
     ` : html`
-      <${Empty} title=${answer.status === 'no_data' ? 'No switch has reported yet' : total ? 'None stands out' : 'No matching traffic'}>
+      <${Empty} title=${answer.status === 'no_data' ? 'No switch has reported yet' : total ? 'None stands out' : 'No matching traffic at present'}>
         ${total > 0 && `Of ${units.amount(total)}, none has much more than ${threshold.share ? percent(threshold.share) : units.amount(threshold.absolute)}.`}
       <//>
     `}
@@ -176,7 +190,7 @@ export function FollowUpPage({ id, me, queries, recent, catchingUp, params: { ke
   return html`
     <div class="row">
       <h1><bdi>${keyLabel(key, parent.query.key)}</bdi></h1>
-      <small class="grow">listed in <a href=${href(`queries/${id}`, { key })}>${titleOf(parent)}</a>. These follow-ups are standing queries: cancel them when you are done. An alert's <a href="#/incidents">incident</a> needs none.</small>
+      <small class="grow">listed in <a href=${href(`queries/${id}`, { key })}>${titleOf(parent)}</a>. These follow-ups are standing queries, and see only traffic from their start on. Cancel them when you are done. An alert's <a href="#/incidents">incident</a> needs none.</small>
       ${me.role !== 'viewer' && cards.some(({ saved, attempt }) => !saved && attempt !== 'saving') && html`
         <button class="primary" onClick=${() => submitMissing(parent, key, queries)}>Submit the follow-ups</button>
       `}

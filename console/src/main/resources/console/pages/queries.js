@@ -1,5 +1,5 @@
 // Every query with its newest answer, and those that need a look counted above them.
-import { epochTime, keyLabel, keyText, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
+import { epochTime, keyLabel, keyText, matches, scaled, thresholdOf, titleOf, unitsIn, whole } from '../format.js';
 import { RECENT_EPOCHS, currentOf, dueEpoch, peakOf } from '../link/live.js';
 import { Badge, Card, Choice, Empty, Table } from '../parts/basics.js';
 import { AnswerBadges, Legend, cellOf, describe, flawsOf, partOfEnvelope } from '../parts/condition.js';
@@ -42,10 +42,9 @@ function rowOf(saved, catchingUp, recent = NOTHING) {
   return { saved, recent, answer, listing: isSameKey ? answer : (peak ?? answer), overdue };
 }
 
-function matches({ saved, listing }, search) {
+function textOf({ saved, listing }) {
   const largest = listing?.keys[0]?.key;
-  const text = `${saved.id} ${saved.owner} ${saved.name ?? ''} ${saved.text} ${largest ?? ''} ${largest ? keyLabel(keyText(largest), saved.query.key) : ''}`.toLowerCase();
-  return search.every((word) => text.includes(word));
+  return `${saved.id} ${saved.owner} ${saved.name ?? ''} ${saved.text} ${largest ?? ''} ${largest ? keyLabel(keyText(largest), saved.query.key) : ''}`;
 }
 
 /** Bars for the largest key, in the colour of each answer's condition. */
@@ -103,11 +102,10 @@ export function QueriesPage({ me, queries, recent, catchingUp, params }) {
   }
   const view = Object.hasOwn(VIEWS, params.view) ? params.view : 'all';
   const order = Object.hasOwn(ORDERS, params.order) ? params.order : 'trouble';
-  const search = (params.search ?? '').toLowerCase().split(/\s+/).filter(Boolean);
   const found = [...queries.values()]
     .reverse()
     .map((saved) => rowOf(saved, catchingUp, recent.get(saved.id)))
-    .filter((row) => (!params.mine || row.saved.owner === me.owner) && matches(row, search));
+    .filter((row) => (!params.mine || row.saved.owner === me.owner) && matches(textOf(row), params.search ?? ''));
   const inView = (name) => found.filter((row) => (row.saved.state === 'cancelled') === (name === 'cancelled') && VIEWS[name].holds(row));
   const rows = inView(view).sort(ORDERS[order][1]);
   const first = PAGE_ROWS * Math.max(0, Math.min(Number(params.page) || 0, Math.ceil(rows.length / PAGE_ROWS) - 1));

@@ -10,6 +10,9 @@ export const Notice = ({ tone, title, children }) => html`
 
 export const Failure = ({ error }) => error && html`<${Notice} tone="bad" title=${error.title ?? 'That failed'}>${error.message}<//>`;
 
+/** The coordinator's warnings about a query. */
+export const QueryWarnings = ({ warnings }) => warnings?.map((warning) => html`<${Notice} tone="warn" title="Check its filter">${warning}<//>`);
+
 export const Empty = ({ title, children }) => html`<div class="empty"><strong>${title}</strong><div>${children}</div></div>`;
 
 export const Card = ({ title, aside, flush, children }) => html`

@@ -18,6 +18,13 @@ const NAMES = {
 export const budgetName = (budget) => NAMES[budget] ?? words(budget);
 const amount = (value) => (value < 1e5 ? whole(value) : scaled(value));
 
+/** A sentence about the budget of whose free room a cost takes most. */
+export function largestPart(cost, capacity) {
+  const parts = capacity.budgets.map(({ budget, limit, reserved }) => ({ budget, part: (cost[budget] ?? 0) / Math.max(1, limit - reserved) }));
+  const { budget, part } = parts.reduce((most, each) => (each.part > most.part ? each : most));
+  return part > 0 ? `${budgetName(budget)}: it takes ${percent(part)} of what is free.` : 'It takes no more room.';
+}
+
 /** @param short the budget that a refusal names */
 export const Cost = ({ cost, capacity, short }) => html`
   <div class="budgets">
@@ -27,7 +34,7 @@ export const Cost = ({ cost, capacity, short }) => html`
       return html`
         <div>
           <span><b>${budgetName(budget)}</b> <small>${unit}</small></span>
-          <span class=${over ? 'bad-text' : ''}>+${amount(cost[budget])} <small>of ${amount(free)} free</small></span>
+          <span class=${over ? 'bad-text' : ''}>${cost[budget] < 0 ? '−' : '+'}${amount(Math.abs(cost[budget]))} <small>of ${amount(free)} free</small></span>
           <${Meter} parts=${[['plain', reserved / limit], [over ? 'bad' : 'info', cost[budget] / limit]]} />
         </div>
       `;

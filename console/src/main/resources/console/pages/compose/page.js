@@ -1,26 +1,24 @@
 // Writing a query. The coordinator is asked about it at each pause in the typing.
 import { percent, titleOf } from '../../format.js';
-import { get, newIdempotencyKey } from '../../link/api.js';
+import { get } from '../../link/api.js';
 import { useChange, useRead } from '../../link/hooks.js';
 import { noteQuery } from '../../link/live.js';
 import { Card, Empty, Facts, Failure, Notice, mayChange } from '../../parts/basics.js';
-import { coloured, onLines } from '../../parts/query-text.js';
+import { QueryText, coloured, onLines } from '../../parts/query-text.js';
 import { go } from '../../route.js';
 import { html, useEffect, useLayoutEffect, useRef, useState } from '../../view.js';
 import { Editor, splitAt } from './editor.js';
 import { EXAMPLES, LANGUAGE } from './examples.js';
 import { NEW_QUERY, editOf } from './targets.js';
+import { attemptFor, isUnsettled, settle } from './unsettled.js';
 import { Verdict } from './verdict.js';
 
 const TYPING_PAUSE_MS = 250;
 
 const BLANK = { name: '', text: '' };
 
-/** A new query's draft outlives the page and a reload, and goes with the session. */
-const lastDraft = () => JSON.parse(sessionStorage.getItem('draft')) ?? BLANK;
-
-/** By what is submitted: pressing Submit again after an unknown outcome cannot save it twice. */
-const idempotencyKeys = new Map();
+/** A draft outlives the page and a reload, and goes with the session. An edit's holds only for the version that it began from. */
+const draftItem = (edited) => (edited ? `draft ${edited.id} ${edited.version}` : 'draft');
 
 const bodyOf = ({ name, text }) => (name.trim() ? { name: name.trim(), text } : { text });
 
@@ -67,7 +65,10 @@ export function EditPage({ id, me, ...page }) {
 export function ComposePage({ me, status, queries, params, edited }) {
   const target = edited ? editOf(edited) : NEW_QUERY;
   const source = edited ?? queries.get(params.from);
-  const [draft, setDraft] = useState(source ? { name: source.name ?? '', text: onLines(source.text) } : lastDraft());
+  const original = source && { name: source.name ?? '', text: onLines(source.text) };
+  const stored = JSON.parse(sessionStorage.getItem(draftItem(edited)));
+  const [draft, setDraft] = useState((edited ? stored ?? original : original ?? stored) ?? BLANK);
+  const draftId = JSON.stringify([edited?.id, edited?.version, bodyOf(draft)]);
   const [assessment, setAssessment] = useAssessment(draft, target);
   const change = useChange();
   const area = useRef();
@@ -75,31 +76,31 @@ export function ComposePage({ me, status, queries, params, edited }) {
 
   const edit = (changes) => {
     const next = { ...draft, ...changes };
-    if (!edited) sessionStorage.setItem('draft', JSON.stringify(next));
+    sessionStorage.setItem(draftItem(edited), JSON.stringify(next));
     setDraft(next);
     if (!change.busy) change.reset();
   };
   const [replaced, setReplaced] = useState(null);
   const takeExample = (example) => {
     if (draft.text.trim() && !EXAMPLES.some(({ text }) => text === draft.text)) setReplaced(draft);
-    edit(example);
+    const isOwnName = draft.name.trim() && !EXAMPLES.some(({ name }) => name === draft.name);
+    edit(isOwnName ? { text: example.text } : example);
     area.current.focus();
   };
   const submit = (body) =>
     change.run(async () => {
-      const json = JSON.stringify([edited?.id, edited?.version, body]);
-      if (!idempotencyKeys.has(json)) idempotencyKeys.set(json, newIdempotencyKey());
+      const attempt = attemptFor(draftId, body);
       try {
-        const saved = await target.save(body, { 'Idempotency-Key': idempotencyKeys.get(json) });
+        const saved = await target.save(attempt.body, { 'Idempotency-Key': attempt.key });
         // A repeated request gets the first one's reply, and the query may have been edited or cancelled since.
         noteQuery(await get(`/v1/queries/${saved.id}`));
-        idempotencyKeys.delete(json);
-        if (!edited) sessionStorage.removeItem('draft');
+        settle(draftId);
+        sessionStorage.removeItem(draftItem(edited));
         go(`queries/${saved.id}`);
       } catch (error) {
         // A refusal is final for its key, and its cause may be gone before the next try.
-        if ([403, 409, 422].includes(error.status)) idempotencyKeys.delete(json);
-        if (error.status === 422) setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' } });
+        if ([400, 403, 409, 422].includes(error.status)) settle(draftId);
+        if (error.status === 422) setAssessment({ draft, explained: { ...error, verdict: 'does_not_fit' }, refused: true });
         else if (error.status === 400) setAssessment({ draft, error });
         else throw error;
       }
@@ -107,6 +108,7 @@ export function ComposePage({ me, status, queries, params, edited }) {
   const fresh = assessment.draft === draft;
   const mistake = fresh && assessment.error?.status === 400 ? assessment.error : null;
   const barred = change.busy || me.role === 'viewer';
+  const unsettled = !change.busy && isUnsettled(draftId);
   const submitDraft = (event) => {
     event.preventDefault();
     if (!barred && draft.text.trim()) submit(bodyOf(draft));
@@ -114,7 +116,9 @@ export function ComposePage({ me, status, queries, params, edited }) {
   const quota = me.unlimited ? '' : `You have ${me.usage.queries} of ${me.max_queries} queries, and ${percent(me.usage.share)} of your ${percent(me.max_share)} of the fleet.`;
   return html`
     <h1>${edited ? html`Edit <bdi>${titleOf(edited)}</bdi>` : 'New query'}</h1>
-    ${edited && html`<p class="muted">It keeps its id, its history, its alert rules and the alerts that are firing.</p>`}
+    ${edited && html`<p class="muted">It keeps its id, its history, its alert rules and the alerts that are firing.${' '}
+      ${draft.text + draft.name !== original.text + original.name && html`<button class="small" onClick=${() => edit(original)}>Discard my changes</button>`}
+    </p>`}
     <div class="columns compose">
       <div class="stack">
         <form class="card padded stack" onSubmit=${submitDraft}
@@ -127,9 +131,12 @@ export function ComposePage({ me, status, queries, params, edited }) {
           </div>
           ${draft.name.trim() && /\bNAMED\s+'/i.test(draft.text) && html`<small>The name field takes the place of the text's NAMED.</small>`}
           ${mistake && html`<${Mistake} mistake=${mistake} text=${draft.text} onMend=${(text) => (edit({ text }), area.current.focus())} />`}
-          ${change.error?.code === 'unavailable'
-            ? html`<${Notice} tone="warn" title="It may or may not be saved">${change.error.message}. Submit it again: it cannot be saved twice.<//>`
-            : html`<${Failure} error=${change.error} />`}
+          ${change.error?.code !== 'unavailable' && html`<${Failure} error=${change.error} />`}
+          ${unsettled && html`
+            <${Notice} tone="warn" title="It may or may not be saved">
+              ${change.error?.code === 'unavailable' && `${change.error.message}. `}Submit it again from this tab within an hour, and it cannot be saved twice.
+            <//>
+          `}
           ${(me.role === 'viewer' || quota) && html`<small>${me.role === 'viewer' ? 'A viewer may see what a query would cost, but not submit it.' : quota}</small>`}
         </form>
         ${!edited && html`
@@ -145,8 +152,11 @@ export function ComposePage({ me, status, queries, params, edited }) {
       </div>
       <${Card} title="Verdict and cost" aside=${assessment.explained && 'grey: reserved by other queries'}>
         <div class="verdict stack" aria-live="polite" aria-busy=${!fresh && !!draft.text.trim()}>
+          ${assessment.refused && !change.busy && html`
+            <${Notice} tone="bad" title="Nothing was saved">This did not fit when it was submitted: <${QueryText} text=${assessment.explained.text} /><//>
+          `}
           ${assessment.explained
-            ? html`<${Verdict} explained=${assessment.explained} capacity=${status.capacity} disabled=${barred || !fresh} onAccept=${submit} />`
+            ? html`<${Verdict} explained=${assessment.explained} edited=${edited} explain=${target.explain} capacity=${status.capacity} disabled=${barred || !fresh || unsettled} onAccept=${submit} />`
             : assessment.error && assessment.error.status !== 400
               ? html`<${Failure} error=${assessment.error} />`
               : html`<${Empty} title=${mistake ? 'Not a query yet' : 'Write a query, or pick an example'}>Its cost and verdict appear here as you type.<//>`}

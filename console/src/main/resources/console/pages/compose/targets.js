@@ -1,10 +1,9 @@
 // Where a draft goes: into a new query, or into a standing one as its next version.
 import { Problem, get, request } from '../../link/api.js';
+import { changedFields, differ } from '../../query-changes.js';
 
 const FIXED = ['key', 'measure', 'window_seconds', 'early'];
-const EDITABLE = ['name', 'filter', 'limit', 'threshold', 'epsilon', 'delta'];
 
-const differ = (one, other, field) => JSON.stringify(one[field] || null) !== JSON.stringify(other[field] || null);
 const explainNew = (body, signal) => request('POST', '/v1/queries/explain', { body, signal });
 
 export const NEW_QUERY = {
@@ -23,7 +22,7 @@ export function editOf({ id, query: opened }) {
       const detail = 'An edit keeps the SELECT and what is summed or counted, and OVER and EARLY. Use Edit a copy to ask another question.';
       throw new Problem({ status: 400, title: 'That is another query', detail });
     }
-    const changed = EDITABLE.filter((field) => differ(query, opened, field));
+    const changed = changedFields(query, opened);
     const newest = await get(path, signal);
     const clashes = changed.filter((field) => differ(newest.query, opened, field) && differ(newest.query, query, field));
     if (clashes.length) {
@@ -33,6 +32,9 @@ export function editOf({ id, query: opened }) {
   }
   return {
     explain: async (body, signal) => request('POST', `${path}/explain`, { body: await patchOf(body, signal), signal }),
-    save: async (body, headers) => request('PATCH', path, { body: await patchOf(body), headers }),
+    async save(body, headers) {
+      const patch = await patchOf(body);
+      return Object.keys(patch).length ? request('PATCH', path, { body: patch, headers }) : { id };
+    },
   };
 }

@@ -136,7 +136,7 @@ function Fleet({ devices, status, queries, recent, params }) {
 export function FleetPage(props) {
   const { data, error } = useRead('/v1/devices', props.status.switches.enrolled > LARGE_FLEET ? 2 * EPOCH_MS : EPOCH_MS);
   const find = (event) => {
-    const typed = event.target.value.trim().toLowerCase();
+    const typed = event.target.value.trim().toLowerCase().replace(/^switch\s+(?=\d+$)/, '');
     const named = (test) => data?.devices.find((device) => test(device.name?.toLowerCase() ?? '', String(device.id)));
     const known = typed && (named((name, id) => [name, id].includes(typed)) ?? (/\D/.test(typed) && named((name) => name.includes(typed))));
     event.target.setAttribute('aria-invalid', !known && event.target.value !== '');

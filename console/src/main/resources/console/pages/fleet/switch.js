@@ -1,6 +1,6 @@
 // Everything about one switch.
-import { bitRate, epochTime, packetRate, scaled, whole, words } from '../../format.js';
-import { Badge, Card, Facts, Meter } from '../../parts/basics.js';
+import { bitRate, closeOf, dateTime, packetRate, scaled, whole, words } from '../../format.js';
+import { Badge, Card, Facts, Meter, Notice } from '../../parts/basics.js';
 import { html } from '../../view.js';
 import { COUNTERS, UPLINK_BITS, waitsForExports } from './gauges.js';
 
@@ -14,8 +14,8 @@ export function SwitchCard({ device, trouble }) {
     device.connected && device.problem && [waitsForExports(device) ? 'Delay' : 'Problem', device.problem],
     ['Reports to', device.home ?? 'nobody'],
     ['Clock offset', `${whole(device.clock_offset_ms)} ms`],
-    stats && ['Last sealed', epochTime(stats.epoch)],
-    stats && ['Traffic', `${bitRate(stats.bytes)}, ${packetRate(stats.packets)}`],
+    stats && ['Last sealed', dateTime(closeOf(stats.epoch))],
+    stats && [device.connected ? 'Traffic' : 'Traffic then', `${bitRate(stats.bytes)}, ${packetRate(stats.packets)}`],
     stats && ['Input', stats.sampling_rate > 1 ? `sampled, 1 in ${whole(stats.sampling_rate)}` : 'every packet'],
     stats && ['Reports', `${scaled(stats.report_bytes, 'B')} an epoch`],
     ...Object.entries(device.events ?? {}).map(([name, count]) => [words(name), whole(count)]),
@@ -23,6 +23,11 @@ export function SwitchCard({ device, trouble }) {
   return html`
     <${Card} title="Switch ${device.id}${device.name ? `: ${device.name}` : ''}" aside=${html`<${Badge} tone=${tone}>${text}<//>`}>
       <div class="stack">
+        ${!device.connected && html`
+          <${Notice} tone="bad" title="Its traffic is in no answer">
+            ${stats && `These figures are from ${dateTime(closeOf(stats.epoch))}. `}Check that its process is running, and that it can reach the coordinators.
+          <//>
+        `}
         <div class="budgets">
           ${stats && gauge('Counters needed', stats.counters_needed, COUNTERS, whole)}
           ${gauge('Counters at peak', device.counters_peak, COUNTERS, whole)}

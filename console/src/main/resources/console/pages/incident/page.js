@@ -19,23 +19,36 @@ const Row = ({ incident }) => html`
   </a>
 `;
 
-function List({ state = '', target = '' }) {
+/** What the API selects for a search: an id, the first octets of an address, or else a target as it is written. */
+function selectionOf(search) {
+  const id = /^i-([1-9]\d{0,14})$/.exec(search);
+  if (id) return { before: `i-${Number(id[1]) + 1}`, limit: 1 };
+  const octets = /^\d{1,3}(\.\d{1,3}){0,2}\.?$/.test(search) && search.includes('.') && search.split('.').filter(Boolean);
+  return { target: octets ? `${[...octets, 0, 0, 0].slice(0, 4).join('.')}/${8 * octets.length}` : search };
+}
+
+/** A day in this browser's zone. */
+const epochsOf = (day) => ({ from_epoch: new Date(`${day}T00:00:00`) / EPOCH_MS, to_epoch: new Date(`${day}T23:59:55`) / EPOCH_MS });
+
+function List({ state = '', target = '', day = '' }) {
   const [limit, setLimit] = useState(ROWS);
-  const selection = new URLSearchParams(Object.entries({ state, target: target.trim(), limit }).filter(([, value]) => value));
+  const selection = new URLSearchParams(Object.entries({ state, limit, ...selectionOf(target.trim()), ...(day && epochsOf(day)) }).filter(([, value]) => value));
   const { data, error } = useRead(`/v1/incidents?${selection}`, EPOCH_MS);
+  const incidents = data?.incidents.filter(({ id }) => !selection.has('before') || id === target.trim());
   return html`
     <div class="row">
       <h1 class="grow">Incidents</h1>
       <${Choice} label="State" options=${STATES} value=${state} onChange=${(chosen) => adjust({ state: chosen })} />
-      <input type="search" aria-label="Target" placeholder="Address, prefix or label" value=${target} onInput=${(event) => adjust({ target: event.target.value })} />
+      <input type="date" aria-label="Day" min="2000-01-01" value=${day} onChange=${(event) => adjust({ day: event.target.validity.valid ? event.target.value : '' })} />
+      <input type="search" aria-label="Target" placeholder="Address, prefix, label or id" value=${target} onInput=${(event) => adjust({ target: event.target.value })} />
     </div>
     <${Failure} error=${error} />
     <${Card} flush>
-      ${data?.incidents.map((incident) => html`<${Row} key=${incident.id} incident=${incident} />`)}
-      ${data?.incidents.length === 0 && html`<${Empty} title=${state || target ? 'No incident matches' : 'No incidents'}>One begins when <a href="#/alerts">an alert rule</a> fires for a key.<//>`}
-      ${data?.incidents.length === limit && html`<footer><button class="small" onClick=${() => setLimit(4 * limit)}>Show more</button></footer>`}
+      ${incidents?.map((incident) => html`<${Row} key=${incident.id} incident=${incident} />`)}
+      ${incidents?.length === 0 && html`<${Empty} title=${state || target || day ? 'No incident matches' : 'No incidents'}>One begins when <a href="#/alerts">an alert rule</a> fires for a key.<//>`}
+      ${incidents?.length === limit && html`<footer><button class="small" onClick=${() => setLimit(4 * limit)}>Show more</button></footer>`}
     <//>
   `;
 }
 
-export const IncidentsPage = ({ id, me, params }) => (id ? html`<${Report} id=${id} me=${me} />` : html`<${List} state=${params.state} target=${params.target} />`);
+export const IncidentsPage = ({ id, me, params }) => (id ? html`<${Report} id=${id} me=${me} />` : html`<${List} state=${params.state} target=${params.target} day=${params.day} />`);

@@ -1,5 +1,5 @@
 // One incident: its course, its routes, what its traffic was, and the alerts that it raised.
-import { EPOCH_MS, clock, counted, dateTime, duration, percent, words } from '../../format.js';
+import { EPOCH_MS, clock, counted, duration, percent, words, zonedTime } from '../../format.js';
 import { useRead } from '../../link/hooks.js';
 import { Badge, Card, Empty, Failure, Figure, Meter, Notice, Table } from '../../parts/basics.js';
 import { href } from '../../route.js';
@@ -62,7 +62,7 @@ export function Report({ id, me }) {
       <${Figure} label="Peak, at ${timeOf(peak.at)}" value=${peakOf(incident)} tone=${missing ? 'warn' : ''}>
         ${intervalOf(peak)}${missing > 0 && ` at the switches that reported. Up to ${counted(missing, 'switch was', 'switches were')} missing.`}
       <//>
-      <${Figure} label=${incident.end ? `Until ${timeOf(incident.end)}` : 'So far'} value=${duration(1000 * incident.seconds)}>from ${dateTime(Date.parse(incident.start))}<//>
+      <${Figure} label=${incident.end ? `Until ${timeOf(incident.end)}` : 'So far'} value=${duration(1000 * incident.seconds)}>from ${zonedTime(Date.parse(incident.start))}<//>
     </div>
     <${Mitigations} incident=${incident} me=${me} />
     ${incident.series.map((series) => html`<${Card} key=${series.peak.unit}><${SeriesPlot} series=${series} /><//>`)}

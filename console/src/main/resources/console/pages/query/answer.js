@@ -71,8 +71,8 @@ export function AnswerFigures({ answer, query, units }) {
         value=${answer.status === 'no_data' || isUnbounded(answer.epsilon) ? 'none' : answer.epsilon ? `±${percent(answer.epsilon)}` : 'exact'}>
         ±${exactPercent(query.epsilon)} asked · wrong with a chance under ${answer.delta.toExponential(0)}
       <//>
-      <${Figure} label="Contributors" value="${whole(contributors)} of ${whole(contributors + answer.missingCount)}" tone=${answer.missingCount ? 'warn' : ''}>
-        ${answer.missingCount ? `${whole(answer.missingCount)} missing` : 'every switch'}${answer.sampled && ` · ${whole(countIds(answer.sampled))} by samples or with lost packets`}
+      <${Figure} label="Contributors" value="${whole(contributors)} of ${whole(contributors + answer.missingCount)}" tone=${answer.missingCount || answer.gapCount ? 'warn' : ''}>
+        ${answer.missingCount ? `${whole(answer.missingCount)} missing` : answer.gapCount ? 'some for only a part of the window' : 'every switch'}${answer.sampled && ` · ${whole(countIds(answer.sampled))} by samples or with lost packets`}
       <//>
       <${Figure} label="Published after" value=${duration(answer.delayMs)} tone=${answer.revision ? 'revised' : answer.late ? 'warn' : ''}>
         epoch ${answer.epoch}, revision ${answer.revision}

@@ -1,5 +1,5 @@
 // An answer as a file. Each row says what it measures and whose traffic it lacks, since rows get pasted alone.
-import { closeOf, isUnbounded, thresholdOf } from '../../format.js';
+import { closeOf, isUnbounded, keyLabel, keyText, thresholdOf } from '../../format.js';
 
 const RATE_UNITS = { bytes: 'bps', packets: 'pps' };
 
@@ -7,13 +7,14 @@ const RATE_UNITS = { bytes: 'bps', packets: 'pps' };
 const cell = (value) => (typeof value === 'string' && /^[=+@-]|[,"]/.test(value) ? `"${value.replace(/^[=+@-]/, "'$&").replaceAll('"', '""')}"` : value);
 
 function rowOf(listed, answer, { query, text }, units) {
-  const rate = (value) => (RATE_UNITS[units.name] && !isUnbounded(value) ? Number((value * units.factor).toFixed(1)) : '');
+  const rate = (value, factor = units.factor) => (RATE_UNITS[units.name] && !isUnbounded(value) ? Number((value * factor).toFixed(1)) : '');
   return {
     query: answer.query,
     epoch: answer.epoch,
     revision: answer.revision,
     status: answer.status,
     ...Object.fromEntries(query.key.map((field, i) => [field, listed.key[i]])),
+    key: keyLabel(keyText(listed.key), query.key).replaceAll('\u00a0·', ''),
     estimate: listed.estimate,
     lower: listed.lower,
     upper: listed.upper,
@@ -22,6 +23,7 @@ function rowOf(listed, answer, { query, text }, units) {
     rate: rate(listed.estimate),
     rate_lower: rate(listed.lower),
     rate_upper: rate(listed.upper),
+    rate_threshold: rate(thresholdOf(listed, answer), units.thresholdFactor),
     rate_unit: RATE_UNITS[units.name],
     closed_at: new Date(closeOf(answer.epoch)).toISOString(),
     epsilon: answer.epsilon,
@@ -33,16 +35,22 @@ function rowOf(listed, answer, { query, text }, units) {
     window_start_epoch: answer.window_start_epoch,
     epochs_with_gaps: answer.gapCount,
     unlisted_upper: answer.unlisted_upper,
+    best_rank: listed.rank?.[0],
+    worst_rank: listed.rank?.[1],
+    keys_in_answer: answer.keys.length,
   };
 }
 
-/** @param version of the query, which this answer answers */
-export function download(answer, version, units) {
-  const rows = answer.keys.map((listed) => rowOf(listed, answer, version, units));
+/**
+ * @param keys the answer's, or those of them that a search has found
+ * @param version of the query, which this answer answers
+ */
+export function download(answer, keys, version, units) {
+  const rows = keys.map((listed) => rowOf(listed, answer, version, units));
   const lines = [Object.keys(rows[0]), ...rows.map(Object.values)].map((row) => `${row.map(cell).join(',')}\r\n`);
   const link = document.createElement('a');
   link.href = URL.createObjectURL(new Blob(lines, { type: 'text/csv' }));
-  link.download = `${answer.query}-${answer.epoch}-${answer.revision}.csv`;
+  link.download = `${answer.query}-${answer.epoch}-${answer.revision}${keys.length < answer.keys.length ? `-${keys.length}-of-${answer.keys.length}-keys` : ''}.csv`;
   link.click();
   URL.revokeObjectURL(link.href);
 }

@@ -1,8 +1,9 @@
 // An answer's keys, each with its interval drawn against the threshold's band.
-import { isUnbounded, keyLabel, keyText, thresholdOf, unlistedAtMost, whole } from '../../format.js';
+import { isUnbounded, keyLabel, keyText, matches, thresholdOf, unlistedAtMost, whole } from '../../format.js';
 import { Card, Empty } from '../../parts/basics.js';
 import { html, useMemo, useState } from '../../view.js';
 import { download } from './csv.js';
+import { Rank, RankSummary } from './ranks.js';
 
 const ROWS = 50;
 
@@ -33,10 +34,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
   const { query } = version;
   const [search, setSearch] = useState('');
   const [most, setMost] = useState(ROWS);
-  const found = useMemo(() => {
-    const wanted = search.trim().toLowerCase();
-    return answer.keys.filter((each) => !wanted || keyLabel(keyText(each.key), query.key).toLowerCase().includes(wanted));
-  }, [answer, search]);
+  const found = useMemo(() => answer.keys.filter((each) => !search || matches(keyLabel(keyText(each.key), query.key), search)), [answer, search]);
   // Any key can be plotted, whether or not this answer lists it.
   const finder = html`
     <input type="search" aria-label="Search keys" placeholder="Search, or type a key" value=${search} onInput=${(event) => setSearch(event.target.value)} />
@@ -52,13 +50,15 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
   const scale = scaleOf(answer);
   const tools = html`
     ${finder}
-    <button class="small" disabled=${!found.length} onClick=${() => download({ ...answer, keys: found }, version, units)}>CSV</button>
+    <button class="small" disabled=${!found.length} onClick=${() => download(answer, found, version, units)}>
+      CSV${found.length < answer.keys.length && ` of ${whole(found.length)} found`}
+    </button>
   `;
   return html`
     <${Card} title="${whole(answer.keys.length)} listed" aside=${tools} flush>
       <table class="keys">
         <thead><tr>
-          <th>${query.key.join(' · ')}</th><th class="number">Estimate</th>
+          ${query.limit && html`<th class="rank">Rank</th>`}<th>${query.key.join(' · ')}</th><th class="number">Estimate</th>
           <th class="number">True value in</th>${query.threshold.by_label && html`<th class="number">Threshold</th>`}
           <th class="against">Against the threshold</th><th />
         </tr></thead>
@@ -67,7 +67,8 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
             const key = keyText(listed.key);
             return html`
               <tr key=${key} class=${key === chosen ? 'chosen' : ''} onClick=${() => onChoose(key)}>
-                <td><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key, query.key)}</button></td>
+                ${query.limit && html`<td class="rank"><${Rank} listed=${listed} answer=${answer} /></td>`}
+                <td class="key"><button class="link mono" data-row aria-pressed=${key === chosen}>${keyLabel(key, query.key)}</button></td>
                 <td class="number" title="${whole(listed.estimate)} ${units.name} in ${units.span}"><b>${units.amount(listed.estimate)}</b></td>
                 <td class="number muted" title="${whole(listed.lower)} to ${whole(listed.upper)}">
                   ${listed.lower === listed.upper ? 'exact' : `${units.amount(listed.lower)} – ${units.amount(listed.upper)}`}
@@ -88,7 +89,7 @@ export function Keys({ answer, version, units, chosen, onChoose, actionOf }) {
         </span>
         ${found.length > most && html`<button class="small" onClick=${() => setMost(4 * most)}>Show more of ${whole(found.length)}</button>`}
       </footer>
-      ${answer.keys.length === query.limit && html`<footer><small>These are the top ${whole(query.limit)}. No other key is above ${unlistedAtMost(answer, query, units)}.</small></footer>`}
+      ${query.limit && html`<${RankSummary} answer=${answer} query=${query} units=${units} />`}
     <//>
   `;
 }

@@ -1,10 +1,10 @@
 // One query: its live answer, or a past one that the address names.
-import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsIn, whole } from '../../format.js';
+import { EPOCH_MS, closeOf, dateTime, epochTime, keyText, titleOf, unitsIn, whole, zonedTime } from '../../format.js';
 import { useShortcuts } from '../../keyboard.js';
 import { request } from '../../link/api.js';
 import { useRead } from '../../link/hooks.js';
 import { ageSeconds, digest, dueEpoch, noteQuery, trailingOf } from '../../link/live.js';
-import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, mayChange } from '../../parts/basics.js';
+import { Badge, Card, Choice, Empty, Failure, Field, FormButton, Notice, QueryWarnings, mayChange } from '../../parts/basics.js';
 import { AnswerBadges, Legend } from '../../parts/condition.js';
 import { EndingRules } from '../../parts/ending-rules.js';
 import { QueryText } from '../../parts/query-text.js';
@@ -46,6 +46,12 @@ function Heading({ saved, me }) {
       <${QueryText} text=${saved.text} />
     </div>
   `;
+}
+
+/** A list may gain or lose a label at any time, and only a query that is read alone has its warnings. */
+function LabelWarnings({ id }) {
+  const { data } = useRead(`/v1/queries/${id}`, 6 * EPOCH_MS);
+  return html`<${QueryWarnings} warnings=${data?.warnings} />`;
 }
 
 /** Gives the version of the query that an answer answers, once that is known. */
@@ -117,14 +123,14 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
   const overdue = pinned === null && !catchingUp && (recent.length > 0 || timeline.loaded) && Math.max(answered, saved.first_epoch - 1) < due;
   const shown = error && (pinned !== null || !answer) ? null : answer;
   const units = shown && version && unitsIn(shown, version.query);
+  const isPast = (pinned !== null || saved.state !== 'standing') && shown?.epoch < dueEpoch();
   const latest = shown && (latestOf(shown.epoch) ?? shown);
   return html`
     <section class="card padded epochs">
       <div class="row">
-        <h2 data-epoch=${shown?.epoch}>${shown ? `Answer at ${epochTime(shown.epoch)}` : 'Answers'}</h2>
+        <h2 data-epoch=${shown?.epoch}>${shown ? `Answer at ${zonedTime(closeOf(shown.epoch))}` : 'Answers'}</h2>
         <div class="badges">${shown && html`<${AnswerBadges} answer=${{ ...shown, late: shown.late || latest.late }} />`}</div>
         <span class="grow">${pinned !== null && html`<${Badge} tone="info">a past epoch: not live<//>`}${trailing && shown && html`<${Badge} tone="info">${ageSeconds(shown)} s old<//>`}</span>
-        <${Legend} />
         <div class="choice" role="group" aria-label="Epoch">
           <button aria-label="Earlier epoch" onClick=${() => step(-1)}>‹</button>
           <button aria-label="Later epoch" onClick=${() => step(1)}>›</button>
@@ -138,6 +144,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
         <${Choice} label="Time shown" options=${SPANS} value=${span} onChange=${(epochs) => adjust({ span: epochs })} />
       </div>
       <${Timeline} answers=${timeline.answers} from=${from} to=${to} shown=${shown?.epoch} onPick=${pick} />
+      <${Legend} />
     </section>
     ${overdue && html`<${Notice} tone="bad" title="Overdue">The answer for ${epochTime(due)} has not come. What is shown is older.<//>`}
     <${Failure} error=${error} />
@@ -154,7 +161,7 @@ function Answers({ saved, me, queries, recent, oldestKept, catchingUp, params })
       <${AnswerFigures} answer=${shown} query=${version.query} units=${units} />
       <div class="columns">
         <${Keys} answer=${shown} version=${version} units=${units} chosen=${key} onChoose=${choose}
-          actionOf=${(listed) => html`<${FollowUpButton} parent=${saved} keyText=${listed} me=${me} queries=${queries} />`} />
+          actionOf=${(listed) => html`<${FollowUpButton} parent=${saved} keyText=${listed} pastEpoch=${isPast && shown.epoch} me=${me} queries=${queries} />`} />
         <div class="stack sticky" ref=${plotColumn}>
           ${key && html`
             <${KeyHistory} saved=${saved} versionOf=${versionOf} chosen=${key} shown=${shown} recent=${recent} from=${from} firstPlotted=${Math.max(from, Math.min(oldest, to - 11))} to=${to} onPick=${pick} />
@@ -175,6 +182,7 @@ export function QueryPage({ id, me, status, queries, recent, catchingUp, params 
   if (!saved) return error ? html`<${Failure} error=${error} />` : html`<${Empty} title="Reading…" />`;
   return html`
     <${Heading} saved=${saved} me=${me} />
+    ${saved.state === 'standing' && JSON.stringify(saved.query.filter ?? {}).includes('@') && html`<${LabelWarnings} key=${saved.version} id=${id} />`}
     <${Answers} saved=${saved} me=${me} queries=${queries} recent=${recent.get(id) ?? NOTHING} oldestKept=${status.oldest_epoch} catchingUp=${catchingUp} params=${params} />
   `;
 }

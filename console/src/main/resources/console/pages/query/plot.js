@@ -1,6 +1,7 @@
 // One key over time: its estimate and interval, over the threshold's band.
-import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, unitsIn, unitsOf, unlistedAtMost } from '../../format.js';
+import { EPOCH_MS, clock, closeOf, epochTime, isUnbounded, spannedSeconds, unitsIn, unitsOf, unlistedAtMost } from '../../format.js';
 import { cellOf, describe } from '../../parts/condition.js';
+import { changedFields, fieldName } from '../../query-changes.js';
 import { colour, plotAxis, theme } from '../../theme.js';
 import { html, useLayoutEffect, useRef, useState, useWidth } from '../../view.js';
 
@@ -10,29 +11,43 @@ const SHADES = { 'no-data': 'bad-soft', degraded: 'bad-soft', missing: 'warn-sof
 /** A threshold by label is known only while the key is listed. */
 const thresholdIn = (answer, query) => (query.threshold.by_label ? answer.keys[0]?.threshold : answer.threshold);
 
+/** An absolute threshold is for a whole window, so while that fills, a key at a higher rate may not be listed yet. */
+const isFilling = (answer, query) => !query.threshold.share && spannedSeconds(answer) < query.window_seconds;
+
+/** The answers with which a new version of the query begins, and the fields that it changed. */
+function editsIn(answers, versionOf) {
+  const sorted = [...answers.values()].sort((a, b) => a.epoch - b.epoch);
+  return sorted.slice(1).flatMap((answer, i) => {
+    const [before, after] = [sorted[i], answer].map((each) => versionOf(each)?.query);
+    const fields = before && after ? changedFields(before, after).filter((field) => field !== 'name') : ['query'];
+    return sorted[i].version !== answer.version && fields.length ? [{ epoch: answer.epoch, fields }] : [];
+  });
+}
+
 /** An epoch that does not list the key is a gap, not a zero: its value is only known to be small. */
 function seriesOf(answers, from, to, versionOf) {
   const epochs = Array.from({ length: to - from + 1 }, (_, i) => from + i);
-  const series = (value) =>
+  const series = (value, factor = 'factor') =>
     epochs.map((epoch) => {
       const answer = answers.get(epoch);
       const query = answer && versionOf(answer)?.query;
       const result = query && answer.status !== 'no_data' ? value(answer, query) : null;
-      return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * unitsIn(answer, query).factor;
+      return result == null || Number.isNaN(result) || isUnbounded(result) ? null : result * unitsIn(answer, query)[factor];
     });
+  const bandEdge = (sign) => series((answer, query) => (isFilling(answer, query) ? null : thresholdIn(answer, query) * Math.max(0, 1 + sign * answer.epsilon)));
   return [
     epochs.map((epoch) => closeOf(epoch) / 1000),
-    series((answer, query) => thresholdIn(answer, query) * (1 + answer.epsilon)),
-    series((answer, query) => thresholdIn(answer, query) * Math.max(0, 1 - answer.epsilon)),
-    series((answer, query) => thresholdIn(answer, query)),
+    bandEdge(1),
+    bandEdge(-1),
+    series(thresholdIn, 'thresholdFactor'),
     series((answer) => answer.keys[0]?.upper),
     series((answer) => answer.keys[0]?.lower),
     series((answer) => answer.keys[0]?.estimate),
   ];
 }
 
-/** Behind the lines: epochs that are degraded or lack switches, so that a dip there is not taken for the traffic's. */
-function shade(plot, { answers, shown }) {
+/** Behind the lines: edits, and epochs that are degraded or lack switches, so that a dip there is not taken for the traffic's. */
+function shade(plot, { answers, shown, versionOf }) {
   const { ctx, bbox } = plot;
   const x = (epoch, step = 0) => Math.round(plot.valToPos((closeOf(epoch) + step * EPOCH_MS) / 1000, 'x', true));
   ctx.save();
@@ -45,6 +60,8 @@ function shade(plot, { answers, shown }) {
     ctx.fillStyle = colour(name);
     ctx.fillRect(x(answer.epoch, -0.5), bbox.top, x(answer.epoch, 0.5) - x(answer.epoch, -0.5), bbox.height);
   }
+  ctx.fillStyle = colour('revised');
+  for (const { epoch } of editsIn(answers, versionOf)) ctx.fillRect(x(epoch, -0.5), bbox.top, 2 * devicePixelRatio, bbox.height);
   ctx.fillStyle = colour('muted');
   ctx.fillRect(x(shown), bbox.top, devicePixelRatio, bbox.height);
   ctx.restore();
@@ -89,7 +106,7 @@ function reading(answer, query) {
     ? `${units.amount(listed.estimate)} (${units.amount(listed.lower)} to ${units.amount(listed.upper)})`
     : `not listed, so at most ${unlistedAtMost(answer, query, units)}`;
   const threshold = thresholdIn(answer, query);
-  return [value, threshold != null && `threshold ${units.threshold(threshold)}`, describe(answer)].filter(Boolean).join(' · ');
+  return [value, threshold != null && `threshold ${units.threshold(threshold)}`, isFilling(answer, query) && 'window filling', describe(answer)].filter(Boolean).join(' · ');
 }
 
 export function Plot(props) {
@@ -110,6 +127,9 @@ export function Plot(props) {
     <div class="plot" ref=${frame} role="img" aria-label="The key's history" onClickCapture=${() => answer && onPick(answer.epoch)} />
     <div class="legend">
       <span><i class="swatch sure" />estimate and interval</span><span><i class="swatch band" />threshold ± accuracy</span><span>a gap: not listed</span>
+      ${editsIn(answers, versionOf).filter(({ epoch }) => epoch > from).map(({ epoch, fields }) => html`
+        <span class="edit"><i class="swatch revised" />${fields.map(fieldName).join(' and ')} edited at ${epochTime(epoch)}</span>
+      `)}
     </div>
     <small class="reading">${answer ? `${epochTime(answer.epoch)}: ${reading(answer, versionOf(answer)?.query)}` : loaded ? 'No answer' : 'Reading…'}</small>
   `;

@@ -13,6 +13,7 @@ final class Verdicts {
   private Verdicts() {}
 
   static void sayPrice(JsonNode json, Output output) {
+    json.path("warnings").forEach(warning -> output.note(warning.asText()));
     JsonNode envelope = json.path("envelope");
     String unit = envelope.path("unit").asText();
     output.say(

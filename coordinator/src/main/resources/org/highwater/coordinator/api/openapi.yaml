@@ -1392,6 +1392,10 @@ components:
         threshold: {$ref: "#/components/schemas/Threshold"}
         with_threshold: {$ref: "#/components/schemas/Forms"}
     QuotaShare: {type: number, description: "Its largest part of any budget, which counts against a quota. 0 if there is no quota."}
+    Warnings:
+      type: array
+      description: "Up to three sentences, each about a label in the filter that its list lacks. A listing of queries leaves them out."
+      items: {type: string}
     SavedEdit:
       type: object
       required: [id, version, from_epoch, name, query, text, envelope, cost]
@@ -1407,6 +1411,7 @@ components:
         envelope: {$ref: "#/components/schemas/Envelope"}
         cost: {$ref: "#/components/schemas/Cost"}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
+        warnings: {$ref: "#/components/schemas/Warnings"}
     SavedQuery:
       type: object
       description: The 201 shows the first version, and other replies the newest.
@@ -1429,6 +1434,7 @@ components:
               epsilon: {type: number}
               text: {type: string}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         id: {type: string}
         first_epoch: {type: integer}
         name: {type: string}
@@ -1462,6 +1468,7 @@ components:
       properties:
         verdict: {enum: [fits, does_not_fit, over_quota]}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         detail: {type: string}
         query: {$ref: "#/components/schemas/Query"}
         threshold: {$ref: "#/components/schemas/Threshold"}
@@ -1750,6 +1757,7 @@ components:
         cluster: {type: string, description: "In a 421: this coordinator's."}
         last_change: {type: integer, description: "In a 412: the Highwater-Last-Change with which to ask again."}
         quota_share: {$ref: "#/components/schemas/QuotaShare"}
+        warnings: {$ref: "#/components/schemas/Warnings"}
         budget: {type: string, description: "This and what follows: in a 422. A query that is over_quota has those from offer on."}
         unit: {type: string}
         needed: {type: number}

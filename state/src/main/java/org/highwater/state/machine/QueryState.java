@@ -475,6 +475,7 @@ public final class QueryState {
                 .setSubmittedAtMs(nowMs)
                 .addAllCost(price.getCostList())
                 .setShare(price.getShare())
+                .addAllWarnings(submit.getReceipt().getWarningsList())
                 .setNameTaken(totals.isNameTaken(query.name(), stored.owner()))
                 .build());
     limits.requireRoomFor(next, token);

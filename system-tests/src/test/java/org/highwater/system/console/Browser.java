@@ -165,7 +165,7 @@ final class Browser implements AutoCloseable {
   /** Saves the page at a laptop's width and at a phone's, and checks that it fits both. */
   void screenshotsAtBothWidths(String name) {
     for (int width : List.of(390, 1280)) {
-      resize(width, 900);
+      resize(width, 1200);
       await(
           "a page that fits " + width + " px",
           () -> (Boolean) run("return document.documentElement.scrollWidth <= innerWidth"));

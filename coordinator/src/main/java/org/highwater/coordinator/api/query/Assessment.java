@@ -2,6 +2,7 @@ package org.highwater.coordinator.api.query;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.micrometer.core.instrument.Counter;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ import org.highwater.core.query.Query;
 import org.highwater.core.query.QueryRequest;
 import org.highwater.state.message.Command;
 import org.highwater.state.message.Outcome;
+import org.highwater.state.message.Submit;
 import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.Allowance;
 
@@ -93,7 +95,15 @@ final class Assessment {
             ? new Verdict.Admitted(
                 admitted.envelope(), admitted.claim().despiteCancels(), admitted.ownMeasurement())
             : admitted;
-    return AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share);
+    Command.Builder command =
+        AdmissionCodec.submit(proposal.query(), claimed, idempotencyKey, share);
+    Submit submit = command.getSubmit();
+    return command.setSubmit(
+        submit.toBuilder().setReceipt(submit.getReceipt().toBuilder().addAllWarnings(warnings())));
+  }
+
+  private List<String> warnings() {
+    return UnknownLabels.warningsFor(proposal.query(), catalog.plan());
   }
 
   /** As {@link Problem#unlessDone}, with the offers in a refusal. */
@@ -134,7 +144,8 @@ final class Assessment {
   }
 
   private ObjectNode priced() {
-    return QueryViews.verdict(proposal.query(), verdict).put("quota_share", share);
+    ObjectNode json = QueryViews.verdict(proposal.query(), verdict).put("quota_share", share);
+    return QueryViews.withWarnings(json, warnings());
   }
 
   /** The reason and the offers; empty if the query is within the quota. */

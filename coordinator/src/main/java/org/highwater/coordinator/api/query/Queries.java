@@ -1,5 +1,6 @@
 package org.highwater.coordinator.api.query;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -82,11 +83,15 @@ public final class Queries {
     return onceConfirmed(
         backend,
         find(backend, call.pathParameter("id")).number(),
-        query ->
-            Reply.json(
-                QueryViews.current(
-                        query, backend.state().queries().publicNames(), backend.admission())
-                    .set("versions", QueryViews.versions(query))));
+        query -> Reply.json(inFull(query)));
+  }
+
+  private ObjectNode inFull(StoredQuery query) {
+    ObjectNode json =
+        QueryViews.current(query, backend.state().queries().publicNames(), backend.admission());
+    List<String> warnings =
+        UnknownLabels.warningsFor(query.newest().query(), backend.state().catalog().plan());
+    return QueryViews.withWarnings(json, warnings).set("versions", QueryViews.versions(query));
   }
 
   /** The reply about a saved query, once the switches have it and its first epoch is fixed. */

@@ -53,8 +53,15 @@ public final class QueryViews {
             .put("from_epoch", version.toldFirstEpoch())
             .put("name", version.query().name())
             .put("quota_share", version.receipt().getShare());
-    json.setAll(forms(version.query()));
+    withWarnings(json, version.receipt().getWarningsList()).setAll(forms(version.query()));
     return json.setAll(price(version.query(), version.firstEnvelope(), version.cost()));
+  }
+
+  /** Replaces the warnings, whose field is absent if there are none. */
+  static ObjectNode withWarnings(ObjectNode json, List<String> warnings) {
+    json.remove("warnings");
+    warnings.forEach(warning -> json.withArrayProperty("warnings").add(warning));
+    return json;
   }
 
   /** What the newest versions that are still kept asked, oldest first. */
@@ -95,6 +102,8 @@ public final class QueryViews {
     if (stored.versions().size() > 1) {
       json.put("first_name", stored.first().query().name()).setAll(version(stored.newest()));
     }
+    // The saved warnings may be out of date, and a listing would take too long to renew them.
+    json.remove("warnings");
     json.put("first_epoch", stored.planned().firstEpoch());
     json.put("from_epoch", stored.newest().planned().firstEpoch());
     json.put("gives_early_notices", stored.isStanding() && stored.planned().givesNotices());
