@@ -2,6 +2,8 @@ package org.highwater.coordinator.api;
 
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.vertx.core.Future;
@@ -35,11 +37,26 @@ public final class GuardedTransport implements Transport {
                   @Override
                   protected void initChannel(Channel listening) {
                     listening.pipeline().addLast(guard.get());
-                    ready.onSuccess(done -> listening.config().setAutoRead(true));
+                    listening.pipeline().addLast(new AcceptWhenReady(ready));
                   }
                 });
           }
         };
+  }
+
+  /** It also waits until the socket is bound, since Netty closes one that accepts before that. */
+  private static final class AcceptWhenReady extends ChannelInboundHandlerAdapter {
+    private final Future<?> ready;
+
+    AcceptWhenReady(Future<?> ready) {
+      this.ready = ready;
+    }
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.fireChannelActive();
+      ready.onSuccess(_ -> context.channel().config().setAutoRead(true));
+    }
   }
 
   @Override
