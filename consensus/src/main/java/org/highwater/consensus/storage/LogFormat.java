@@ -31,9 +31,11 @@ final class LogFormat {
   private static final Logger LOG = LoggerFactory.getLogger(LogFormat.class);
 
   /** Rises whenever an earlier release could not safely use this one's files. */
-  private static final int CURRENT = 4;
+  private static final int CURRENT = 5;
 
-  /** It has the same files, but its release cannot read all that this one writes in them. */
+  /**
+   * From this one on the files are the same, but a release cannot read all that later ones write.
+   */
   private static final int SAME_LAYOUT = 3;
 
   /** Its voters could change, and a number told its histories apart. */
@@ -91,7 +93,7 @@ final class LogFormat {
 
   /** Has the release that wrote a log of the same layout refuse it from now on. */
   void renumber() throws IOException {
-    if (format() == SAME_LAYOUT) {
+    if (format() >= SAME_LAYOUT && format() < CURRENT) {
       writeLine(number());
     }
   }

@@ -85,7 +85,7 @@ class LogDiskTest {
     assertThat(historyFile)
         .content()
         .as("in words that the previous release refuses")
-        .matches("(format 4 history \\d+\n){2}");
+        .matches("(format 5 history \\d+\n){2}");
     assertThat(book).doesNotExist();
   }
 
@@ -248,17 +248,18 @@ class LogDiskTest {
   }
 
   /** W-205. */
-  @Test
-  void aLogOfFormat3IsRenumberedSoThatItsReleaseRefusesIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"format 3", "format 4"})
+  void aLogOfTheSameLayoutIsRenumberedSoThatItsReleaseRefusesIt(String format) throws IOException {
     DiskContents before = disk.inspect();
     Path history = disk.root().resolve("history");
     String lines = Files.readString(history);
-    Files.writeString(history, lines.replace("format 4", "format 3"));
+    Files.writeString(history, lines.replace("format 5", format));
 
     disk.lock().close();
     disk.upgrade("a");
 
-    assertThat(history).content().isEqualTo(lines).startsWith("format 4 ");
+    assertThat(history).content().isEqualTo(lines).startsWith("format 5 ");
     assertThat(disk.inspect()).isEqualTo(before);
   }
 

@@ -331,7 +331,7 @@ public final class MembershipState {
   SavedCluster save() {
     return SavedCluster.newBuilder()
         .setEnrolled(enrolled.toString())
-        .setWireVersion(wireVersion > WireVersion.FIRST ? wireVersion : 0)
+        .setWireVersion(wireVersion)
         .setEnrolledBeforeUse(enrolledBeforeUse.toString())
         .setRetiredBeforeUse(retiredBeforeUse.toString())
         .setFleetChangedMs(fleetChanges.newestMs())

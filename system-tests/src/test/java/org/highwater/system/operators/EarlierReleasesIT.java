@@ -60,7 +60,7 @@ class EarlierReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"71beb445", "d24b93b8", "0f1b7579"})
+  @ValueSource(strings = {"71beb445", "d24b93b8", "0f1b7579", "2fe60105"})
   void logsOpenWhole(String release) throws Exception {
     assertDataDirectoriesOpen(release);
   }
@@ -99,7 +99,7 @@ class EarlierReleasesIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3041888", "71beb445", "d24b93b8", "0f1b7579"})
+  @ValueSource(strings = {"3041888", "71beb445", "d24b93b8", "0f1b7579", "2fe60105"})
   void aBackupRestoresWhole(String release) throws Exception {
     JsonNode recorded = unpack(release);
     operator.found(A, "restore", "--from=" + directory.resolve("backup.json"));

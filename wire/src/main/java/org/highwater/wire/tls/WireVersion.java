@@ -15,10 +15,13 @@ import javax.net.ssl.SSLHandshakeException;
  * version, which the log holds and {@code highwater upgrade finalize} raises.
  */
 public final class WireVersion {
-  /** That of a state which names none. No earlier wire could share a cluster with another. */
-  public static final int FIRST = 8;
+  /**
+   * That of a state which names none. No earlier wire can share a cluster with this one, so a state
+   * that an earlier release saved is upgraded by a stop, and then has this version.
+   */
+  public static final int FIRST = 9;
 
-  private static final List<Integer> SPOKEN = List.of(8);
+  private static final List<Integer> SPOKEN = List.of(9);
   private static final String PREFIX = "highwater/";
 
   /** Lets the handshake finish without a match, so that the refusal can name the other end. */
