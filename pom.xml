@@ -37,6 +37,9 @@
     <ratis.version>3.3.0</ratis.version>
     <test.jvm.options>"@${maven.multiModuleProjectDirectory}/deploy/jvm/common.options"</test.jvm.options>
 
+    <!-- What tests print goes to target/surefire-reports and target/failsafe-reports. -->
+    <maven.test.redirectTestOutputToFile>true</maven.test.redirectTestOutputToFile>
+
     <!-- The first tier of tests. The profile "slow" runs all the others; see CONTRIBUTING.md. -->
     <unit.tags>!slow</unit.tags>
     <integration.tags>smoke</integration.tags>

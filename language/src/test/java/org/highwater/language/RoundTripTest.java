@@ -15,7 +15,7 @@ import org.highwater.core.query.Prefix;
 
 /** Every query that JSON can say survives being printed and read again, in both forms. */
 class RoundTripTest {
-  @Property(tries = 2000)
+  @Property(tries = 2000, seed = "1")
   void textAndJsonSayTheSame(@ForAll long seed) {
     QueryFuzzer.checkRoundTrips(QueryJson.parse(anyQuery(new Random(seed))));
   }

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Keeps the layout showing the data's way. */
@@ -153,6 +154,24 @@ class ArchitectureTest {
                 .as("%s names %s", file, named.group(1))
                 .isTrue();
           }
+        }
+      }
+    }
+  }
+
+  /**
+   * A property that draws new seeds could fail in one run of the same code and pass in the next.
+   */
+  @Test
+  void everyPropertyHasASeed() throws IOException {
+    for (String module : MODULES) {
+      Path tests = Path.of("..", module, "src/test/java");
+      try (Stream<Path> files = Files.isDirectory(tests) ? Files.walk(tests) : Stream.empty()) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          assertThat(Files.readAllLines(file))
+              .as("%s", file)
+              .filteredOn(line -> line.matches(" *@Property\\b.*"))
+              .allMatch(line -> line.contains("seed = "));
         }
       }
     }

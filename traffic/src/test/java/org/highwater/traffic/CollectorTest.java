@@ -57,7 +57,7 @@ class CollectorTest extends DrivenCollector {
     assertThat(collector.isComplete(2)).as("not finalized").isFalse();
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void anEpochCalledCompleteHasEachRecordOnce(@ForAll long seed) {
     Random random = new Random(seed);
     startWithExporter();

@@ -64,7 +64,7 @@ class IpfixTraceTest {
     }
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void readsAnyTemplateWithTheElements(@ForAll long seed, @ForAll boolean v6) {
     Random random = new Random(seed);
     Row row =
@@ -283,7 +283,7 @@ class IpfixTraceTest {
     assertThat(Row.read(message(1, 0, PLAIN), longest, longest)).hasSize(4_800);
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void readsWhatItsWriterWrote(@ForAll long seed) throws IOException {
     Random random = new Random(seed);
     List<Row> written = new ArrayList<>();

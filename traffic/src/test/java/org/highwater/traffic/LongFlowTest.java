@@ -80,14 +80,14 @@ class LongFlowTest extends DrivenCollector {
         .toList();
   }
 
-  @Property(tries = 30)
+  @Property(tries = 30, seed = "1")
   void everyEpochHasTheTrueRate(@ForAll @IntRange(min = 100, max = 16_000) int timeoutMs) {
     export(timeoutMs, 80_000);
     assertThat(bytesOfCompleteEpochs(1, 10)).hasSize(10).containsOnly(BYTES_AN_EPOCH);
   }
 
   /** Each epoch is judged when it is finalized, as a switch does, and not with hindsight. */
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void noUnstatedTimeoutMakesAnEpochReadTooLow(
       @ForAll @IntRange(min = 4_000, max = 200_000) int timeoutMs) {
     timeoutStated = false;

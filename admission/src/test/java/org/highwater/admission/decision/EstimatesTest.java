@@ -43,7 +43,7 @@ class EstimatesTest {
     assertThat(curve.keysIn(200_000) / keys.size()).isBetween(0.7, 1.5);
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void aSampleIsFilteredAsOneRecordAtATimeWouldBe(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<SampledRecord> rows = IntStream.range(0, 300).mapToObj(row -> record(random)).toList();

@@ -27,7 +27,7 @@ class PairHashSamplerTest {
   private static final List<String> ITEMS = List.of("dst_ip", "dst_ip/16/100", "dst_port");
   private static final int PORTS = 4;
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void picksJustTheMatchingPairsWhoseOwnHashIsBelowTheCut(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int[] lastPorts = random.ints(random.nextInt(1, 60), 0, PORTS).toArray();

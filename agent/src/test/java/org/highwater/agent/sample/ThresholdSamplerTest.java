@@ -29,7 +29,7 @@ class ThresholdSamplerTest {
   private static final int PORTS = 4;
   private static final int BATCHES = 200;
 
-  @Property(tries = 30)
+  @Property(tries = 30, seed = "1")
   void aRecordPassesInProportionToItsWeightAndOnlyWhereItMatches(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     CompiledPlan compiled = new CompiledPlan(queries(), unused -> 0, 1);

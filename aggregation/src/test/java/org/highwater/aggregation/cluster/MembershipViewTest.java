@@ -167,7 +167,7 @@ class MembershipViewTest {
         .isEqualTo("abcxy");
   }
 
-  @Property
+  @Property(seed = "1")
   void itHasAMajorityOfTheVotersAndNoSilentLinkWhicheverAreHeard(@ForAll long seed) {
     Random random = new Random(seed);
     String voters = "abcde".substring(0, 1 + random.nextInt(5));
@@ -192,7 +192,7 @@ class MembershipViewTest {
         .allMatch(state -> state.getSilentList().stream().noneMatch(view::contains));
   }
 
-  @Property
+  @Property(seed = "1")
   void itIsAMajorityWithNoSilentLinkWhateverTheOrderOfTheNews(@ForAll long seed) {
     Random random = new Random(seed);
     String all = "abcdefg".substring(0, 3 + 2 * random.nextInt(3));

@@ -22,7 +22,7 @@ import org.highwater.wire.frame.KeyLayout;
 class KeyTableTest {
   private static final KeyLayout LAYOUT = new KeyLayout(List.of(KeyPart.whole(Field.SRC_IP)));
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void keysStayApartEvenIfTheirHashesCollide(
       @ForAll long seed,
       @ForAll @IntRange(min = 1, max = 2000) int different,

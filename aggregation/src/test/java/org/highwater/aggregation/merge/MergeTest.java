@@ -63,7 +63,7 @@ class MergeTest {
   private static final String DISTINCT = "{'distinct': ['dst_port']}";
   private static final String BYTES = "'bytes'";
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   @Tag("slow")
   void countsExactlyWhatTheContributorsReported(@ForAll long seed) {
     Random random = new Random(seed);
@@ -109,7 +109,7 @@ class MergeTest {
   }
 
   /** With enough rows for three generations of partitions. One sorted switch may be left out. */
-  @Property(tries = 16)
+  @Property(tries = 16, seed = "1")
   @Tag("slow")
   void sortingAheadChangesNoAnswer(@ForAll long seed) {
     Random random = new Random(seed);
@@ -147,7 +147,7 @@ class MergeTest {
    * The last two switches repeat coupons on both sides of the combining, which may have guessed at
    * another level or switch.
    */
-  @Property(tries = 16)
+  @Property(tries = 16, seed = "1")
   @Tag("slow")
   void combiningCouponsAheadChangesNoAnswer(@ForAll long seed) {
     checkWithLateCoupons(seed, LocalMerge::sortAhead);
@@ -281,7 +281,7 @@ class MergeTest {
     assertThat(pool.usedBytes()).isLessThanOrEqualTo(14 << 20);
   }
 
-  @Property(tries = 20)
+  @Property(tries = 20, seed = "1")
   void aSwitchThatRanAnotherDuplicateFilterIsMissing(@ForAll long seed) {
     Epoch epoch = new Epoch(SOURCE, DISTINCT, 100, new Random(seed));
     epoch.withOtherFilter = 4;

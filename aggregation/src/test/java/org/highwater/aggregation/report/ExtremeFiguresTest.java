@@ -11,7 +11,7 @@ import org.highwater.wire.codec.ByteSink;
 class ExtremeFiguresTest {
   private static final int EVERY_SUMMARY_FIELD = 1 | 2 | 4 | 16 | 32;
 
-  @Property(tries = 3_000)
+  @Property(tries = 3_000, seed = "1")
   @Tag("slow")
   void leaveEveryAnswerFiniteAndTrueOfTheHonestSwitch(@ForAll long seed) {
     Random random = new Random(seed);

@@ -12,7 +12,7 @@ import net.jqwik.api.Property;
 
 class RowFormatTest {
   /** Also for senders beyond 4,095 and amounts up to 2^62, which need a wider shape. */
-  @Property(tries = 2_000)
+  @Property(tries = 2_000, seed = "1")
   void aRowReadsBackAndHasOnePositionInEveryShapeThatItFits(@ForAll long seed) {
     Random random = new Random(seed);
     int keyBytes = random.nextInt(random.nextBoolean() ? 6 : 38);

@@ -324,7 +324,7 @@ class AlertTrackerTest {
         .containsExactly("999");
   }
 
-  @Property
+  @Property(seed = "1")
   void aTrackerRebuiltAtEveryEpochSaysTheSameWithUniqueIds(
       @ForAll List<@IntRange(max = 23) Integer> epochs) {
     AlertTracker lasting = tracker();

@@ -328,7 +328,7 @@ class RevisionFollowerTest {
     return follower;
   }
 
-  @Property
+  @Property(seed = "1")
   void aFollowerRebuiltAtEveryAnswerSaysTheSameAndPairsItsAlerts(@ForAll long seed) {
     Random random = new Random(seed);
     published.enter(lateSwitch().setBytes(900));

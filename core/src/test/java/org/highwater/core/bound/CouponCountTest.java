@@ -61,7 +61,7 @@ class CouponCountTest {
     assertThat(count.observation(PairSampling.COMPACT, 1 << 19, 0)).isEqualTo(3);
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void theCountIsThatOfAPlainMapFromCouponsToTheSwitchesThatSentThem(
       @ForAll PairSampling sampling, @ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);

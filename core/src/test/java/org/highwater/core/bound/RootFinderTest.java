@@ -12,7 +12,7 @@ import net.jqwik.api.constraints.LongRange;
 class RootFinderTest {
   private static final long END = 1L << 61;
 
-  @Property
+  @Property(seed = "1")
   void anyRisingFunctionsCrossingIsFoundFromAnyGuess(
       @ForAll @LongRange(min = 1, max = END) long root,
       @ForAll @LongRange(min = 1, max = END) long guess) {

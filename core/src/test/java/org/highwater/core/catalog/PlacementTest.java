@@ -11,7 +11,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class PlacementTest {
-  @Property
+  @Property(seed = "1")
   void eachSwitchHasEveryCoordinatorOnceInItsOrder(
       @ForAll @IntRange(max = 1 << 20) int device, @ForAll @IntRange(min = 1, max = 12) int count) {
     assertThat(
@@ -19,7 +19,7 @@ class PlacementTest {
         .containsExactlyElementsOf(IntStream.range(0, count).boxed().toList());
   }
 
-  @Property
+  @Property(seed = "1")
   void aLostCoordinatorsSwitchesAreSpreadEvenlyOverTheOthers(
       @ForAll @IntRange(min = 2, max = 11) int count) {
     int each = Placement.DEALT_IDS / (count * (count - 1));
@@ -34,7 +34,7 @@ class PlacementTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void soAreThoseOfALargeFleetButForChance(@ForAll @IntRange(min = 2, max = 12) int count) {
     Placement placement = of(count);
     double each = 20_000.0 / (count * (count - 1));
@@ -49,7 +49,7 @@ class PlacementTest {
         .allMatch(switches -> Math.abs(switches - each) < 4.5 * Math.sqrt(each));
   }
 
-  @Property
+  @Property(seed = "1")
   void anAggregatorThatJoinsOrLeavesMovesOnlyItsOwnSwitches(
       @ForAll @IntRange(min = Placement.DEALT_IDS, max = 1 << 20) int device,
       @ForAll @IntRange(max = 5) int changed) {

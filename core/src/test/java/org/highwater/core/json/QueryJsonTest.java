@@ -130,7 +130,7 @@ class QueryJsonTest {
         .isEqualTo(Filter.ALL);
   }
 
-  @Property
+  @Property(seed = "1")
   void mergedPrefixesCoverTheSameAddressesInOneWay(
       @ForAll @Size(min = 1, max = 24) List<@IntRange(max = 255) Integer> picks) {
     List<Prefix> prefixes =

@@ -33,7 +33,7 @@ class PrefixListTest {
   /**
    * Prefixes nest, touch, and lie at both ends of each family. Addresses are tried at their edges.
    */
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void anAddressHasTheLabelOfItsLongestPrefix(@ForAll long seed) {
     Random random = new Random(seed);
     Map<Prefix, String> entries = new HashMap<>();
@@ -62,7 +62,7 @@ class PrefixListTest {
     check(list, entries, random.nextBoolean(), word(random), word(random));
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void damageIsFoundOrDoesNoHarm(@ForAll long seed) {
     Random random = new Random(seed);
     byte[] bytes =

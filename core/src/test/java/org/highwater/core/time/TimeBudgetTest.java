@@ -10,7 +10,7 @@ import org.highwater.core.plan.Budgets;
 
 /** The inequalities between the report path's times. */
 class TimeBudgetTest {
-  @Property
+  @Property(seed = "1")
   void theMergeCapacityKeepsTheDeadlineThroughTheToleratedFailures(
       @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs,
       @ForAll @IntRange(max = 2) int failures,
@@ -30,7 +30,7 @@ class TimeBudgetTest {
         .isGreaterThan(Epochs.DEADLINE_MS);
   }
 
-  @Property
+  @Property(seed = "1")
   void aSwitchThatChangesHomesMakesTheCutoffUpToTheDefaultRoundTrip(
       @ForAll @IntRange(max = 40) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
@@ -38,7 +38,7 @@ class TimeBudgetTest {
     assertThat(budget.cutoffMs()).isEqualTo(budget.deliveryMs());
   }
 
-  @Property
+  @Property(seed = "1")
   void aHomeThatAnswersLateAndPausesIsNotLeft(
       @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
     assertThat(
@@ -49,7 +49,7 @@ class TimeBudgetTest {
         .isLessThan(TimeBudget.SILENCE_MS);
   }
 
-  @Property
+  @Property(seed = "1")
   void theTimersAreInOrder(@ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);
 
@@ -64,7 +64,7 @@ class TimeBudgetTest {
   }
 
   /** Admission books up to this, and the tuner thins a storm to the same figure. */
-  @Property
+  @Property(seed = "1")
   void theBookedCapacityKeepsTheDeadlineThroughFailuresBeforeTheCutoff(
       @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs,
       @ForAll @IntRange(max = 2) int failures,
@@ -82,7 +82,7 @@ class TimeBudgetTest {
         .isLessThanOrEqualTo(Epochs.DEADLINE_MS);
   }
 
-  @Property
+  @Property(seed = "1")
   void anExtendedCutoffLeavesTimeForItsMerges(
       @ForAll @IntRange(max = TimeBudget.MAX_ROUND_TRIP_MS) int roundTripMs) {
     TimeBudget budget = new TimeBudget(roundTripMs, 1_000_000_000);

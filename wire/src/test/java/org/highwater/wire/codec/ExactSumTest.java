@@ -9,7 +9,7 @@ import net.jqwik.api.Property;
 import org.highwater.wire.frame.Block;
 
 class ExactSumTest {
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void isTheTrueSumRoundedOnceHoweverItIsDivided(@ForAll long seed) {
     Random random = new Random(seed);
     ExactSum[] parts = {new ExactSum(), new ExactSum()};

@@ -15,7 +15,7 @@ import net.jqwik.api.constraints.IntRange;
 
 /** The codes for numbers, each against a plain model of it. */
 class NumberCodecsTest {
-  @Property
+  @Property(seed = "1")
   void aVarintIsThatOfProtocolBuffers(
       @ForAll long bits, @ForAll @IntRange(min = 1, max = 63) int shift) throws IOException {
     long value = bits >>> shift;
@@ -26,7 +26,7 @@ class NumberCodecsTest {
   }
 
   /** The model is a string of binary digits. */
-  @Property
+  @Property(seed = "1")
   void bitsAreWrittenFromTheHighestDownAndReadBack(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     int[] widths = random.ints(random.nextInt(40), 0, 65).toArray();
@@ -55,7 +55,7 @@ class NumberCodecsTest {
     assertThatThrownBy(source::checkEnd).isInstanceOf(BadFrameException.class);
   }
 
-  @Property
+  @Property(seed = "1")
   void valuesBelowALimitAreReadBackAndTakeNoMoreBitsThanTheLimit(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     long[] limits = random.longs(30).map(bits -> 1 + (bits >>> (2 + random.nextInt(62)))).toArray();
@@ -78,7 +78,7 @@ class NumberCodecsTest {
   }
 
   /** Lower bounds travel in this code, so it must never round up. */
-  @Property
+  @Property(seed = "1")
   void theLogScaleGivesTheHighestCodeThatIsNotAbove(
       @ForAll long bits, @ForAll @IntRange(min = 1, max = 63) int shift) {
     long value = bits >>> shift;
@@ -91,7 +91,7 @@ class NumberCodecsTest {
     assertThat(LogScale.floor(value)).isEqualTo(expected);
   }
 
-  @Property
+  @Property(seed = "1")
   void aVolumeListIsReadBackInOrder(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     VolumeList list = new VolumeList();

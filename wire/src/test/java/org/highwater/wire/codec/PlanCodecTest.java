@@ -35,7 +35,7 @@ import org.highwater.wire.message.PlanUpdate;
 import org.junit.jupiter.api.Test;
 
 class PlanCodecTest {
-  @Property
+  @Property(seed = "1")
   void aPlannedQueryComesOutAsItWentIn(@ForAll long seed) {
     PlannedQuery planned = randomQuery(new SplittableRandom(seed), 81, 7);
 
@@ -43,7 +43,7 @@ class PlanCodecTest {
   }
 
   /** The model of a switch is a map, which takes an update now and then. */
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void updatesBringASwitchOfAnyVersionToTheWholePlan(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Map<Long, PlannedQuery> queries = new TreeMap<>();

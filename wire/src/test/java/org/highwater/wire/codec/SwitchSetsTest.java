@@ -12,7 +12,7 @@ import org.highwater.wire.tls.WireVersion;
 import org.junit.jupiter.api.Test;
 
 class SwitchSetsTest {
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void aSetIsReadAsItWasWrittenAndIsNoLongerThanItsBits(@ForAll long seed) {
     Random random = new Random(seed);
     BitSet ids = new BitSet();

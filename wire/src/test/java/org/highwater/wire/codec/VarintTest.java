@@ -8,7 +8,7 @@ import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 
 class VarintTest {
-  @Property
+  @Property(seed = "1")
   void isReadWhateverFollowsAndNeverPastTheEnd(
       @ForAll long bits,
       @ForAll @IntRange(min = 1, max = 63) int shift,

@@ -68,7 +68,7 @@ class FrameTest {
     }
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   @Tag("slow")
   void everyReportAndSummaryComesOutAsItWentIn(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -87,7 +87,7 @@ class FrameTest {
     assertThat(summaries).isEqualTo(sent.summaries);
   }
 
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   @Tag("slow")
   void framesAreNumberedAndSmallAndOnlyTheLastIsSealed(@ForAll long seed) {
     Epoch sent = new Epoch(new SplittableRandom(seed), 2_000);
@@ -102,7 +102,7 @@ class FrameTest {
   }
 
   /** A variance that was too low would make a bound false. */
-  @Property
+  @Property(seed = "1")
   void aVarianceIsOnlyEverRoundedUp(@ForAll @LongRange(min = 1, max = 1L << 50) long quarters) {
     double variance = quarters / 4.0;
     List<byte[]> messages = new ArrayList<>();
@@ -117,7 +117,7 @@ class FrameTest {
         .isBetween(variance, Math.pow(Math.sqrt(variance) + 1, 2));
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void aFrameThatIsCutShortOrTooLongIsRefused(@ForAll long seed) {
     byte[] message = new Epoch(new SplittableRandom(seed), 4).messages.get(0);
 
@@ -129,7 +129,7 @@ class FrameTest {
         .isInstanceOf(BadFrameException.class);
   }
 
-  @Property
+  @Property(seed = "1")
   void aDamagedFrameIsReadOrRefusedAndCausesNoOtherFailure(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     Epoch sent = new Epoch(random, 6);
@@ -144,7 +144,7 @@ class FrameTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void aSpareCopyCarriesItsFrameUnchanged(
       @ForAll @IntRange(max = 19_999) int device,
       @ForAll long incarnation,

@@ -11,7 +11,7 @@ import org.highwater.core.query.KeyPart;
 import org.highwater.wire.codec.ByteSink;
 
 class KeyLayoutTest {
-  @Property
+  @Property(seed = "1")
   void aKeyIsPackedAsTheReferenceSays(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<KeyPart> parts = ModelRecord.randomKey(random);
@@ -25,7 +25,7 @@ class KeyLayoutTest {
     assertThat(packed.length).isLessThanOrEqualTo(KeyLayout.MAX_BYTES);
   }
 
-  @Property
+  @Property(seed = "1")
   void aPackedKeyIsReadInTheOrderOfTheQuery(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<KeyPart> parts = ModelRecord.randomKey(random);

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class RateLimiterTest {
   /** The model counts thousandths of a token, so that a millisecond adds a whole number. */
-  @Property
+  @Property(seed = "1")
   void itIsATokenBucketWhateverTheOriginOfTheClock(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     long perSecond = 1 + random.nextLong(1L << random.nextInt(30));

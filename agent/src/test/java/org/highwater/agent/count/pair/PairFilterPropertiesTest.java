@@ -15,7 +15,7 @@ import net.jqwik.api.constraints.IntRange;
 class PairFilterPropertiesTest {
   private static final int STEPS = 3_000;
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void theExactFilterPassesEveryNewPair(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 500) int sets) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -34,7 +34,7 @@ class PairFilterPropertiesTest {
     }
   }
 
-  @Property(tries = 100)
+  @Property(tries = 100, seed = "1")
   void aGrowingBloomFilterContainsTheSameHashesAfterItHasGrown(
       @ForAll long seed, @ForAll @IntRange(min = 1, max = 100) int counters) {
     SplittableRandom random = new SplittableRandom(seed);
@@ -58,7 +58,7 @@ class PairFilterPropertiesTest {
   }
 
   /** This is step 2 of the proof in docs/accuracy.md. */
-  @Property(tries = 200)
+  @Property(tries = 200, seed = "1")
   void theLossyFilterPassesACouponAgainOnlyIfItPassedFirst(
       @ForAll long seed, @ForAll @IntRange(min = 8, max = 200) int counters) {
     SplittableRandom random = new SplittableRandom(seed);

@@ -125,7 +125,7 @@ class TokenBucketsTest {
     assertThat(buckets.mostLost(1)).isEqualTo(3_000);
   }
 
-  @Property
+  @Property(seed = "1")
   void anEntryKeepsItsCountAndNeverUnderstatesItsLoss(
       @ForAll @LongRange(max = 1L << 51) long count,
       @ForAll @LongRange(max = EntryValue.MAX_LOSS) long lost) {

@@ -153,7 +153,7 @@ class SumTableTest {
     return new Modelled(shape < 2 ? 1 : 4, shape < 2 ? shape : shape - 2);
   }
 
-  @Property(tries = 60)
+  @Property(tries = 60, seed = "1")
   void itHoldsWhatAMapWould(@ForAll long seed, @ForAll @IntRange(max = 4) int shape) {
     SplittableRandom random = new SplittableRandom(seed);
     Modelled both = ofShape(shape);
@@ -178,7 +178,7 @@ class SumTableTest {
     both.check();
   }
 
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void anotherThreadMayLookKeysUpWhileEntriesAreAddedAndMoved(
       @ForAll long seed, @ForAll @IntRange(max = 4) int shape) throws Exception {
     SplittableRandom random = new SplittableRandom(seed);
@@ -210,7 +210,7 @@ class SumTableTest {
   }
 
   /** Token buckets go by that hash, at insertion and in eviction passes alike. */
-  @Property(tries = 10)
+  @Property(tries = 10, seed = "1")
   void thePolicyIsGivenTheHashThatTheEntryWillHave(@ForAll @IntRange(max = 4) int shape) {
     Modelled both = ofShape(shape);
     List<Long> key = both.randomKey(new SplittableRandom(shape), 1_000);
