@@ -10,12 +10,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.highwater.coordinator.config.CoordinatorConfig;
@@ -47,15 +51,27 @@ class EarlierReleasesIT {
 
   private Operator operator;
   private Cluster cluster;
+  private HttpServer webhook;
+  private final CompletableFuture<String> alertedPath = new CompletableFuture<>();
 
   @BeforeEach
   void up() throws IOException {
     operator = new Operator(directory, 3);
     cluster = operator.cluster;
+    webhook = HttpServer.create(new InetSocketAddress("127.0.77.9", 1900), 0);
+    webhook.createContext(
+        "/",
+        exchange -> {
+          alertedPath.complete(exchange.getRequestURI().getPath());
+          exchange.sendResponseHeaders(204, -1);
+          exchange.close();
+        });
+    webhook.start();
   }
 
   @AfterEach
   void down() throws IOException {
+    webhook.stop(0);
     operator.close();
   }
 
@@ -67,7 +83,7 @@ class EarlierReleasesIT {
 
   @ParameterizedTest
   @ValueSource(strings = {"71beb445-forced", "d24b93b8-forced"})
-  void soDoSnapshotsWithTheLogOfAForcedStart(String release) throws Exception {
+  void snapshotsWithTheLogOfAForcedStartOpenWhole(String release) throws Exception {
     assertDataDirectoriesOpen(release);
   }
 
@@ -85,7 +101,7 @@ class EarlierReleasesIT {
 
     for (String name : List.of(A, B, C)) {
       for (var reply : recorded.path("replies").properties()) {
-        JsonNode now = operator.read(name, reply.getKey());
+        JsonNode now = withoutFollowUps(operator.read(name, reply.getKey()));
         if (reply.getKey().contains("/answers/")) {
           assertThat(now).isEqualTo(reply.getValue());
         } else {
@@ -111,7 +127,11 @@ class EarlierReleasesIT {
     queries.remove(queries.size() - 1);
     replies.properties().removeIf(reply -> reply.getKey().matches(".*/(answers/.*|audit)"));
     for (var reply : replies.properties()) {
-      assertHolds(reply.getKey(), reply.getValue(), operator.read(B, reply.getKey()), RESTARTED);
+      assertHolds(
+          reply.getKey(),
+          reply.getValue(),
+          withoutFollowUps(operator.read(B, reply.getKey())),
+          RESTARTED);
     }
     String viewer = recorded.at("/viewer/token").asText();
     assertThat(operator.status(B, "/v1/me", viewer)).isEqualTo(401);
@@ -127,6 +147,18 @@ class EarlierReleasesIT {
     JsonNode answer = operator.read(C, "/v1/queries/q-1/answers/" + epoch);
     assertThat(answer.path("contributors").asText()).isEqualTo("0-1");
     assertThat(answer.path("cluster").asText()).isEqualTo(operator.idOf(A));
+    assertThat(alertedPath)
+        .as("the stored webhook")
+        .succeedsWithin(Duration.ofMinutes(1))
+        .isEqualTo("/hook");
+  }
+
+  /** An incident's own queries come and go with the traffic. */
+  private static JsonNode withoutFollowUps(JsonNode reply) {
+    if (reply.path("queries") instanceof ArrayNode queries) {
+      queries.removeIf(query -> query.path("owner").asText().equals("(incidents)"));
+    }
+    return reply;
   }
 
   /**
@@ -161,6 +193,12 @@ class EarlierReleasesIT {
       }
     }
     JsonNode recorded = new JsonMapper().readTree(directory.resolve("recorded.json").toFile());
+    withoutFollowUps(recorded.path("replies").path("/v1/queries"));
+    // A listing no longer shows a URL's path. That it was kept is seen when an alert is sent there.
+    for (JsonNode each :
+        recorded.path("replies").path("/v1/alerts/destinations").path("destinations")) {
+      ((ObjectNode) each).put("url", each.path("url").asText().replaceAll("/\\w+$", "/REDACTED"));
+    }
     for (String name : List.of(A, B, C)) {
       cluster.wipe(name);
     }
