@@ -23,7 +23,7 @@ The state is called `unconfirmed`, and not withdrawn. A `mitigate` that is merel
 Two races shaped `RouteWatch`. A reply says nothing about a route that was announced after its question, so each question remembers the routes that it was about.
 And `mitigate` answers on the one thread that obeys alerts, so a reply cannot see a withdrawal that the coordinator has not been told of. The price is that an alert may wait for one check, which runs `gobgp` once for each route.
 
-Only a change of state goes through the log. A stopped `mitigate` shows after about 2 s, and one that hangs after about 12 s.
+Only a change of state goes through the log. By the timers, a stopped `mitigate` shows after about 2 s, and one that hangs after about 12 s.
 
 ## What a decision expects
 
@@ -33,4 +33,4 @@ Two coordinators could each pass that check in the same millisecond, so the log 
 
 ## Size
 
-The check added about 190 lines to the coordinator and `mitigate`, and the version about 45. Nothing was removed but the console's shared button.
+The check added 213 lines to the coordinator and `mitigate`, and removed 26. The version added 47 and removed 7.
