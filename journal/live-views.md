@@ -27,9 +27,9 @@ The queries now go in order of their number of keys, which is max-min fairness. 
 
 | request, in seconds | `2fe60105` | first version | chosen |
 | --- | ---: | ---: | ---: |
-| status | 0.3 to 13.7 | 0.01 to 0.25 | not yet measured |
-| default scrape, after the first | 0.6 to 3.0 | 0.5 to 2.2 | not yet measured |
-| the first scrape | 2.9 | 3.9 | not yet measured |
-| scrape of 50,000 keys, every 25 s | 0.7 to 3.5 | 9 to 22 | not yet measured |
+| status | 0.3 to 13.7 | 0.01 to 0.25 | 0.01 to 0.12 |
+| default scrape, after the first | 0.6 to 3.0 | 0.5 to 2.2 | 0.4 to 0.9 |
+| the first scrape | 2.9 | 3.9 | 2.3 |
+| scrape of 50,000 keys, every 25 s | 0.7 to 3.5 | 9 to 22 | 8.0, falling to 2.8 |
 
-A default scrape grew from 1.8 to 3.0 MB, since each peak is two more series.
+A default scrape grew from 1.8 to 3.0 MB, since each peak is two more series. The largest scrape costs more than before, most of all the first time, when it reads a minute of answers. It needs a `scrape_timeout` and an interval above the usual 5 s.

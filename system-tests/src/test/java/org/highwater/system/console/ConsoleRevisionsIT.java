@@ -38,20 +38,27 @@ class ConsoleRevisionsIT {
   void liveViewsShowTheNewestAnswerThatHasTheDelayedSwitch() throws Exception {
     try (Browser browser = new Browser();
         LiveLab lab = new LiveLab(directory, 1)) {
-      FlowCache.feeding(lab, directory).add(40, 40, System.currentTimeMillis(), Long.MAX_VALUE);
+      FlowCache router = FlowCache.feeding(lab, directory);
+      router.add(40, 40, System.currentTimeMillis(), Long.MAX_VALUE);
       SavedQuery floods =
           lab.client.submit(
               QueryText.parse("SELECT dst_ip HAVING bytes > 10 Gbps WITHIN 10% NAMED 'floods'"));
+      long briefFromMs = System.currentTimeMillis() + 2 * Epochs.LENGTH_MS;
+      router.add(41, 30, briefFromMs, briefFromMs + 2 * Epochs.LENGTH_MS);
       browser.open(lab.cluster.apis().get(0) + "/#token=" + lab.cluster.token());
       browser.go("queries");
       browser.awaitText(".queries", "Gbps\n4× threshold");
       browser.screenshot("revisions-queries");
-      assertThat(browser.texts(".queries .badges")).containsExactly("revised");
+      // The key shows with its revision, and the badge once the next status names that answer.
+      browser.await(
+          "its badge", () -> browser.texts(".queries .badges").equals(List.of("revised")));
 
       browser.go("queries/" + floods.id());
       browser.awaitText(".keys", "203.0.113.40");
       browser.awaitText(".notice", "only in revisions");
       browser.awaitText(".reading", "threshold 10 Gbps");
+      browser.awaitText(".recent-keys", "203.0.113.41");
+      browser.awaitText(".epochs", " s old");
       browser.screenshot("revisions-query");
       assertThat(browser.texts("main").get(0)).doesNotContain("No data", "Overdue");
 
@@ -71,7 +78,7 @@ class ConsoleRevisionsIT {
                       .put("text", "SELECT dst_ip HAVING bytes > 10 Gbps WITHIN 10%")));
       lab.client.call(Request.post("/v1/queries/batch", batch));
       assertThat(lab.client.list()).hasSize(501);
-      browser.open(lab.cluster.apis().get(0) + "/#/?search=floods");
+      browser.open(lab.cluster.apis().get(0) + "/#/queries?search=floods");
       browser.await(
           "its row",
           () ->
