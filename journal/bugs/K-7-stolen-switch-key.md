@@ -1,7 +1,7 @@
 # K-7. One switch's key degrades all answers, and its frames outlived its revocation
 
-**Open.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
-Its frames no longer outlive the revocation, and a second report keeps no late switch out of a revision. Envelopes that its claims raised stay raised, since an envelope never shrinks.
+**A limit.** Until its certificate is revoked, a switch that declares a false error makes every answer that counts it `degraded`, and one that claims false traffic can have queries refused.
+Its frames no longer outlive the revocation, and a second report keeps no late switch out of a revision. Envelopes that its claims raised are priced afresh after the revocation.
 
 ## How it showed
 
@@ -44,3 +44,12 @@ A spare copy is 8 bytes longer. A revision that improves nothing is repeated, on
 The log need not record which run an answer used. A second report can keep late switches out in one way only: by not counting for a query whose answer already has that switch.
 Each holder can see that by itself, from the seal and the log. So a revision's participant sets such a report aside and fails the merge, and the next merge gives the switch to another holder (`Merge.secondReports`).
 That works after restarts and against any number of keys, and the turns among homes are gone. `SecondReportTest.norDoesASecondReportAfterThatRestart` passes unchanged.
+
+## Envelopes
+
+An envelope never shrinks, but each version of a query has its own. So for five minutes after any revocation, the leader gives a new version to each query whose envelope has grown to over four times a fresh one (`RevokedClaims`, tested by `RevokedClaimsTest`). The query is unchanged, so its window goes on.
+
+Renewing every grown query was the first plan. It would have changed hundreds of versions at each routine revocation, and taken away the room that a real storm had earned. Going back to the first envelope inside the state machine needs no pricing, but leaves a query whose traffic has really grown outside its envelope.
+A query that was admitted during the theft keeps its envelope until it is edited, since that cannot be told from one that was admitted on an idle network.
+
+The marked test demanded `ok` from a thief's false declaration, which the argument above rules out. It now demands a true `degraded`.

@@ -39,6 +39,7 @@ import org.highwater.coordinator.api.call.Backend;
 import org.highwater.coordinator.config.CoordinatorConfig;
 import org.highwater.coordinator.incident.IncidentRecorder;
 import org.highwater.coordinator.maintenance.PeriodicCommands;
+import org.highwater.coordinator.maintenance.RevokedClaims;
 import org.highwater.coordinator.monitor.CertificateMeters;
 import org.highwater.coordinator.monitor.Monitor;
 import org.highwater.coordinator.monitor.PeriodicGc;
@@ -198,15 +199,21 @@ public final class Coordinator implements AutoCloseable {
     owned(new PeriodicGc());
     CertificateMeters.register(config, metrics);
 
+    RevokedClaims revokedClaims = new RevokedClaims(state, admission);
     Runnable followTraffic =
         () -> {
+          long epoch = Epochs.at(clusterTimeMs());
+          if (log.recovered()) {
+            revokedClaims.follow(epoch);
+          }
           if (periodicCommands.leads()) {
+            revokedClaims.dueEdits(epoch).forEach(periodicCommands::propose);
             admission
                 .earlyForAlerts(state.alerts().queriesAlertingAtOnce(), state.catalog())
                 .or(() -> admission.raise(state.catalog()))
                 .map(AdmissionCodec::raise)
                 .ifPresent(periodicCommands::propose);
-            if (Epochs.at(clusterTimeMs()) % OverviewThresholds.EVERY_EPOCHS == 0) {
+            if (epoch % OverviewThresholds.EVERY_EPOCHS == 0) {
               OverviewThresholds.dueEdits(state, admission).forEach(periodicCommands::propose);
             }
           }

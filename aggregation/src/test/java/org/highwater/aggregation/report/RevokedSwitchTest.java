@@ -15,7 +15,6 @@ import org.highwater.wire.frame.BlockBuilder;
 import org.highwater.wire.frame.FrameBuilder;
 import org.highwater.wire.frame.Summary;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whoever has stolen a switch's key seals an epoch ahead of time. */
 class RevokedSwitchTest {
@@ -58,16 +57,18 @@ class RevokedSwitchTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "K-7: a false declaration of error cannot be told from a flood",
-      withExceptions = AssertionError.class)
-  void untilItIsRevokedItDegradesNoAnswer() {
+  void untilItIsRevokedItsFalseErrorIsInTheBoundAsAFloodedSwitchsWouldBe() {
     // As the switch's only process: beside another, the thief would just make it missing.
     sealWithFalseSlack(1);
 
     cluster.finish();
 
-    assertThat(cluster.answers).allMatch(answer -> answer.status() == Answer.Status.OK);
+    assertThat(cluster.answers)
+        .filteredOn(answer -> answer.status() != Answer.Status.OK)
+        .isNotEmpty()
+        .allMatch(
+            answer ->
+                answer.status() == Answer.Status.DEGRADED && answer.contributors().contains(1));
   }
 
   private void sealWithFalseSlack(long incarnation) {

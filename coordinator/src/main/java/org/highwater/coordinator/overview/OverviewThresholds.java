@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.highwater.admission.decision.Admission;
 import org.highwater.admission.decision.Proposal;
+import org.highwater.coordinator.maintenance.LeaderEdits;
 import org.highwater.core.budget.Budget;
 import org.highwater.core.budget.Verdict;
 import org.highwater.core.catalog.Catalog;
@@ -15,9 +16,7 @@ import org.highwater.core.query.QueryRequest;
 import org.highwater.core.query.Threshold;
 import org.highwater.state.machine.ClusterState;
 import org.highwater.state.message.Command;
-import org.highwater.state.model.AdmissionCodec;
 import org.highwater.state.model.StoredQuery;
-import org.highwater.state.submit.CommandSubmitter;
 
 /**
  * Chooses the overview's thresholds again when the fleet or its traffic has changed. It keeps no
@@ -68,13 +67,7 @@ public final class OverviewThresholds {
         stored.newest().receipt().getShare() == 0
             ? 0
             : admission.quotaShare(chosen, admitted, catalog);
-    Command.Builder edit =
-        AdmissionCodec.edit(present, AdmissionCodec.submit(chosen, admitted, "", share));
-    return Optional.of(
-        Command.newBuilder()
-            .setCaller(CommandSubmitter.TERMS)
-            .setAwaitsSwitches(true)
-            .setOverviewEdit(edit.getEdit()));
+    return Optional.of(LeaderEdits.of(stored, chosen, admitted, share));
   }
 
   /** A share is chosen only for lack of traffic, which is no reason to give up a threshold. */

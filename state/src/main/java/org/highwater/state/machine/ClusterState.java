@@ -69,7 +69,7 @@ public final class ClusterState implements ReplicatedState {
           Command.KindCase.CANCEL,
           Command.KindCase.FOLLOW_UP,
           Command.KindCase.END_FOLLOW_UPS,
-          Command.KindCase.OVERVIEW_EDIT,
+          Command.KindCase.LEADER_EDIT,
           Command.KindCase.PUT_LIST,
           Command.KindCase.REMOVE_LIST);
 
@@ -377,7 +377,7 @@ public final class ClusterState implements ReplicatedState {
             .build()
             .toByteArray();
       }
-      case FOLLOW_UP, END_FOLLOW_UPS, OVERVIEW_EDIT -> {
+      case FOLLOW_UP, END_FOLLOW_UPS, LEADER_EDIT -> {
         Outcome outcome = new RequestApplier(parts).changeForLeader(command);
         refreshCatalog();
         return outcome.toByteArray();

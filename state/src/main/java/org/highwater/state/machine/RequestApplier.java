@@ -118,9 +118,9 @@ final class RequestApplier {
       for (long number : command.getEndFollowUps().getQueriesList()) {
         parts.queries.cancel(number, owner, lastEpoch(command), parts.timeMs, List.of());
       }
-      if (command.hasOverviewEdit()) {
+      if (command.hasLeaderEdit()) {
         parts.queries.edit(
-            command.toBuilder().setEdit(command.getOverviewEdit()).build(),
+            command.toBuilder().setEdit(command.getLeaderEdit()).build(),
             owner.toBuilder().setRole(Role.ADMINISTRATOR).build(),
             firstEpoch(command),
             parts.timeMs,

@@ -65,6 +65,11 @@ public record QueryVersion(
             .withEpsilonPart(planned.envelope().epsilonPart());
   }
 
+  /** Whether its envelope has been raised since it was admitted. */
+  public boolean hasGrown() {
+    return receipt.getEnvelopeFromEpoch() != 0;
+  }
+
   /** The first epoch for which its present envelope holds. */
   public long envelopeFromEpoch() {
     return Math.max(planned.firstEpoch(), receipt.getEnvelopeFromEpoch());

@@ -114,10 +114,10 @@ final class RandomCommands {
       case FOLLOW_UP -> command.setFollowUp(submit());
       case END_FOLLOW_UPS -> command.setEndFollowUps(EndFollowUps.newBuilder().addQueries(number));
       case EDIT -> query == null ? tick() : AdmissionCodec.edit(query, command.setSubmit(submit()));
-      case OVERVIEW_EDIT ->
+      case LEADER_EDIT ->
           query == null
               ? tick()
-              : command.setOverviewEdit(
+              : command.setLeaderEdit(
                   AdmissionCodec.edit(query, command.setSubmit(submit())).getEdit());
       case CANCEL -> command.setCancel(number);
       case RAISE_ENVELOPES -> replica.raising(number, new Envelope(random.nextInt(1 << 22), 2e5));

@@ -1,0 +1,93 @@
+package org.highwater.coordinator.maintenance;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.highwater.admission.decision.Admission;
+import org.highwater.admission.decision.Proposal;
+import org.highwater.core.budget.Verdict;
+import org.highwater.core.catalog.Catalog;
+import org.highwater.core.plan.Envelope;
+import org.highwater.core.plan.PlannedQuery;
+import org.highwater.state.machine.ClusterState;
+import org.highwater.state.message.Command;
+import org.highwater.state.model.StoredQuery;
+
+/**
+ * Takes back the room that a stolen key's false traffic has taken. An envelope grows with the
+ * traffic that switches claim, and never shrinks. So after a revocation, each query whose envelope
+ * has grown far beyond the remaining switches' traffic gets a new version, which is priced afresh.
+ * The query itself is unchanged, so its window goes on.
+ *
+ * <p>Every coordinator notes revocations, so that a new leader carries on. This class is not
+ * thread-safe.
+ */
+public final class RevokedClaims {
+  /** By then the revoked switch has left admission's snapshot. */
+  private static final int FIRST_LOOK_EPOCHS = 2;
+
+  /** Long enough for thousands of queries, and for an election. */
+  private static final int LAST_LOOK_EPOCHS = 60;
+
+  private static final int MOST_EDITS_AN_EPOCH = 100;
+
+  /** An ordinary storm triples the traffic, and the envelopes that it raised are let be. */
+  private static final double FAR_FACTOR = 4;
+
+  private final ClusterState state;
+  private final Admission admission;
+
+  /** Negative before the first look. */
+  private int revocations = -1;
+
+  private long revokedInEpoch = Long.MIN_VALUE;
+  private long planVersionThen;
+
+  public RevokedClaims(ClusterState state, Admission admission) {
+    this.state = state;
+    this.admission = admission;
+  }
+
+  /** Call it in each epoch, once the log has been replayed. */
+  public void follow(long epoch) {
+    Catalog catalog = state.catalog();
+    if (revocations >= 0 && catalog.revokedSerials().size() > revocations) {
+      revokedInEpoch = epoch;
+      planVersionThen = catalog.plan().version();
+    }
+    revocations = catalog.revokedSerials().size();
+  }
+
+  /** The edits for the leader to propose. One that is lost is due again in the next epoch. */
+  public List<Command.Builder> dueEdits(long epoch) {
+    if (epoch < revokedInEpoch + FIRST_LOOK_EPOCHS
+        || epoch > revokedInEpoch + LAST_LOOK_EPOCHS
+        || !admission.hasSnapshot()) {
+      return List.of();
+    }
+    Catalog catalog = state.catalog();
+    return catalog.plan().standing().stream()
+        .filter(planned -> planned.addedVersion() <= planVersionThen)
+        .flatMap(planned -> state.queries().find(planned.number()).stream())
+        .filter(stored -> !stored.hasPendingEdit() && stored.newest().hasGrown())
+        .flatMap(stored -> renewal(stored, catalog).stream())
+        .limit(MOST_EDITS_AN_EPOCH)
+        .toList();
+  }
+
+  private Optional<Command.Builder> renewal(StoredQuery stored, Catalog catalog) {
+    PlannedQuery present = stored.planned();
+    Proposal same =
+        new Proposal(present.query(), OptionalLong.of(stored.number()), Double.POSITIVE_INFINITY);
+    return admission.assess(same, catalog) instanceof Verdict.Admitted fresh
+            && isFarAbove(present.envelope(), fresh.envelope())
+        ? Optional.of(
+            LeaderEdits.of(stored, present.query(), fresh, stored.newest().receipt().getShare()))
+        : Optional.empty();
+  }
+
+  private static boolean isFarAbove(Envelope grown, Envelope fresh) {
+    return grown.total() > FAR_FACTOR * fresh.total()
+        || grown.busiestSwitch() > FAR_FACTOR * fresh.busiestSwitch();
+  }
+}

@@ -1,0 +1,57 @@
+package org.highwater.coordinator.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.util.Map;
+import org.highwater.coordinator.maintenance.RevokedClaims;
+import org.highwater.core.budget.CapacityClaim;
+import org.highwater.core.budget.Cost;
+import org.highwater.core.budget.EnvelopeIncrease;
+import org.highwater.core.plan.Envelope;
+import org.highwater.state.model.AdmissionCodec;
+import org.junit.jupiter.api.Test;
+
+/** K-7. Envelopes that a stolen key's claims raised are priced afresh once it is revoked. */
+class RevokedClaimsTest extends TwoNodes {
+  @Test
+  void onlyAQueryThatHasGrownFarGetsANewVersionAndOnlyAfterARevocation() throws IOException {
+    a.submit();
+    a.submit();
+    a.submit();
+    double honest = total(a.get("/v1/queries/q-1").json());
+    raise(1, 100 * honest);
+    raise(2, 3 * honest);
+    RevokedClaims claims =
+        new RevokedClaims(a.backend.state(), a.backend.admissionWithFreshStats());
+    claims.follow(100);
+    assertThat(claims.dueEdits(110)).isEmpty();
+
+    assertThat(a.revoke("abc").status()).isEqualTo(200);
+    claims.follow(110);
+    assertThat(claims.dueEdits(110)).isEmpty();
+    claims.dueEdits(112).forEach(a.periodicCommands::propose);
+    passEpochs(1);
+
+    JsonNode queries = a.get("/v1/queries?pending=await").json().get("queries");
+    assertThat(queries.findValuesAsText("version")).containsExactly("2", "1", "1");
+    assertThat(total(queries.get(0))).isLessThan(2 * honest);
+    assertThat(total(queries.get(1))).isEqualTo(3 * honest);
+    assertThat(claims.dueEdits(113)).isEmpty();
+  }
+
+  private static double total(JsonNode query) {
+    return query.at("/envelope/total").asDouble();
+  }
+
+  private void raise(long number, double total) {
+    long version = a.backend.state().catalog().plan().version();
+    a.periodicCommands.propose(
+        AdmissionCodec.raise(
+            new EnvelopeIncrease(
+                Map.of(number, new Envelope(total, 1)),
+                new CapacityClaim(version, Cost.NONE, Cost.NONE))));
+    passEpochs(1);
+  }
+}
