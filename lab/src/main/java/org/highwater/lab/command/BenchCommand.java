@@ -78,7 +78,7 @@ final class BenchCommand implements Callable<Integer> {
       description = "Play recorded reports to the coordinators. They are recorded on first use.")
   boolean recorded;
 
-  // On, a recorded run shows the report path alone, which is about a third of the rough fleet's
+  // On, a recorded run shows the report path alone, at about a third of the rough fleet's
   // wait. It is off because real fleets are rough. Turn it on to time one change to the merge; see
   // journal/rough-fleet.md.
   @Option(

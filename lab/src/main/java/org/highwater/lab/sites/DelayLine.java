@@ -42,8 +42,7 @@ public final class DelayLine {
   private DelayLine(Sites.Path path, double lossPercent) throws IOException {
     this.path = path;
     this.lossPercent = lossPercent;
-    // A loss must strike one packet, and not a whole burst.
-    device = new TunDevice(deviceOf(path), lossPercent == 0);
+    device = new TunDevice(deviceOf(path));
   }
 
   /** The name of the device that must exist for a path. */
@@ -100,15 +99,23 @@ public final class DelayLine {
     long oneWayNanos = MILLISECONDS.toNanos(path.roundTripMs()) / 2;
     long idleNanos = System.nanoTime();
     while (true) {
-      byte[] packet = device.read();
+      byte[] burst = device.read();
       long nowNanos = System.nanoTime();
-      if (idleNanos - nowNanos > QUEUE_NANOS || random.nextDouble(100) < lossPercent) {
-        dropped.incrementAndGet();
-      } else {
+      boolean isFull = idleNanos - nowNanos > QUEUE_NANOS;
+      for (byte[] packet :
+          PacketLoss.survivors(
+              burst, () -> countsAsDropped(isFull || random.nextDouble(100) < lossPercent))) {
         idleNanos = Math.max(idleNanos, nowNanos) + (long) (packet.length * NANOS_PER_BYTE);
         held.add(new Held(idleNanos + oneWayNanos, packet));
       }
     }
+  }
+
+  private boolean countsAsDropped(boolean isDropped) {
+    if (isDropped) {
+      dropped.incrementAndGet();
+    }
+    return isDropped;
   }
 
   private Void handBack() throws IOException, InterruptedException {

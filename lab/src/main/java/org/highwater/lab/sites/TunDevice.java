@@ -27,7 +27,7 @@ final class TunDevice {
   /** IFF_TUN, IFF_NO_PI and IFF_VNET_HDR: IP packets, each behind a header about its offloads. */
   private static final short FLAGS = 0x0001 | 0x1000 | 0x4000;
 
-  /** TUN_F_CSUM and TUN_F_TSO4. */
+  /** TUN_F_CSUM and TUN_F_TSO4: TCP's bursts of up to 64 kB pass in one piece. */
   private static final long WHOLE_BURSTS = 0x01 | 0x02;
 
   private static final int IFREQ_BYTES = 40;
@@ -46,10 +46,7 @@ final class TunDevice {
   private final MemorySegment outgoing = Arena.global().allocate(LONGEST_BYTES);
   private final int descriptor;
 
-  /**
-   * @param wholeBursts whether TCP's bursts of up to 64 kB pass in one piece, which is much cheaper
-   */
-  TunDevice(String name, boolean wholeBursts) throws IOException {
+  TunDevice(String name) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment request = arena.allocate(IFREQ_BYTES);
       request.setString(0, name);
@@ -57,8 +54,7 @@ final class TunDevice {
       descriptor = (int) OPEN.invokeExact(arena.allocateFrom("/dev/net/tun"), O_RDWR);
       if (descriptor < 0
           || (int) IOCTL.invokeExact(descriptor, TUNSETIFF, request.address()) < 0
-          || (int) IOCTL.invokeExact(descriptor, TUNSETOFFLOAD, wholeBursts ? WHOLE_BURSTS : 0L)
-              < 0) {
+          || (int) IOCTL.invokeExact(descriptor, TUNSETOFFLOAD, WHOLE_BURSTS) < 0) {
         throw new IOException("the kernel refuses it");
       }
     } catch (Throwable e) {
