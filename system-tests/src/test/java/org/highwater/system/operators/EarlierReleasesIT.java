@@ -60,7 +60,7 @@ class EarlierReleasesIT {
     cluster = operator.cluster;
     webhook = HttpServer.create(new InetSocketAddress("127.0.77.9", 1900), 0);
     webhook.createContext(
-        "/",
+        "/hook",
         exchange -> {
           alertedPath.complete(exchange.getRequestURI().getPath());
           exchange.sendResponseHeaders(204, -1);
