@@ -17,7 +17,7 @@ export function Editor({ text, mistake, area, onInput }) {
     <div class="editor">
       <pre aria-hidden="true">${coloured(before)}${at !== null && html`<mark>${at}</mark>`}${coloured(after)}${'\n'}</pre>
       <textarea ref=${area} aria-label="Query" aria-invalid=${!!mistake} spellcheck=${false} autocapitalize="off"
-        placeholder="SELECT dst_ip/24 HAVING SUM(bytes) > 1% WITHIN 10%"
+        placeholder="SELECT dst_ip/24 BY SUM(bytes) LIMIT 20"
         value=${text} onInput=${(event) => onInput(event.target.value)} />
     </div>
   `;

@@ -12,6 +12,8 @@ export const EXAMPLES = [
   ['services', 'The mix of protocols and ports', 'SELECT proto, src_port\nHAVING SUM(bytes) > 0.5% OF total\nWITHIN 10%'],
   ['slow-scans', 'Hosts that scan too slowly to show in 5 s', 'SELECT src_ip\nHAVING COUNT(DISTINCT dst_ip) > 2000 OVER 1m\nWITHIN 25%'],
   ['top-talkers', 'The 20 networks that sent the most in 5 minutes', 'SELECT src_ip/16\nHAVING SUM(bytes) > 0.1% OF total OVER 5m\nWITHIN 20% LIMIT 20'],
+  ['top-destinations', 'The 20 busiest hosts, at a threshold that admission chooses', 'SELECT dst_ip BY SUM(bytes)\nLIMIT 20'],
+  ['all-udp', 'One total', 'SELECT SUM(bytes)\nWHERE proto = udp'],
 ].map(([name, about, text]) => ({ name, about, text }));
 
 export const LANGUAGE = [
@@ -24,6 +26,7 @@ export const LANGUAGE = [
   ['Counts', 'COUNT(DISTINCT dst_ip, dst_port) > 2k'],
   ['By label', 'SUM(bytes) > dst_ip@customers.limit ELSE 10 Gbps'],
   ['Windows', 'SUM(bytes) > 200 Mbps OVER 5m'],
-  ['Top N', 'WITHIN 20% LIMIT 20'],
-  ['Accuracy', 'WITHIN 10% -- wider costs less'],
+  ['Top N', 'SELECT dst_ip BY SUM(bytes) LIMIT 20'],
+  ['Totals', 'SELECT SUM(packets) WHERE proto = udp'],
+  ['Accuracy', 'WITHIN 10% -- wider costs less; left out, it is chosen'],
 ];

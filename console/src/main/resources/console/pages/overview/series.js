@@ -6,6 +6,7 @@ import { useEffect, useRef, useState } from '../../view.js';
 /** An epoch takes revisions for up to 100 s. */
 const OPEN_EPOCHS = 22;
 const RETRY_MS = 2000;
+const NEWEST_KEYS = 3;
 
 /**
  * A point for each `step`th epoch of the range that has an answer. Its values are rates, and `unlisted`
@@ -24,10 +25,14 @@ async function readSeries({ id, query }, from, to, step, signal) {
 function pointOf(answer, query) {
   const { factor } = unitsIn(answer, query);
   const rates = ({ key, estimate, lower, upper }) => [JSON.stringify(key), { estimate: factor * estimate, lower: factor * lower, upper: factor * upper }];
+  const unlisted = answer.unlisted_upper ?? (1 + answer.epsilon) * answer.threshold;
+  // Samples of a small network do not reach a total's threshold, but the answer still states an estimate of its traffic.
+  const isSmallTotal = !query.key.length && !answer.keys.length && answer.traffic;
+  const keys = isSmallTotal ? [{ key: [], estimate: Math.min(answer.traffic.total, unlisted), lower: 0, upper: unlisted }] : answer.keys;
   return {
     epoch: answer.epoch,
-    keys: new Map(answer.keys.map(rates)),
-    unlisted: factor * (answer.unlisted_upper ?? (1 + answer.epsilon) * answer.threshold),
+    keys: new Map(keys.map(rates)),
+    unlisted: factor * unlisted,
     lacksSwitches: answer.missing !== '' || Object.keys(answer.gaps ?? {}).length > 0,
     degradedBecause: answer.status === 'degraded' ? answer.reason : null,
     sampled: Boolean(answer.sampled),
@@ -72,13 +77,15 @@ export function useSeries(saved, { from, to, step }, newest) {
 /** A key that a point does not list has no estimate there, only an upper end. */
 export const valueAt = (point, key) => point.keys.get(key) ?? { estimate: null, lower: 0, upper: point.unlisted };
 
-/** The keys with the largest means over the points, with the means of their bounds. */
+/** The keys with the largest means over the points, with the means of their bounds. The last point's largest are always among them, so that a new flood shows in a long range. */
 export function largestKeys(points, most) {
   const keys = [...new Set(points.flatMap((point) => [...point.keys.keys()]))];
   const mean = (key, end) => points.reduce((sum, point) => sum + (valueAt(point, key)[end] ?? 0), 0) / points.length;
+  const newest = [...(points.at(-1)?.keys.keys() ?? [])].slice(0, NEWEST_KEYS);
   return keys
     .map((key) => ({ key, mean: mean(key, 'estimate') }))
-    .sort((a, b) => b.mean - a.mean)
+    .sort((a, b) => newest.includes(b.key) - newest.includes(a.key) || b.mean - a.mean)
     .slice(0, most)
+    .sort((a, b) => b.mean - a.mean)
     .map((row) => ({ ...row, lower: mean(row.key, 'lower'), upper: mean(row.key, 'upper'), alwaysListed: points.every((point) => point.keys.has(row.key)) }));
 }

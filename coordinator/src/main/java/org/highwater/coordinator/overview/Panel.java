@@ -14,8 +14,8 @@ import org.highwater.state.model.StoredQuery;
  * the overview's. So the overview has no state of its own: it is on while any of them stands.
  */
 public enum Panel {
-  BITS("SELECT SUM(bytes)"),
-  PACKETS("SELECT SUM(packets)"),
+  BITS("SELECT SUM(bytes) WITHIN 0.5"),
+  PACKETS("SELECT SUM(packets) WITHIN 0.5"),
   DESTINATIONS(top("dst_ip/24")),
   SOURCES(top("src_ip/16")),
   /** Most bytes are in replies, which come from a service's port. */
