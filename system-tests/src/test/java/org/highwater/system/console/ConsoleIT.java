@@ -165,7 +165,7 @@ class ConsoleIT extends ConsoleLab {
     browser.clickButton("Submit");
     browser.awaitText("h1", name);
     String id = shownQuery().id();
-    for (String page : List.of("queries/" + id, "", "fleet", "alerts?query=" + id)) {
+    for (String page : List.of("queries/" + id, "queries", "fleet", "alerts?query=" + id)) {
       browser.go(page);
       browser.awaitText("main", name);
       assertThat(browser.has("main img, main script, #hit")).as(page).isFalse();
