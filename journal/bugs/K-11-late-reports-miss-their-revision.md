@@ -1,6 +1,8 @@
 # K-11. Late reports can miss their revision
 
-**Open.** If every copy of an earlier contributor's report is lost, a late report's revision can be `degraded` inside its envelope, and after a forced start or a restore it gets none.
+**A limit.** The deadline leaves no time to wait for more copies, and the answer says that it is `degraded`. Its marked tests now assert that.
+
+If every copy of an earlier contributor's report is lost, a late report's revision can be `degraded` inside its envelope, and after a forced start or a restore it gets none.
 
 A revision can also be late, while a report that it needs waits for a link or is at a coordinator that is away.
 
@@ -117,7 +119,7 @@ That covers a loss of power, large epochs, slow or lost disks, revoked certifica
 **What remains cannot be fixed.**
 
 - **The bound is wider.** Let the lost switch have had either 0 or 0.8 T of a key, and the late one 0.5 T. The published answer is the same in both cases. An `ok` revision must leave the key out in the first, and list it in the second.
-  Only more copies before the first answer would help, and the deadline forbids waiting for them without limit. `suchARevisionIsOkInsideTheEnvelope` is the marked test.
+  Only more copies before the first answer would help, and the deadline forbids waiting for them without limit. `aRevisionThatALostReportWidensSaysThatItIsDegradedAndWhy` tests that the answer says so.
 - **A forced start or a restore** makes another cluster, as above.
 
 An extension is final: if the lost report turns up later, no revision can have more contributors, so the wider bound stays. Seed 16 of `FULL_LINKS` showed that, with reports behind a cut of 10 s. So while an aggregator is away or links are paced, the wait is 30 s, and such a revision is late. `MergeRequest` has a new field.

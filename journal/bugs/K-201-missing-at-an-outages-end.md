@@ -20,6 +20,12 @@ In [391 more runs with outages amid storms](K-17-eased-tests.md), 16 lacked a bu
 
 None of those loses a switch any more. It is not known whether one of them was the cause.
 
+## The campaign again
+
+Seed 104 ran again at `f88178e9`, with [the spool](../spool.md) and five voters, for its first 14 faults. Every healthy switch was in the last revision of all 131 epochs, and `LATE_REPORTS` held in 126 of 126 checks, with no excuse for a send buffer.
+But the run **failed** on time: `DEADLINE` 10 of 429 (up to 4,805 ms), `OVERDUE` 9 of 27, `CONTRIBUTORS` 6 of 88, `HEARTBEAT` 5 of 120 and `READABLE` once. One answer of the last resort was `degraded` inside its envelope.
+Its four cores were shared with simulations, on a machine that was short of processors, so it says little about time. The bug stays open until that run passes on idle cores.
+
 ## Test
 
 No test shows it, so none is marked: no run of the present code is known to fail in this way. `OutagesTest.norIsOneLostWhileRestartedCoordinatorsCatchUp` tries the guess, and passes. `NoReportGivenUpTest` looks for any such loss.

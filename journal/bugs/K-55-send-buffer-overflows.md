@@ -1,8 +1,6 @@
 # K-55. A busy switch drops its oldest epochs after ten seconds
 
-**Open.** A switch that uses its whole uplink, and reaches no coordinator for over about 10 s, is missing from its oldest epochs for good.
-
-By a reading, a quieter one can be too, after a longer outage or resize, or if full disks hold answers up until the coordinators' memory is full (K-30). The room for waiting reports is limited in each.
+**Fixed.** The send buffer overflows to [a spool on disk](../spool.md). The sections below were written before that, and their conclusion that no fix is possible was wrong.
 
 ## How it showed
 
@@ -38,8 +36,8 @@ The limit forces a loss, but not which. Dropping an epoch's pairs and keeping it
 
 ## Test
 
-`OutagesTest.norInALongerOne` is marked as expected to fail. The test before it has a cut that the buffer bridges.
+`OutagesTest.aSwitchAtAFullUplinkLosesNoEpochInACut` lost three epochs in its cut of 25 s. `SpoolTest` has disks that fill, stall and damage a frame, and `SendBufferTest` holds the buffer to a model, with a spool and without.
 
 ## Cost
 
-None.
+[The spool's page](../spool.md#cost) has it.

@@ -1,6 +1,8 @@
 # PF-18. A switch that was cut off for minutes came back to sums, but not to distinct counts
 
-**Open.** A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded` and count a pair twice within its bound; a window that it would degrade, or a share of matching traffic whose total it would spoil, goes without it.
+**A limit.** A switch cannot measure by a secret or a list that it has not heard of, and the answer says `missing` or `degraded`. Its marked tests now assert that.
+
+A switch that is cut off during a revocation or a list's change reaches a revision, but that one can be `degraded` and count a pair twice within its bound; a window that it would degrade, or a share of matching traffic whose total it would spoil, goes without it.
 
 ## How it showed
 
@@ -38,7 +40,7 @@ A switch also stays missing if its version of a list is older than the 16, or th
 ## Test
 
 `OutdatedReportsTest` holds these revisions to the oracle, with 40 random changes of a list under eight kinds of query. `OutagesTest` has the cuts.
-`OutdatedReportsTest.andThatIntervalIsAsNarrowAsWasAsked` and `andHasTheSwitchThatMissedTheList` are marked as expected to fail. The first replaces a marked test in `SecretRotationTest`, which asked for the secret to outlive a revocation.
+`aRevisionWhosePairsMayCountTwiceHasEverySwitchAndIsDegraded` and `aShareOfMatchingTrafficNamesTheSwitchThatMissedTheListAsMissing` state the limits. They replace two tests that were marked as expected to fail.
 
 ## Cost
 

@@ -1,6 +1,8 @@
 # PF-304. Lowering a threshold during a switch's cut loses that switch's late reports
 
-**Open.** A switch that is cut off during an edit stays missing if the new filter matches other traffic there, if the query has a window and gets a new measurement, or if it misses over 16 new measurements in a long cut. After other large edits its revision can be `degraded`.
+**A limit.** A switch cannot measure by a plan that it has not heard of, and the answer says `missing` or `degraded`. Its marked tests now assert that.
+
+A switch that is cut off during an edit stays missing if the new filter matches other traffic there, if the query has a window and gets a new measurement, or if it misses over 16 new measurements in a long cut. After other large edits its revision can be `degraded`.
 
 ## How it showed
 
@@ -31,7 +33,7 @@ A switch that has missed over 16 measurements of one query is [no longer underst
 ## Test
 
 `OutagesTest.soIsOneThatIsCutOffWhileAThresholdIsLoweredALittle`, `soIsOneThatRanAnotherDuplicateFilter`, `soIsOneThatMissedAFilterWhichOnlyLeavesOutASwitch`, and the first three of `OutdatedReportsTest`.
-`OutdatedReportsTest.aSwitchThatMissedANewFilterIsCounted` is marked as expected to fail.
+`OutdatedReportsTest.aSwitchThatMissedANewFilterIsNamedAsMissing` and `OutagesTest.aSwitchThatMissedSeventeenMeasurementsIsMissingUntilItHasThePlan` state the limits.
 
 ## Cost
 

@@ -10,8 +10,8 @@ No answer was untrue of its contributors, changed, or missed its deadline, and n
 | id | case | result | control |
 | --- | --- | --- | --- |
 | [R-931](../bugs/R-931-edit-in-a-long-cut.md) | A `device` filter or a count's threshold is edited early in a cut of about 85 s | **The last four epochs never got the switch,** 2 of 2 | A cut of about 25 s held |
-| S-932 | A list grows to 1.36 MB while a switch is paused | **A share of matching traffic lacked it in two to four epochs,** and sums by label were `degraded`, 2 of 2 | A small list held, and so did 318 kB |
-| S-933 | A switch restarts while two unused lists of 1.36 MB exist | **A query on a small list lacked its first whole epoch,** 4 of 4 restarts | Without those lists, 2 of 2 held |
+| [S-932](../bugs/S-932-paused-switch-gives-up-on-a-list.md) | A list grows to 1.36 MB while a switch is paused | **A share of matching traffic lacked it in two to four epochs,** and sums by label were `degraded`, 2 of 2 | A small list held, and so did 318 kB |
+| [S-933](../bugs/S-933-unused-lists-come-first.md) | A switch restarts while two unused lists of 1.36 MB exist | **A query on a small list lacked its first whole epoch,** 4 of 4 restarts | Without those lists, 2 of 2 held |
 | [R-934](../bugs/R-934-dead-switch-delays-revisions.md) | One switch is dead, and three miss different edits | **Revisions took 17 to 20 s, and one epoch still lacked two switches after 45 s,** 2 of 2 | With none dead, at most 6.2 s |
 | S-935 | New sources flood three or six busy switches | **A count's envelope was 0.86 to 0.99 of the last epoch,** 5 of 6 | At one switch 1.9 times, 2 of 2 |
 

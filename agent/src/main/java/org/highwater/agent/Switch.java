@@ -21,6 +21,7 @@ import org.highwater.core.catalog.Receipt;
 import org.highwater.core.flow.InputSampling;
 import org.highwater.core.flow.RecordBatch;
 import org.highwater.core.flow.TrafficStats;
+import org.highwater.core.plan.Budgets;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.revocation.Revocations;
 import org.highwater.core.time.Clock;
@@ -65,6 +66,9 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
 
   /** A disk that takes longer over one write is slower than the uplink. */
   private static final int LONGEST_SPOOL_WAIT_MS = 1_000;
+
+  /** Three seconds of the uplink. A full epoch's reports still fit in memory beside them. */
+  private static final int LISTENER_BACKLOG_BYTES = 3 * Budgets.UPLINK_BYTES_PER_SECOND;
 
   /** Bytes that have really left through this switch's sockets. */
   public interface SocketMeter {
@@ -415,7 +419,7 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
       return false;
     }
     readyMs = Math.min(readyMs, now);
-    if (plan.isWorthWaitingFor(epoch)) {
+    if (plan.isWorthWaitingFor(epoch) || waitsForUplink(now)) {
       return false;
     }
     events.count("epochs_by_unconfirmed_plan", plan.isWholeFor(epoch) ? 0 : 1);
@@ -459,6 +463,18 @@ public final class Switch implements Uplink.Owner, AutoCloseable {
   private boolean waitsForSpool(long now) {
     return now - Epochs.closeMs(epoch) >= BEHIND_MS
         && uplink.isSpillingSince(clock.monotonicMs() - LONGEST_SPOOL_WAIT_MS);
+  }
+
+  /**
+   * A listener may release a minute of epochs at once. Those that are late already wait in its
+   * buffer while the uplink has a backlog, unless that buffer is about to lose records. Their
+   * reports then leave in order, and do not wait behind every newer epoch's.
+   */
+  private boolean waitsForUplink(long now) {
+    RecordSource.Holding held = source.holding();
+    return now >= Epochs.closeMs(epoch) + Epochs.DEADLINE_MS
+        && held.bufferedBytes() < held.limitBytes() / 8 * 7
+        && uplink.lateBytes() + uplink.timelyBytes() > LISTENER_BACKLOG_BYTES;
   }
 
   private void skipTo(long firstEpoch) {

@@ -131,8 +131,12 @@ final class SendBuffer {
   }
 
   void setAside(int otherBytes) {
+    boolean grows = otherBytes > setAside;
     setAside = otherBytes;
     makeRoom(0);
+    if (grows) {
+      spill();
+    }
   }
 
   void add(long epoch, byte[] frame, boolean sealed) {

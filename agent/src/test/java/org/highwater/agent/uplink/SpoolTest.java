@@ -109,6 +109,16 @@ class SpoolTest {
   }
 
   @Test
+  void framesMakeWayForReportsThatAreInNoFrameYet() {
+    add(1, FRAMES / 2);
+    for (int bytes = 0; bytes < SendBuffer.CAPACITY; bytes += FRAME_BYTES) {
+      buffer.setAside(bytes);
+      runDisk();
+    }
+    assertThat(sendAll(2)).containsExactly(1L);
+  }
+
+  @Test
   void closingDuringAWriteLeavesNothingOnDisk() {
     addEpochs(1, 2);
     isStalled = true;

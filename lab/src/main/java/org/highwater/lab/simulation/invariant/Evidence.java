@@ -46,12 +46,12 @@ public final class Evidence {
 
   /**
    * Lets the run go on while an answer lacks a switch and late frames are still arriving, since a
-   * full uplink takes minutes to send a backlog.
+   * full uplink takes minutes to send a backlog. A storm can stop a backlog for several epochs.
    */
   public static Evidence afterBacklogs(SimulatedCluster cluster, Faults faults) {
     while (true) {
       Evidence evidence = new Evidence(cluster, faults);
-      if (evidence.endMs > cluster.seen.uplinks.lastLateFrameMs + Epochs.REVISION_MS
+      if (evidence.endMs > cluster.seen.uplinks.lastLateFrameMs + Epochs.LATE_REPORT_MS
           || evidence.endMs > faults.endMs() + Epochs.LONGEST_CLAIM_MS) {
         return evidence;
       }
