@@ -68,13 +68,14 @@ class ConsoleRoutesIT extends ConsoleLab {
     String url = "http://127.0.0.1:" + mitigate.port();
     String secret = "--bearer-token-file=" + mitigate.secret();
     Run.on(cluster, "alert destination set bgp --blackhole", url, secret).ok();
-    String id =
-        submit(
-                "SELECT dst_ip/24 WHERE dst_ip IN (%s) HAVING bytes > 1%% WITHIN 20%%"
-                    .formatted(VICTIM))
-            .id();
     signInAs("desk");
-    browser.go("alerts?query=" + id);
+    browser.go("new");
+    browser.type(
+        "textarea",
+        "SELECT dst_ip/24 WHERE dst_ip IN (" + VICTIM + ") HAVING bytes > 5 Mbps WITHIN 20%");
+    browser.clickButton("Submit");
+    browser.awaitText(".heading", "desk");
+    browser.go("alerts?query=" + shownQuery().id());
     browser.clickButton("Add a rule");
     browser.type("dialog [name=hold]", "900\n");
     browser.awaitText(".firing", VICTIM);
