@@ -115,11 +115,10 @@ final class Polls {
                           .exceptionally(absent -> new byte[0])));
     }
     return CompletableFuture.allOf(calls.values().toArray(CompletableFuture<?>[]::new))
-        .thenApplyAsync(done -> new Poll(own.status(), believed(own.status(), calls)));
+        .thenApplyAsync(done -> new Poll(own.status(), believed(calls)));
   }
 
-  private List<NodeStatus> believed(
-      NodeStatus self, Map<Identity, CompletableFuture<byte[]>> calls) {
+  private List<NodeStatus> believed(Map<Identity, CompletableFuture<byte[]>> calls) {
     Map<Identity, Said> replies = new HashMap<>();
     calls.forEach(
         (peer, call) -> hear(peer.name(), call.join()).ifPresent(said -> replies.put(peer, said)));
