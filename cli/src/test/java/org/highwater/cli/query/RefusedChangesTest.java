@@ -123,6 +123,9 @@ class RefusedChangesTest {
   void aFiringRuleStaysUntilItsSuccessorsWindowIsFull(String threshold, int firing, int epochs)
       throws IOException {
     describeRule("'for_epochs': 1, 'firing': " + firing);
+    // A share may not drive routes.
+    replies.put(
+        "GET /v1/alerts/destinations", "{'destinations': [{'name': 'bgp', 'kind': 'webhook'}]}");
     replies.put("GET /v1/status", "{'time_ms': 9000000}");
     assertThat(
             apply(
