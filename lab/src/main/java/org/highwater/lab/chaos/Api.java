@@ -198,7 +198,8 @@ final class Api {
   private static JsonNode trimList(String text) {
     JsonNode list = parse(text);
     for (JsonNode query : list.path("queries")) {
-      ((ObjectNode) query).retain("id", "name", "first_epoch", "last_epoch", "envelope");
+      ((ObjectNode) query)
+          .retain("id", "name", "first_epoch", "last_epoch", "envelope", "version", "from_epoch");
     }
     return list;
   }

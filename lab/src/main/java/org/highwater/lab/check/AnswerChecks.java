@@ -1,7 +1,5 @@
 package org.highwater.lab.check;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -9,13 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
+import org.highwater.lab.history.SavedLists;
 
 /** Checks every reading of an answer against every other: that it exists, and stays as it was. */
 final class AnswerChecks {
@@ -27,36 +25,34 @@ final class AnswerChecks {
     this.findings = findings;
   }
 
-  void run(Conditions conditions) {
-    history.due().forEach((epoch, names) -> checkPresent(names, conditions.describe(epoch)));
-    history.texts.forEach(
-        (name, texts) ->
-            findings.check(
-                Promise.FINAL, texts.size() == 1, "%s has %d texts", name, texts.size()));
-    history.answers().forEach(this::checkPlace);
+  void run() {
+    history.unreadable.forEach(text -> findings.check(Promise.FORM, false, "no answer: %s", text));
+    history.answers().forEach(this::checkTime);
+    checkListVersions();
     checkClusters();
     checkReads();
     checkStreams();
   }
 
-  private void checkPresent(List<AnswerName> names, String when) {
-    for (AnswerName name : names) {
-      findings.check(
-          Promise.EVERY_EPOCH, history.answer(name) != null, "%s: %s has none", when, name.query());
+  private void checkListVersions() {
+    SavedLists lists = new SavedLists(history);
+    for (PublishedAnswer answer : history.answers().toList()) {
+      if (!history.versionOf(answer).query().listNames().isEmpty()) {
+        int version = lists.versionIn(answer.name.epoch());
+        Map<String, Integer> stated = answer.parse().lists();
+        findings.check(
+            Promise.LIST_EPOCH,
+            stated.equals(Map.of(SavedLists.NAME, version)),
+            "%s is by %s, and not by version %d",
+            answer.name,
+            stated,
+            version);
+      }
     }
   }
 
-  private void checkPlace(PublishedAnswer answer) {
+  private void checkTime(PublishedAnswer answer) {
     AnswerName name = answer.name;
-    AcknowledgedQuery query = history.queries.get(name.query());
-    findings.check(
-        Promise.LIFETIME,
-        name.epoch() >= requireNonNull(query).firstEpoch()
-            && (!query.isCancelled() || name.epoch() <= query.lastEpoch()),
-        "%s is outside %d to %d",
-        name,
-        query.firstEpoch(),
-        query.lastEpoch());
     findings.check(
         Promise.NOT_EARLY,
         answer.firstReadMs >= answer.closeMs() - Conditions.CLOCK_TOLERANCE_MS,
@@ -70,16 +66,6 @@ final class AnswerChecks {
         name,
         answer.firstReadMs,
         answer.publishedAtMs);
-    if (name.revision() > 0) {
-      PublishedAnswer before = history.answer(name.withRevision(name.revision() - 1));
-      findings.check(
-          Promise.REVISIONS,
-          before != null && answer.reports.isStrictSupersetOf(before.reports),
-          "%s has %s, after %s",
-          name,
-          answer.contributors,
-          before == null ? "none" : before.contributors);
-    }
   }
 
   private void checkClusters() {

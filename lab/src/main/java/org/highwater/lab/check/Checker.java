@@ -22,16 +22,20 @@ public final class Checker {
     History history = new History(files);
     Conditions conditions = new Conditions(history);
     Findings findings = new Findings();
+    EnvelopeChecks envelopes = new EnvelopeChecks(history, conditions, findings);
+    envelopes.run();
+    FivePromises promises =
+        new FivePromises(
+            history, new RecordedTerms(history, conditions, envelopes, oracleEpochs), findings);
+    promises.checkAll();
     new QueryChecks(history, findings).run();
     new ChangeChecks(history, findings).run();
-    new AnswerChecks(history, findings).run(conditions);
-    List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, findings).run();
+    new AnswerChecks(history, findings).run();
+    List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, promises).run();
     new ServiceChecks(history, conditions, findings).run();
     new MajorityChecks(history, conditions, findings).run();
     new OutageChecks(history, conditions, findings).run();
-    new EnvelopeChecks(history, conditions, findings).run();
     new AttackChecks(history, conditions, findings).run();
-    new TruthChecks(history, conditions, findings).run(oracleEpochs);
 
     VerdictText report = new VerdictText(history, conditions, findings, outcomes);
     Files.writeString(files.report(), report.text(Integer.MAX_VALUE));

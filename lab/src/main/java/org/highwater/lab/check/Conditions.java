@@ -24,6 +24,15 @@ final class Conditions {
    */
   static final long CLOCK_TOLERANCE_MS = 250;
 
+  /** Also from the guarantees: a report that has arrived is in a revision within this time. */
+  private static final long REVISED_WITHIN_MS = 10_000;
+
+  /**
+   * A client cannot see when a report arrives, so a switch that is free to send gets this long: its
+   * budget of 2 Mbps empties a send buffer of 2.5 MB no sooner.
+   */
+  static final long SENT_WITHIN_MS = 10_000;
+
   static final String CALM = "no fault";
 
   /** A killed switch has this long from its command to start, connect and install the plan. */
@@ -81,17 +90,12 @@ final class Conditions {
   }
 
   /** When the first outage ends that has not ended by then. */
-  long firstReadyFrom(long fromMs) {
+  private long firstReadyFrom(long fromMs) {
     return outages.stream()
         .mapToLong(Outage::readyMs)
         .filter(readyMs -> readyMs >= fromMs)
         .min()
         .orElse(Long.MAX_VALUE);
-  }
-
-  /** Whether at most one coordinator failed between the epoch's start and its deadline. */
-  boolean isAtMostOneFailure(long epoch) {
-    return impaired(Epochs.startMs(epoch), deadlineMs(epoch)).size() <= 1;
   }
 
   boolean hasMajorityThroughout(long epoch) {
@@ -106,6 +110,45 @@ final class Conditions {
       }
     }
     return healthy;
+  }
+
+  /**
+   * The switches that must be in an answer's last revision. A switch spools what it cannot send, so
+   * only these excuse it: its own death or wrong clock, an absence of over 30 s, or an absence in
+   * which it missed the answer's version. Empty if the run ended before that revision was due.
+   *
+   * @param versionEpoch the first epoch of the answer's version of its query
+   */
+  DeviceSet switchesThatLoseNothing(long epoch, long versionEpoch) {
+    DeviceSet owed = prompt;
+    long freeMs = Epochs.closeMs(epoch);
+    for (Fault fault : history.faults) {
+      if (fault.switches().isEmpty()
+          || switchesWellMs(fault) < Epochs.startMs(epoch)
+          || fault.startMs() > revisionDueMs(epoch, freeMs + SENT_WITHIN_MS)) {
+        continue;
+      }
+      if (fault.forgetful() != Fault.Forgetful.NO
+          || fault.endMs() - fault.startMs() > Epochs.LATE_REPORT_MS
+          || fault.startMs() <= Epochs.startMs(versionEpoch)
+          || history.run.live()) {
+        owed = owed.minus(fault.switchIds());
+      } else {
+        freeMs = Math.max(freeMs, fault.endMs());
+      }
+    }
+    return revisionDueMs(epoch, freeMs + SENT_WITHIN_MS) > history.endMs ? DeviceSet.EMPTY : owed;
+  }
+
+  /** After an outage of the majority, a report has all its time again from the return. */
+  long revisionDueMs(long epoch, long arrivedMs) {
+    long fromMs = Epochs.startMs(epoch);
+    long dueMs = arrivedMs + REVISED_WITHIN_MS;
+    while (dueMs <= history.endMs && majority(fromMs, dueMs).isEmpty()) {
+      fromMs = Math.min(history.endMs, firstReadyFrom(fromMs)) + 1;
+      dueMs = Math.max(dueMs, fromMs + Epochs.LATE_REPORT_MS + REVISED_WITHIN_MS);
+    }
+    return dueMs;
   }
 
   /** Those that wait for a router, and that no fault touched until their reports were due. */

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,8 +41,17 @@ final class EnvelopeChecks {
   private final Conditions conditions;
   private final Findings findings;
 
-  /** Each query's envelopes as the lists gave them, by the epoch from which they hold. */
-  private final Map<String, NavigableMap<Long, Envelope>> listed = new HashMap<>();
+  private final Replay traffic;
+  private final NavigableMap<Long, List<PublishedAnswer>> byEpoch;
+
+  /** Each version's envelopes as the lists gave them, by the epoch from which they hold. */
+  private final Map<VersionName, NavigableMap<Long, Envelope>> listed = new HashMap<>();
+
+  /** For each epoch, the traffic of the queries that have a degraded answer in it. */
+  private final Map<Long, Map<String, Demand>> degradedDemands = new HashMap<>();
+
+  /** An envelope never shrinks within a version, but each new version is given its own. */
+  private record VersionName(String query, int number) {}
 
   /** An envelope, and when a client first had it. */
   private record Known(Envelope envelope, long sinceMs) {}
@@ -50,67 +60,71 @@ final class EnvelopeChecks {
     this.history = history;
     this.conditions = conditions;
     this.findings = findings;
+    traffic = Replay.of(Workload.parse(history.run.workload()));
+    byEpoch = history.answersByEpoch();
   }
 
   void run() {
-    Replay traffic = Replay.of(Workload.parse(history.run.workload()));
     checkLists();
-    checkCover(traffic);
-    Map<Long, List<PublishedAnswer>> byEpoch =
-        history
-            .answers()
-            .collect(Collectors.groupingBy(a -> a.name.epoch(), TreeMap::new, Collectors.toList()));
-    byEpoch.forEach((epoch, answers) -> check(traffic, epoch, answers));
+    checkCover();
   }
 
-  private void check(Replay traffic, long epoch, List<PublishedAnswer> answers) {
-    List<AcknowledgedQuery> degraded =
-        answers.stream().filter(EnvelopeChecks::isDegraded).map(this::queryOf).distinct().toList();
-    List<Demand> demands = demands(traffic, epoch, degraded);
-    String when = conditions.describe(epoch);
-    for (PublishedAnswer answer : answers) {
-      AcknowledgedQuery query = queryOf(answer);
-      Demand demand = isDegraded(answer) ? demands.get(degraded.indexOf(query)) : null;
-      Envelope envelope = inForce(query, epoch);
-      findings.check(
-          Promise.ENVELOPE,
-          demand == null || !demand.isInside(envelope) || wasOutside(traffic, query, answer),
-          "%s: %s (%s, from %s) had %s of %s: %s",
-          when,
-          answer.name,
-          query.name(),
-          answer.contributors,
-          demand,
-          describe(envelope),
-          answer.reason);
+  /** A window is inside the envelope only if all its epochs are. Call this after {@link #run}. */
+  Optional<String> objectionToDegraded(PublishedAnswer answer) {
+    AcknowledgedQuery query = history.queryOf(answer);
+    long epoch = answer.name.epoch();
+    Demand demand =
+        requireNonNull(degradedDemands.computeIfAbsent(epoch, this::ofDegraded).get(query.id()));
+    Envelope envelope = inForce(query, epoch);
+    if (!demand.isInside(envelope)
+        || answer.reports.byEpoch().headMap(epoch).keySet().stream()
+            .anyMatch(e -> !demands(e, List.of(query)).get(0).isInside(inForce(query, e)))) {
+      return Optional.empty();
     }
+    return Optional.of(
+        "(%s, from %s) in %s had %s of %s"
+            .formatted(
+                query.name(),
+                answer.contributors,
+                conditions.describe(epoch),
+                demand,
+                describe(envelope)));
   }
 
-  /** A window is inside the envelope only if its earlier epochs are too. */
-  private boolean wasOutside(Replay traffic, AcknowledgedQuery query, PublishedAnswer answer) {
-    return answer.reports.byEpoch().headMap(answer.name.epoch()).keySet().stream()
-        .anyMatch(
-            epoch ->
-                !demands(traffic, epoch, List.of(query)).get(0).isInside(inForce(query, epoch)));
+  private Map<String, Demand> ofDegraded(long epoch) {
+    List<AcknowledgedQuery> degraded =
+        requireNonNull(byEpoch.get(epoch)).stream()
+            .filter(answer -> answer.status.equals("degraded"))
+            .map(history::queryOf)
+            .distinct()
+            .toList();
+    List<Demand> demands = demands(epoch, degraded);
+    return IntStream.range(0, degraded.size())
+        .boxed()
+        .collect(Collectors.toMap(i -> degraded.get(i).id(), demands::get));
   }
 
   private void checkLists() {
-    Map<String, Known> largest = new HashMap<>();
+    Map<VersionName, Known> largest = new HashMap<>();
     history.queries.forEach(
-        (id, query) -> largest.put(id, new Known(query.envelope(), query.acknowledgedMs())));
+        (id, query) ->
+            largest.put(
+                new VersionName(id, 1),
+                new Known(query.first().envelope(), query.acknowledgedMs())));
     for (Call list : history.calls(Ask.LIST)) {
       if (list.status() != 200) {
         continue;
       }
       for (JsonNode query : list.requiredReply().path("queries")) {
         String id = query.path("id").asText();
-        Known known = largest.get(id);
-        if (known == null || !query.has("envelope")) {
+        if (!history.queries.containsKey(id) || !query.has("envelope")) {
           continue;
         }
+        VersionName version = new VersionName(id, query.path("version").asInt(1));
         Envelope envelope = History.envelopeOf(query);
+        Known known = largest.computeIfAbsent(version, _ -> new Known(envelope, list.receivedMs()));
         listed
-            .computeIfAbsent(id, none -> new TreeMap<>())
+            .computeIfAbsent(version, none -> new TreeMap<>())
             .putIfAbsent(query.at("/envelope/from_epoch").asLong(), envelope);
         Envelope owed =
             history.forcedStarts.leftOf(id, known.envelope(), known.sinceMs(), list.receivedMs());
@@ -126,13 +140,13 @@ final class EnvelopeChecks {
               owed);
         }
         if (!covers(owed, envelope)) {
-          largest.put(id, new Known(envelope, list.receivedMs()));
+          largest.put(version, new Known(envelope, list.receivedMs()));
         }
       }
     }
   }
 
-  private void checkCover(Replay traffic) {
+  private void checkCover() {
     if (history.queries.size() < MIN_SAMPLE) {
       return;
     }
@@ -143,10 +157,10 @@ final class EnvelopeChecks {
                 query -> Epochs.at(query.requestedMs()) - 1, TreeMap::new, Collectors.toList()))
         .forEach(
             (epoch, queries) -> {
-              List<Demand> demands = demands(traffic, epoch, queries);
+              List<Demand> demands = demands(epoch, queries);
               long count =
                   IntStream.range(0, queries.size())
-                      .filter(i -> !demands.get(i).isInside(queries.get(i).envelope()))
+                      .filter(i -> !demands.get(i).isInside(queries.get(i).first().envelope()))
                       .count();
               low.addAll(Collections.nCopies((int) count, conditions.describe(epoch)));
             });
@@ -160,19 +174,23 @@ final class EnvelopeChecks {
             .collect(Collectors.groupingBy(when -> when, TreeMap::new, Collectors.counting())));
   }
 
-  private List<Demand> demands(Replay traffic, long epoch, List<AcknowledgedQuery> queries) {
+  private List<Demand> demands(long epoch, List<AcknowledgedQuery> queries) {
     return Demand.of(
         traffic,
         new SavedLists(history).contents(),
         epoch,
         history.run.honest(),
-        queries.stream().map(AcknowledgedQuery::query).toList());
+        queries.stream().map(query -> query.versionIn(epoch).query()).toList());
   }
 
   private Envelope inForce(AcknowledgedQuery query, long epoch) {
+    AcknowledgedQuery.Version version = query.versionIn(epoch);
     Map.Entry<Long, Envelope> grown =
-        listed.getOrDefault(query.id(), Collections.emptyNavigableMap()).floorEntry(epoch);
-    return grown == null ? query.envelope() : query.envelope().raisedTo(grown.getValue());
+        listed
+            .getOrDefault(
+                new VersionName(query.id(), version.number()), Collections.emptyNavigableMap())
+            .floorEntry(epoch);
+    return grown == null ? version.envelope() : version.envelope().raisedTo(grown.getValue());
   }
 
   private static boolean covers(Envelope larger, Envelope smaller) {
@@ -182,13 +200,5 @@ final class EnvelopeChecks {
   private static String describe(Envelope envelope) {
     return "%.0f in total and %.0f at one switch"
         .formatted(envelope.total(), envelope.busiestSwitch());
-  }
-
-  private AcknowledgedQuery queryOf(PublishedAnswer answer) {
-    return requireNonNull(history.queries.get(answer.name.query()));
-  }
-
-  private static boolean isDegraded(PublishedAnswer answer) {
-    return answer.status.equals("degraded");
   }
 }

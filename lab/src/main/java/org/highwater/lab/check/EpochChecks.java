@@ -1,14 +1,11 @@
 package org.highwater.lab.check;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
-import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.Fault;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
@@ -18,21 +15,9 @@ import org.highwater.lab.history.PublishedAnswer;
  * and status.
  */
 final class EpochChecks {
-  /**
-   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
-   * loosen it.
-   */
-  private static final long REVISED_WITHIN_MS = 10_000;
-
-  /**
-   * A client cannot see when a report arrives, so a switch that is free to send gets this long: its
-   * budget of 2 Mbps empties a send buffer of 2.5 MB no sooner.
-   */
-  private static final long SENT_WITHIN_MS = 10_000;
-
   private final History history;
   private final Conditions conditions;
-  private final Findings findings;
+  private final FivePromises promises;
 
   /**
    * How one epoch went.
@@ -51,10 +36,10 @@ final class EpochChecks {
       double share,
       double finalShare) {}
 
-  EpochChecks(History history, Conditions conditions, Findings findings) {
+  EpochChecks(History history, Conditions conditions, FivePromises promises) {
     this.history = history;
     this.conditions = conditions;
-    this.findings = findings;
+    this.promises = promises;
   }
 
   List<Outcome> run() {
@@ -69,77 +54,48 @@ final class EpochChecks {
     double share = leastShare(answers.stream(), healthy);
     List<PublishedAnswer> notOk =
         answers.stream().filter(answer -> !answer.status.equals("ok")).toList();
-    if (conditions.hasMajorityThroughout(epoch)) {
-      boolean single = conditions.isAtMostOneFailure(epoch);
-      List<PublishedAnswer> poor =
-          answers.stream().filter(answer -> !answer.contributors.containsAll(healthy)).toList();
+    if (conditions.hasMajorityThroughout(epoch)
+        && !conditions.isStormy(epoch)
+        && !healthy.isEmpty()) {
       checkNone(
-          single ? Promise.CONTRIBUTORS : Promise.TWO_DOWN,
-          poor,
+          Promise.OK,
+          notOk.stream()
+              .filter(a -> a.reports.byEpoch().keySet().stream().noneMatch(conditions::isStormy))
+              .toList(),
           when,
-          a -> "lacks " + healthy.minus(a.contributors));
-      if (!conditions.isStormy(epoch) && !healthy.isEmpty()) {
-        checkNone(
-            single ? Promise.OK : Promise.OK_TWO_DOWN,
-            notOk.stream()
-                .filter(
-                    answer ->
-                        answer.reports.byEpoch().keySet().stream().noneMatch(conditions::isStormy))
-                .toList(),
-            when,
-            answer -> "is " + answer.status + ": " + answer.reason);
-      }
+          answer -> "is " + answer.status + ": " + answer.reason);
     }
     long closeMs = Epochs.closeMs(epoch);
-    checkRevised(Promise.LATE_REPORTS, answers, healthy, closeMs + Epochs.DEADLINE_MS, when);
+    checkRevised(Promise.LATE_REPORTS, answers, healthy, closeMs + Epochs.DEADLINE_MS);
     DeviceSet exported = conditions.healthyExportedSwitches(epoch);
     if (!exported.isEmpty()) {
       List<PublishedAnswer> served = answers.stream().filter(this::suitsFlowRecords).toList();
-      checkRevised(Promise.EXPORTS, served, exported, closeMs + Epochs.LATE_REPORT_MS, when);
+      checkRevised(Promise.EXPORTS, served, exported, closeMs + Epochs.LATE_REPORT_MS);
     }
     for (Fault fault : conditions.faultsIn(epoch)) {
       if (fault.forgetful() == Fault.Forgetful.KILLED) {
         checkWholeEpochs(fault, epoch, answers, when);
       } else if (!fault.switches().isEmpty() && !history.run.live()) {
         // A live feed runs in its switch's process, so it is held too, and its records come late.
-        checkHeldSwitches(fault, epoch, answers, when);
+        checkHeldSwitches(fault, epoch, answers);
       }
     }
     return new Outcome(
         epoch,
         answers.size(),
         answers.size() - notOk.size(),
-        checkDeadline(epoch, answers, when),
+        conditions.owingDeadline(epoch).stream()
+            .mapToLong(coordinator -> history.waitMs(answers, coordinator))
+            .max()
+            .orElse(-1),
         answers.stream().mapToLong(a -> a.firstReadMs - a.closeMs()).max().orElseThrow(),
         share,
-        leastShare(answers.stream().map(answer -> revisedBy(answer, Long.MAX_VALUE)), healthy));
-  }
-
-  private long checkDeadline(long epoch, List<PublishedAnswer> answers, String when) {
-    long longestMs = -1;
-    for (String coordinator : conditions.owingDeadline(epoch)) {
-      long waitMs =
-          answers.stream()
-              .mapToLong(
-                  a -> a.readAtMs.getOrDefault(coordinator, history.run.endMs()) - a.closeMs())
-              .max()
-              .orElseThrow();
-      findings.check(
-          Promise.DEADLINE,
-          waitMs <= Epochs.DEADLINE_MS,
-          "%s: %d ms at %s",
-          when,
-          waitMs,
-          coordinator);
-      longestMs = Math.max(longestMs, waitMs);
-    }
-    return longestMs;
+        leastShare(answers.stream().map(history::lastRevision), healthy));
   }
 
   /** A held switch owes its reports, but only for queries that it knew of before the fault. */
-  private void checkHeldSwitches(
-      Fault fault, long epoch, List<PublishedAnswer> answers, String when) {
-    long arrivedMs = Math.max(fault.endMs(), Epochs.closeMs(epoch)) + SENT_WITHIN_MS;
+  private void checkHeldSwitches(Fault fault, long epoch, List<PublishedAnswer> answers) {
+    long arrivedMs = Math.max(fault.endMs(), Epochs.closeMs(epoch)) + Conditions.SENT_WITHIN_MS;
     if (fault.forgetful() != Fault.Forgetful.NO
         || arrivedMs > Epochs.closeMs(epoch) + Epochs.LATE_REPORT_MS) {
       return;
@@ -154,47 +110,22 @@ final class EpochChecks {
     }
     List<PublishedAnswer> known =
         answers.stream()
-            .filter(
-                a ->
-                    Epochs.startMs(requireNonNull(history.queries.get(a.name.query())).firstEpoch())
-                        < fault.startMs())
+            .filter(a -> Epochs.startMs(history.versionOf(a).fromEpoch()) < fault.startMs())
             .toList();
-    checkRevised(Promise.LATE_REPORTS, known, held, arrivedMs, when);
+    checkRevised(Promise.LATE_REPORTS, known, held, arrivedMs);
   }
 
   private void checkRevised(
-      Promise promise,
-      List<PublishedAnswer> answers,
-      DeviceSet switches,
-      long arrivedMs,
-      String when) {
-    if (answers.isEmpty()) {
-      return;
+      Promise promise, List<PublishedAnswer> answers, DeviceSet switches, long arrivedMs) {
+    if (!answers.isEmpty()) {
+      long dueMs = conditions.revisionDueMs(answers.get(0).name.epoch(), arrivedMs);
+      if (dueMs <= history.endMs) {
+        promises.checkCounted(
+            promise,
+            answers.stream().map(a -> history.revisedBy(a, dueMs)).toList(),
+            _ -> switches);
+      }
     }
-    long epoch = answers.get(0).name.epoch();
-    long dueMs = dueMs(epoch, arrivedMs);
-    if (dueMs > history.run.endMs()) {
-      return;
-    }
-    Function<PublishedAnswer, DeviceSet> absent =
-        a -> switches.minus(revisedBy(a, dueMs).contributors);
-    checkNone(
-        promise,
-        answers.stream().filter(answer -> !absent.apply(answer).isEmpty()).toList(),
-        when,
-        a ->
-            "still lacks %s %d ms after the close".formatted(absent.apply(a), dueMs - a.closeMs()));
-  }
-
-  /** After an outage of the majority, a report has all its time again from the return. */
-  private long dueMs(long epoch, long arrivedMs) {
-    long fromMs = Epochs.startMs(epoch);
-    long dueMs = arrivedMs + REVISED_WITHIN_MS;
-    while (dueMs <= history.run.endMs() && conditions.majority(fromMs, dueMs).isEmpty()) {
-      fromMs = Math.min(history.run.endMs(), conditions.firstReadyFrom(fromMs)) + 1;
-      dueMs = Math.max(dueMs, fromMs + Epochs.LATE_REPORT_MS + REVISED_WITHIN_MS);
-    }
-    return dueMs;
   }
 
   private void checkWholeEpochs(
@@ -207,7 +138,7 @@ final class EpochChecks {
       checkNone(
           Promise.WHOLE_EPOCHS,
           answers.stream()
-              .map(answer -> revisedBy(answer, Long.MAX_VALUE))
+              .map(history::lastRevision)
               .filter(answer -> !answer.contributors.intersect(killed).isEmpty())
               .toList(),
           when,
@@ -220,13 +151,9 @@ final class EpochChecks {
       List<PublishedAnswer> wrong,
       String when,
       Function<PublishedAnswer, String> how) {
-    String example = wrong.isEmpty() ? "" : wrong.get(0).name + " " + how.apply(wrong.get(0));
-    findings.check(promise, wrong.isEmpty(), "%s: %d answers; %s", when, wrong.size(), example);
-  }
-
-  private PublishedAnswer revisedBy(PublishedAnswer answer, long atMs) {
-    PublishedAnswer next = history.answer(answer.name.withRevision(answer.name.revision() + 1));
-    return next == null || next.firstReadMs > atMs ? answer : revisedBy(next, atMs);
+    promises
+        .findings()
+        .checkNone(promise, when, wrong.stream().map(a -> a.name + " " + how.apply(a)).toList());
   }
 
   private static double leastShare(Stream<PublishedAnswer> answers, DeviceSet healthy) {
@@ -241,7 +168,6 @@ final class EpochChecks {
 
   /** A flow record does not show each packet's flags. */
   private boolean suitsFlowRecords(PublishedAnswer answer) {
-    AcknowledgedQuery query = history.queries.get(answer.name.query());
-    return query == null || query.query().filter().flagMask() == 0;
+    return history.versionOf(answer).query().filter().flagMask() == 0;
   }
 }

@@ -66,12 +66,12 @@ final class OutageChecks {
   private void checkNewQueries(long epoch, List<PublishedAnswer> answers) {
     DeviceSet inAllOlder =
         answers.stream()
-            .filter(answer -> queryOf(answer).firstEpoch() < epoch)
+            .filter(answer -> history.queryOf(answer).firstEpoch() < epoch)
             .map(this::lastContributors)
             .reduce(DeviceSet::intersect)
             .orElse(null);
     for (PublishedAnswer answer : answers) {
-      AcknowledgedQuery query = queryOf(answer);
+      AcknowledgedQuery query = history.queryOf(answer);
       if (inAllOlder == null || query.firstEpoch() != epoch) {
         continue;
       }
@@ -97,7 +97,7 @@ final class OutageChecks {
         answers.stream()
             .collect(
                 Collectors.partitioningBy(
-                    answer -> !queryOf(answer).query().listNames().isEmpty()));
+                    answer -> !history.versionOf(answer).query().listNames().isEmpty()));
     DeviceSet owed =
         requireNonNull(byUse.get(false)).stream()
             .map(this::lastContributors)
@@ -120,11 +120,6 @@ final class OutageChecks {
   }
 
   private DeviceSet lastContributors(PublishedAnswer answer) {
-    PublishedAnswer next = history.answer(answer.name.withRevision(answer.name.revision() + 1));
-    return next == null ? answer.contributors : lastContributors(next);
-  }
-
-  private AcknowledgedQuery queryOf(PublishedAnswer answer) {
-    return requireNonNull(history.queries.get(answer.name.query()));
+    return history.lastRevision(answer).contributors;
   }
 }

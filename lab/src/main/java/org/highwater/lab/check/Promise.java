@@ -1,8 +1,8 @@
 package org.highwater.lab.check;
 
 /**
- * Everything that the contract promises and a client can check. The number is that of the promise
- * it belongs to, or 0 for the contract's other sentences.
+ * Everything that a run is checked for. The number is that of the promise of docs/guarantees.md
+ * that it belongs to, or 0 for what the other documents promise.
  */
 public enum Promise {
   QUERY_KEPT(1, "an acknowledged query or cancel is in every later list, unchanged"),
@@ -10,6 +10,7 @@ public enum Promise {
       1, "the last acknowledged version of a list, and name of a switch, are what is shown"),
   EVERY_EPOCH(1, "a query has an answer for every epoch from first_epoch to last_epoch"),
   LIFETIME(1, "a query has no answer outside those epochs"),
+  VERSION(1, "an answer is for the version of its query that holds in its epoch"),
   FIRST_EPOCH(1, "first_epoch starts after the request, at most 10 s after the 201"),
   LAST_EPOCH(1, "last_epoch is never before the last closed epoch, and the same on a retry"),
   CLUSTER(1, "every answer names its cluster, which only a forced start changes"),
@@ -24,8 +25,9 @@ public enum Promise {
   REVISIONS(2, "revisions count up from 0, each a strict superset of the one before"),
   NO_FALSE_404(2, "what was read or acknowledged anywhere is never a 404 or 410 later"),
   STREAM(2, "a stream resumes on any coordinator with no gap and no repeat"),
-  CONTRIBUTORS(2, "through a single failure, all healthy switches are in revision 0"),
-  TWO_DOWN(2, "so are they through two failures of five"),
+  CONTRIBUTORS(2, "while there is a majority, all healthy switches are in revision 0"),
+  NOT_LOST(
+      2, "through any outage, a switch that was away for 30 s at most is in the last revision"),
   LATE_REPORTS(2, "a healthy or briefly held switch that is missing appears in a revision in time"),
   EXPORTS(2, "a healthy switch that waits for its router is in a revision within 40 s"),
   NEW_QUERY(2, "in outages too, a new query's first answer gets the switches that older ones get"),
@@ -37,11 +39,10 @@ public enum Promise {
   EXACT_TOTAL(4, "total is the exact sum over exactly the contributors"),
   WHOLE_EPOCHS(4, "a restarted switch is no contributor to an epoch that it saw in part"),
   IDEMPOTENT(4, "a retried submission gets the same 201, and makes one query"),
-  OK(5, "outside storms and through a single failure, an admitted query's answers are ok"),
-  OK_TWO_DOWN(5, "so are they through two failures of five"),
+  OK(5, "outside storms and while there is a majority, an admitted query's answers are ok"),
   ENVELOPE(5, "in storms and outages too, no answer is degraded inside its own envelope"),
   ENVELOPE_COVERS(5, "98% of first envelopes cover the traffic of the epoch before the request"),
-  ENVELOPE_KEPT(5, "no list gives a smaller envelope than the 201 or an earlier list did"),
+  ENVELOPE_KEPT(5, "no list gives a version a smaller envelope than the 201 or an earlier list"),
   EXPLAINED(
       5, "a 201 states its envelope, a 422 its budget, and degraded a wider bound and figure"),
   REFUSAL(5, "a refused query is never saved"),
@@ -53,7 +54,10 @@ public enum Promise {
   TOKEN_FIRST(0, "a request with no token gets its 401 before its body is read"),
   REVOCATION(0, "a revoked key is refused everywhere, and no hash secret that it saw stays in use"),
   WIRE_VERSION(0, "a switch that speaks another version of the wire is not served"),
-  REPLIES(0, "every status is one that the contract allows, and errors are problem documents");
+  REPLIES(0, "every status is one that the contract allows, and errors are problem documents"),
+  UNDAMAGED(0, "honest nodes never refuse each other, or find each other's reports unreadable"),
+  NOTICE_TRUE(3, "an early notice's lower end is above the pass mark, and at most the true value"),
+  NOTICE_COMES(2, "between faults, every coordinator gives a flood's notice within 2 s");
 
   private final int number;
   private final String text;
@@ -61,6 +65,11 @@ public enum Promise {
   Promise(int number, String text) {
     this.number = number;
     this.text = text;
+  }
+
+  /** Whether only the simulation sees enough to check it. */
+  boolean isOnlySimulated() {
+    return this == UNDAMAGED || this == NOTICE_TRUE || this == NOTICE_COMES;
   }
 
   public int number() {

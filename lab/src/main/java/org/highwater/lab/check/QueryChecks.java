@@ -155,7 +155,7 @@ final class QueryChecks {
         && listed.path("first_epoch").asLong() == query.firstEpoch()
         && (ended || query.cancelledMs() >= atMs)
         && (!ended
-            || !query.isCancelled()
+            || query.cancelledMs() == Long.MAX_VALUE
             || listed.get("last_epoch").asLong() == query.lastEpoch());
   }
 }

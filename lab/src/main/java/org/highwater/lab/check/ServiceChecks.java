@@ -13,14 +13,6 @@ import org.highwater.lab.history.History;
 
 /** The contract's sentences about the service itself: statuses, budgets, signs of life. */
 final class ServiceChecks {
-  /**
-   * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
-   * loosen it.
-   */
-  private static final long COUNTERS = 64_000;
-
-  private static final long BITS_PER_SECOND = 2_000_000;
-
   /** How long a coordinator may take to be ready after a fault ends. Chosen by judgement. */
   private static final long READY_WITHIN_MS = 60_000;
 
@@ -42,7 +34,6 @@ final class ServiceChecks {
       history.calls(ask).stream().filter(call -> call.status() != 0).forEach(this::checkReply);
     }
     history.calls(Ask.SUBMIT).forEach(this::checkExplained);
-    history.calls(Ask.DEVICES).stream().filter(c -> c.status() == 200).forEach(this::checkBudgets);
     history.uplinks.forEach(this::checkUplink);
     for (Crash crash : history.crashes) {
       findings.check(Promise.RECOVERY, false, "%s had ended at %d", crash.process(), crash.atMs());
@@ -106,23 +97,11 @@ final class ServiceChecks {
     }
   }
 
-  private void checkBudgets(Call call) {
-    findings.check(
-        Promise.BUDGETS,
-        call.requiredReply().path("counters_peak").asLong() <= COUNTERS
-            && call.requiredReply().path("upstream_bits_per_second_peak").asLong()
-                <= BITS_PER_SECOND,
-        "%s showed %s at %d",
-        call.coordinator(),
-        call.reply(),
-        call.sentMs());
-  }
-
   /** Switches that share a process share its interface, so only their sum can be checked. */
   private void checkUplink(Uplink seen) {
     findings.check(
         Promise.BUDGETS,
-        seen.whole() && seen.bytes() * Byte.SIZE <= BITS_PER_SECOND * seen.switches(),
+        seen.whole() && seen.bytes() * Byte.SIZE <= FivePromises.BITS_PER_SECOND * seen.switches(),
         "%s sent %d bytes in the second up to %d%s",
         seen.process(),
         seen.bytes(),

@@ -35,8 +35,11 @@ record VerdictText(
                     "no switch had an interface of its own, so only their meters were read\n"));
     out.append('\n');
     for (Promise promise : Promise.values()) {
+      if (promise.isOnlySimulated()) {
+        continue;
+      }
       int broken = findings.broken().getOrDefault(promise, List.of()).size();
-      long checked = findings.checked(promise);
+      long checked = findings.checked().getOrDefault(promise, 0L);
       out.append(
           format(
               "%-8s %s %-15s %6d of %-8d %s\n",

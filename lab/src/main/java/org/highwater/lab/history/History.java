@@ -11,18 +11,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
+import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Attack;
@@ -36,15 +34,11 @@ import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.Entry.Uplink;
 import org.jspecify.annotations.Nullable;
 
-/** A record, sorted for the checks. It passes no judgement itself. */
-public final class History {
-  /** Answers and revisions that would be due later than this before the end are not demanded. */
-  private static final long LAST_WAIT_MS = Epochs.DEADLINE_MS;
-
+/** All that the clients of real processes recorded, sorted for the checks. */
+public final class History extends AnswerHistory {
   public final Run run;
   public final List<Fault> faults;
   public final ForcedStarts forcedStarts;
-  public final Map<String, AcknowledgedQuery> queries = new LinkedHashMap<>();
   public final Map<String, List<Sighting>> streams = new TreeMap<>();
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
   public final List<Crash> crashes = new ArrayList<>();
@@ -53,15 +47,20 @@ public final class History {
   public final List<Load> loads = new ArrayList<>();
   public final List<String> unreadable = new ArrayList<>();
 
-  /** Every text that was read under each name. There should be one. */
-  public final Map<AnswerName, List<PublishedAnswer>> texts = new LinkedHashMap<>();
+  /** By query and number, how each version after the first was first shown. */
+  private final Map<String, Map<Integer, JsonNode>> laterVersions = new HashMap<>();
 
   private final Map<Long, PublishedAnswer> byDigest = new HashMap<>();
   private final Map<Ask, List<Call>> calls = new EnumMap<>(Ask.class);
 
   public History(RecordFiles files) throws IOException {
-    run = files.readRun();
-    faults = files.readFaults();
+    this(files, files.readRun());
+  }
+
+  private History(RecordFiles files, Run run) throws IOException {
+    super(run.endMs());
+    this.run = run;
+    faults = files.readFaults().stream().sorted(Comparator.comparingLong(Fault::startMs)).toList();
     forcedStarts = new ForcedStarts(faults);
     files.readEntries(this::take);
     calls.values().forEach(list -> list.sort(Comparator.comparingLong(Call::sentMs)));
@@ -79,48 +78,14 @@ public final class History {
         .collect(Collectors.groupingBy(Call::subject, LinkedHashMap::new, Collectors.toList()));
   }
 
-  /** Gives the action each epoch's due answers that were read, if there are any. */
-  public void forEachAnsweredEpoch(BiConsumer<Long, List<PublishedAnswer>> action) {
-    due()
-        .forEach(
-            (epoch, names) -> {
-              List<PublishedAnswer> answers =
-                  names.stream().map(this::answer).filter(Objects::nonNull).toList();
-              if (!answers.isEmpty()) {
-                action.accept(epoch, answers);
-              }
-            });
-  }
-
-  /** Null if it was never read. */
-  public @Nullable PublishedAnswer answer(AnswerName name) {
-    List<PublishedAnswer> read = texts.get(name);
-    return read == null ? null : read.get(0);
-  }
-
   /** Null if the text was no answer. */
   public @Nullable PublishedAnswer answer(long digest) {
     return byDigest.get(digest);
   }
 
-  /** Every text of every revision of the acknowledged queries. */
-  public Stream<PublishedAnswer> answers() {
-    return texts.values().stream()
-        .flatMap(List::stream)
-        .filter(answer -> queries.containsKey(answer.name.query()));
-  }
-
-  /** The revisions 0 that are owed, by epoch. */
-  public NavigableMap<Long, List<AnswerName>> due() {
-    NavigableMap<Long, List<AnswerName>> due = new TreeMap<>();
-    for (AcknowledgedQuery query : queries.values()) {
-      for (long e = query.firstEpoch(); e <= Math.min(query.lastEpoch(), lastEpoch()); e++) {
-        if (!forcedStarts.mayBeClosed(e) && !forcedStarts.mayBeLost(query, Epochs.closeMs(e))) {
-          due.computeIfAbsent(e, none -> new ArrayList<>()).add(new AnswerName(query.id(), e, 0));
-        }
-      }
-    }
-    return due;
+  @Override
+  boolean wasGivenUp(AcknowledgedQuery query, long epoch) {
+    return forcedStarts.mayBeClosed(epoch) || forcedStarts.mayBeLost(query, Epochs.closeMs(epoch));
   }
 
   /** Whether a forced start had founded a cluster of which the reader had yet to see an answer. */
@@ -136,10 +101,6 @@ public final class History {
         .reduce((earlier, later) -> later)
         .filter(start -> !known.contains(start.cluster()))
         .isPresent();
-  }
-
-  long lastEpoch() {
-    return Epochs.at(run.endMs() - LAST_WAIT_MS) - 1;
   }
 
   public static Optional<Call> firstReply(List<Call> attempts, int status) {
@@ -187,7 +148,7 @@ public final class History {
     try {
       PublishedAnswer answer = new PublishedAnswer(body);
       byDigest.put(body.digest(), answer);
-      texts.computeIfAbsent(answer.name, none -> new ArrayList<>(1)).add(answer);
+      add(answer);
     } catch (IOException | IllegalArgumentException malformed) {
       unreadable.add(body.text());
     }
@@ -209,6 +170,17 @@ public final class History {
   }
 
   private void findQueries() {
+    for (Call list : calls(Ask.LIST)) {
+      if (list.status() == 200) {
+        for (JsonNode query : list.requiredReply().path("queries")) {
+          if (query.path("version").asInt() > 1) {
+            laterVersions
+                .computeIfAbsent(query.path("id").asText(), none -> new TreeMap<>())
+                .putIfAbsent(query.path("version").asInt(), query);
+          }
+        }
+      }
+    }
     Map<String, List<Call>> cancels = attempts(Ask.CANCEL);
     for (List<Call> attempts : attempts(Ask.SUBMIT).values()) {
       Call first = attempts.get(0);
@@ -224,15 +196,30 @@ public final class History {
           new AcknowledgedQuery(
               id,
               first.subject(),
-              QueryJson.parse(requireNonNull(first.request())),
-              envelopeOf(requireNonNull(saved.reply())),
-              saved.requiredReply().path("first_epoch").asLong(),
+              versionsOf(first, saved.requiredReply()),
               cancel
                   .map(call -> call.requiredReply().path("last_epoch").asLong())
-                  .orElse(lastEpoch()),
+                  .orElse(Long.MAX_VALUE),
               first.sentMs(),
               saved.receivedMs(),
               cancel.map(Call::receivedMs).orElse(Long.MAX_VALUE)));
     }
+  }
+
+  /** A version that the leader made by itself asks what the one before it asked. */
+  private List<AcknowledgedQuery.Version> versionsOf(Call submission, JsonNode saved) {
+    Query query = QueryJson.parse(requireNonNull(submission.request()));
+    List<AcknowledgedQuery.Version> versions = new ArrayList<>();
+    versions.add(
+        new AcknowledgedQuery.Version(
+            1, saved.path("first_epoch").asLong(), query, envelopeOf(saved)));
+    laterVersions
+        .getOrDefault(saved.path("id").asText(), Map.of())
+        .forEach(
+            (number, shown) ->
+                versions.add(
+                    new AcknowledgedQuery.Version(
+                        number, shown.path("from_epoch").asLong(), query, envelopeOf(shown))));
+    return versions;
   }
 }

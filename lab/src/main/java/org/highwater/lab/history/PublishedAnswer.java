@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.AnswerJson;
@@ -35,7 +38,7 @@ public final class PublishedAnswer {
   /** The id of its event, if any reader had it from a stream. */
   long position = Long.MAX_VALUE;
 
-  private final String text;
+  private final Supplier<Answer> parsed;
 
   PublishedAnswer(Body body) throws IOException {
     JsonNode json = RecordFiles.JSON.readTree(body.text());
@@ -52,11 +55,26 @@ public final class PublishedAnswer {
     status = json.path("status").asText().intern();
     reason = json.path("reason").asText("");
     publishedAtMs = json.path("published_at_ms").asLong();
-    text = body.text();
+    String text = body.text();
+    parsed = () -> AnswerJson.parse(text.getBytes(UTF_8));
+  }
+
+  /** Of an answer that a simulated log took at that time. */
+  public PublishedAnswer(Answer answer, long committedMs) {
+    name = new AnswerName("q-" + answer.query(), answer.epoch(), answer.revision());
+    cluster = "";
+    digest = 0;
+    reports = CountedReports.of(answer);
+    contributors = reports.in(answer.epoch());
+    status = answer.status().name().toLowerCase(Locale.ROOT);
+    reason = Objects.requireNonNullElse(answer.reason(), "");
+    publishedAtMs = answer.publishedAtMs();
+    firstReadMs = committedMs;
+    parsed = () -> answer;
   }
 
   public Answer parse() {
-    return AnswerJson.parse(text.getBytes(UTF_8));
+    return parsed.get();
   }
 
   public long closeMs() {

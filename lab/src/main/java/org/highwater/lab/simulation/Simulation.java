@@ -2,11 +2,12 @@ package org.highwater.lab.simulation;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
@@ -14,7 +15,6 @@ import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
-import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,8 @@ public final class Simulation {
 
   /**
    * @param traceHash of every message read and every command committed, with their times
-   * @param checks how many each invariant made, by its name
-   * @param violations the first of each invariant that was broken
+   * @param checks how often each promise was checked
+   * @param violations the first of each promise that was broken
    */
   public record Result(
       long seed,
@@ -41,7 +41,7 @@ public final class Simulation {
       long traceHash,
       long virtualMs,
       List<Fault> faults,
-      Map<String, Long> checks,
+      Map<Promise, Long> checks,
       List<String> violations) {}
 
   private Simulation() {}
@@ -59,11 +59,13 @@ public final class Simulation {
     Operator operator = new Operator(cluster, random.split());
     operator.workUntil(faults.endMs());
     operator.aimAt(faults.turnsMs());
-    Map<String, Long> checks = new LinkedHashMap<>();
+    Map<Promise, Long> checks = Map.of();
     List<String> violations = new ArrayList<>();
     try {
       timeline.runUntil(faults.endMs() + CALM_MS);
-      check(scenario, Evidence.afterBacklogs(cluster, faults), checks, violations);
+      Findings findings = Evidence.afterBacklogs(cluster, faults).check(Invariant.of(scenario));
+      checks = findings.checked();
+      violations.addAll(findings.violations());
     } catch (RuntimeException e) {
       violations.add(
           "Threw: at "
@@ -76,16 +78,5 @@ public final class Simulation {
     long virtualMs = timeline.nowMs() - Timeline.START_MS;
     return new Result(
         seed, scenario, kinds, timeline.hash(), virtualMs, faults.all(), checks, violations);
-  }
-
-  private static void check(
-      Scenario scenario, Evidence evidence, Map<String, Long> checks, List<String> violations) {
-    for (Invariant invariant : Invariant.of(scenario)) {
-      String name = invariant.getClass().getSimpleName();
-      Findings findings = new Findings();
-      invariant.check(evidence, findings);
-      checks.put(name, findings.checks());
-      findings.violations().stream().limit(1).forEach(first -> violations.add(name + ": " + first));
-    }
   }
 }

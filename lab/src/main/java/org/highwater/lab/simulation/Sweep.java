@@ -11,13 +11,14 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.FaultKind;
 
 /** Many seeds, each on a thread of its own, and what they add up to. */
 public final class Sweep {
   private final List<String> failures = new ArrayList<>();
-  private final Map<String, Long> checks = new LinkedHashMap<>();
+  private final Map<Promise, Long> checks = new LinkedHashMap<>();
   private final Map<FaultKind, Long> faults = new EnumMap<>(FaultKind.class);
   private long seeds;
   private long virtualMs;
@@ -78,8 +79,8 @@ public final class Sweep {
     return failures;
   }
 
-  /** How many each invariant made, by its name. */
-  public Map<String, Long> checks() {
+  /** How often each promise was checked. */
+  public Map<Promise, Long> checks() {
     return checks;
   }
 

@@ -164,7 +164,8 @@ class CheckerTest {
   @Test
   void aHealthySwitchLeftOut() throws IOException {
     publish(1, PARTIAL, 100, 100, 100);
-    assertThat(check().broken()).containsOnlyKeys(Promise.CONTRIBUTORS, Promise.LATE_REPORTS);
+    assertThat(check().broken())
+        .containsOnlyKeys(Promise.CONTRIBUTORS, Promise.LATE_REPORTS, Promise.NOT_LOST);
   }
 
   @Test
@@ -195,6 +196,32 @@ class CheckerTest {
   }
 
   @Test
+  void aVersionThatTheLeaderMadeMayHaveASmallerEnvelopeWhichThenMayNotShrink() throws IOException {
+    publish(1, ANSWER.replace("'status'", "'version': 2, 'status'"), 100, 100, 100);
+    String list =
+        "{'queries': [{'id': 'q-1', 'name': 'n', 'first_epoch': 1000, 'version': 2,"
+            + " 'from_epoch': 1000, 'envelope': {'total': %s, 'busiest_switch': 0.1}}]}";
+    call(Ask.LIST, "a", "", CLOSE_MS - 7_000, 200, list.formatted(0.5));
+    assertThat(check().broken()).isEmpty();
+
+    call(Ask.LIST, "b", "", CLOSE_MS - 6_000, 200, list.formatted(0.4));
+    assertThat(check().broken()).containsOnlyKeys(Promise.ENVELOPE_KEPT);
+  }
+
+  @Test
+  void aSwitchThatWasCutOffForThirtySecondsLosesNoEpoch() throws IOException {
+    endMs = CLOSE_MS + 50_000;
+    faults.add(new Fault(1, "cut", CLOSE_MS - 1_000, CLOSE_MS + 29_000, null, "1", null));
+    publish(1, PARTIAL, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.NOT_LOST);
+
+    faults.add(
+        new Fault(
+            2, "kill", CLOSE_MS + 30_000, CLOSE_MS + 31_000, null, "1", Fault.Forgetful.KILLED));
+    assertThat(check().broken()).isEmpty();
+  }
+
+  @Test
   void aSwitchOnFlowExportsThatIsNeverRevisedIn() throws IOException {
     live = true;
     publish(1, ANSWER.replace("'0-1', 'missing': ''", "'1', 'missing': '0'"), 100, 100, 100);
@@ -206,7 +233,7 @@ class CheckerTest {
     endMs = CLOSE_MS + 42_000;
     loseTheMajorityUntil(CLOSE_MS + 1_000);
     publish(1, PARTIAL, 2_000, 2_000, 2_000);
-    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
+    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS, Promise.NOT_LOST);
 
     publish(2, ANSWER.replace("'revision': 0", "'revision': 1"), 9_000, 9_000, 9_000);
     assertThat(check().broken()).isEmpty();
@@ -218,7 +245,7 @@ class CheckerTest {
     loseTheMajorityUntil(CLOSE_MS + 4_100);
     publish(1, PARTIAL, 5_000, 5_000, 5_000);
     call(Ask.DEVICES, "a", "", CLOSE_MS + 9_000, 200, "{'epochs_dropped': {'1': 3}}");
-    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS);
+    assertThat(check().broken()).containsOnlyKeys(Promise.LATE_REPORTS, Promise.NOT_LOST);
   }
 
   @Test

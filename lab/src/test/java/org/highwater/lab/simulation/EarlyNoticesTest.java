@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.plan.Budgets;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Floods;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Question;
@@ -26,8 +27,8 @@ class EarlyNoticesTest {
         Sweep.run(1, 12, Scenario.FLOODS, FaultKind.of(Scenario.STANDARD), 2, failure -> {});
 
     assertThat(sweep.failures()).isEmpty();
-    assertThat(sweep.checks().get("NoticesAreTrue")).isGreaterThan(400);
-    assertThat(sweep.checks().get("FloodsAreNoticed")).isGreaterThan(100);
+    assertThat(sweep.checks().get(Promise.NOTICE_TRUE)).isGreaterThan(400);
+    assertThat(sweep.checks().get(Promise.NOTICE_COMES)).isGreaterThan(100);
   }
 
   @Test

@@ -17,7 +17,6 @@ import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
-import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -208,7 +207,7 @@ class LastResortTest {
   }
 
   private void answersAreTrueAndFinalThroughFaults(int slowTaskMs) {
-    List<String> ofTruth = List.of("Saved", "Final", "Accurate", "CountedOnce", "NothingDamaged");
+
     double uses = 0;
     for (long seed = 1; seed <= 36; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
@@ -228,14 +227,9 @@ class LastResortTest {
       timeline.runUntil(faults.endMs() + 25_000);
       uses += uses();
 
-      Evidence evidence = new Evidence(cluster, faults);
-      for (Invariant invariant : Invariant.all()) {
-        if (ofTruth.contains(invariant.getClass().getSimpleName())) {
-          Findings findings = new Findings();
-          invariant.check(evidence, findings);
-          assertThat(findings.violations()).as("seed %d", seed).isEmpty();
-        }
-      }
+      assertThat(new Evidence(cluster, faults).check(Invariant.ofSavedAndTrueAnswers()).broken())
+          .as("seed %d", seed)
+          .isEmpty();
     }
     assertThat(uses).isGreaterThan(100);
   }

@@ -6,14 +6,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
-import org.highwater.lab.simulation.invariant.Findings;
-import org.highwater.lab.simulation.invariant.NoReportGivenUp;
+import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,10 +64,9 @@ class NoReportGivenUpTest {
     operator.editAt(faults.turnsMs());
     timeline.runUntil(faults.endMs() + 45_000);
 
-    Findings findings = new Findings();
-    new NoReportGivenUp().check(new Evidence(cluster, faults), findings);
+    Findings findings = new Evidence(cluster, faults).check(List.of(Invariant.ofReportsGivenUp()));
 
-    assertThat(findings.checks()).isPositive();
+    assertThat(findings.checked()).containsKey(Promise.NOT_LOST);
     assertThat(findings.violations()).as("%s", faults.all()).isEmpty();
   }
 }

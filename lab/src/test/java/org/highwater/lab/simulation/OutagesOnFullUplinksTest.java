@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Operator;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
-import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Timeline;
 import org.junit.jupiter.api.Tag;
@@ -64,9 +65,8 @@ class OutagesOnFullUplinksTest {
     operator.aimAt(faults.turnsMs());
     timeline.runUntil(faults.endMs() + 60_000);
 
-    Findings findings = new Findings();
-    Invariant.ofLostReports().check(new Evidence(cluster, faults), findings);
-    assertThat(findings.checks()).isPositive();
+    Findings findings = new Evidence(cluster, faults).check(List.of(Invariant.ofLostReports()));
+    assertThat(findings.checked()).containsKey(Promise.NOT_LOST);
     assertThat(findings.violations()).isEmpty();
   }
 
@@ -79,6 +79,6 @@ class OutagesOnFullUplinksTest {
   }
 
   private boolean isOfLateReports(String violation) {
-    return violation.startsWith(Invariant.ofRevisionTimes().getClass().getSimpleName());
+    return violation.startsWith(Promise.LATE_REPORTS.name());
   }
 }

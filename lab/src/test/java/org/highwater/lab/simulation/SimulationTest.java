@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Scenario;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.FaultKind;
-import org.highwater.lab.simulation.invariant.Invariant;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -30,9 +30,27 @@ class SimulationTest {
 
     assertThat(sweep.failures()).isEmpty();
     assertThat(sweep.faults()).containsOnlyKeys(KINDS);
-    assertThat(sweep.checks())
-        .hasSameSizeAs(Invariant.all())
-        .allSatisfy((name, checks) -> assertThat(checks).as(name).isGreaterThan(seeds));
+    assertThat(
+            List.of(
+                Promise.EVERY_EPOCH,
+                Promise.LIFETIME,
+                Promise.VERSION,
+                Promise.DEADLINE,
+                Promise.FINAL,
+                Promise.REVISIONS,
+                Promise.CONTRIBUTORS,
+                Promise.NOT_LOST,
+                Promise.LATE_REPORTS,
+                Promise.NEW_QUERY,
+                Promise.BOUND,
+                Promise.FORM,
+                Promise.EXACT_TOTAL,
+                Promise.ENVELOPE,
+                Promise.BUDGETS,
+                Promise.UNDAMAGED))
+        .allSatisfy(
+            promise ->
+                assertThat(sweep.checks().get(promise)).as("%s", promise).isGreaterThan(seeds));
   }
 
   @Test
@@ -74,7 +92,7 @@ class SimulationTest {
         .contains(FaultKind.CUT_SITE, FaultKind.CUT_SITES_ONE_WAY);
     assertThat(runs)
         .flatMap(Simulation.Result::violations)
-        .allMatch(violation -> violation.startsWith("HealthySwitchesContribute"));
+        .allMatch(violation -> violation.startsWith(Promise.CONTRIBUTORS.name()));
   }
 
   @Test
@@ -156,6 +174,6 @@ class SimulationTest {
 
   /** That is promised, and {@link KnownGapsTest} has a marked test that asks for it. */
   private static boolean isOfContributors(String violation) {
-    return violation.startsWith("HealthySwitchesContribute");
+    return violation.startsWith(Promise.CONTRIBUTORS.name());
   }
 }

@@ -8,15 +8,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.answer.EarlyNotice;
@@ -24,7 +23,9 @@ import org.highwater.core.json.AnswerJson;
 import org.highwater.core.plan.ListVersion;
 import org.highwater.core.plan.Plan;
 import org.highwater.core.plan.PlannedQuery;
-import org.highwater.core.query.Query;
+import org.highwater.lab.history.AcknowledgedQuery;
+import org.highwater.lab.history.AnswerHistory;
+import org.highwater.lab.history.PublishedAnswer;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -101,40 +102,39 @@ public final class Observations {
     notices.add(new Noticed(coordinator, notice, timeline.nowMs()));
   }
 
-  /** With the query as it was edited for this epoch. */
-  public Asked in(long epoch, Asked asked) {
-    return edits.values().stream()
-        .filter(edit -> edit.number() == asked.planned().number() && edit.isActiveIn(epoch))
-        .map(
-            edit ->
-                new Asked(
-                    asked.question(),
-                    asked.planned().withQuery(edit.query()),
-                    asked.acknowledgedMs()))
-        .findAny()
-        .orElse(asked);
+  /** The queries and answers so far, in the form that the checker takes. */
+  public AnswerHistory history() {
+    AnswerHistory history = new AnswerHistory(timeline.nowMs());
+    for (Asked asked : queries.values()) {
+      String id = "q-" + asked.planned().number();
+      long lastEpoch = asked.planned().lastEpoch();
+      long savedMs = asked.acknowledgedMs();
+      history.queries.put(
+          id,
+          new AcknowledgedQuery(
+              id, id, versionsOf(asked.planned()), lastEpoch, savedMs, savedMs, Long.MAX_VALUE));
+    }
+    for (List<Revision> revisions : answers.values()) {
+      for (Revision revision : revisions) {
+        PublishedAnswer answer = new PublishedAnswer(revision.answer(), revision.committedMs());
+        revision.readMs().forEach((host, atMs) -> answer.readAtMs.put(host.toString(), atMs));
+        history.add(answer);
+      }
+    }
+    return history;
   }
 
-  /** The first epochs of those edits of the query with which its window may restart. */
-  public Set<Long> restartEpochs(PlannedQuery first) {
-    Set<Long> epochs = new HashSet<>();
-    Query before = first.query();
-    for (PlannedQuery edit :
-        edits.values().stream()
-            .filter(each -> each.number() == first.number() && !each.isPendingEdit())
-            .sorted(Comparator.comparingInt(PlannedQuery::queryVersion))
-            .toList()) {
-      Query after = edit.query();
-      if (!after.filter().equals(before.filter())
-          || !after.threshold().isSameKindAs(before.threshold())
-          || after.threshold().value() < before.threshold().value()
-          || after.epsilon() < before.epsilon()
-          || after.delta() < before.delta()) {
-        epochs.add(edit.firstEpoch());
-      }
-      before = after;
-    }
-    return epochs;
+  private List<AcknowledgedQuery.Version> versionsOf(PlannedQuery first) {
+    return Stream.concat(
+            Stream.of(first),
+            edits.values().stream()
+                .filter(edit -> edit.number() == first.number() && !edit.isPendingEdit())
+                .sorted(Comparator.comparingInt(PlannedQuery::queryVersion)))
+        .map(
+            each ->
+                new AcknowledgedQuery.Version(
+                    each.queryVersion(), each.firstEpoch(), each.query(), each.envelope()))
+        .toList();
   }
 
   /** By source, its label in this epoch. */

@@ -1,28 +1,28 @@
 package org.highwater.lab.simulation.invariant;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.plan.PlannedQuery;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.history.AnswerHistory;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.cluster.Observations;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.cluster.SimulatedCluster;
 import org.highwater.lab.simulation.cluster.Traffic;
+import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 
 /** A finished run: what was done to the cluster, what was seen of it, and the exact counts. */
 public final class Evidence {
   /** An epoch that a query is owed an answer for, with the revisions that it got. */
   record Expected(Observations.Asked asked, long epoch, List<Observations.Revision> revisions) {
-    long closeMs() {
-      return Epochs.closeMs(epoch);
-    }
-
     @Override
     public String toString() {
       return new Observations.Slot(asked.planned().number(), epoch).toString();
@@ -33,6 +33,7 @@ public final class Evidence {
 
   final SimulatedCluster cluster;
   final Observations seen;
+  final AnswerHistory history;
   final Faults faults;
   final long endMs;
   private final Map<Count, Question.Truth> truths = new HashMap<>();
@@ -42,6 +43,13 @@ public final class Evidence {
     this.faults = faults;
     seen = cluster.seen;
     endMs = cluster.timeline.nowMs();
+    history = seen.history();
+  }
+
+  public Findings check(List<Invariant> invariants) {
+    Findings findings = new Findings();
+    invariants.forEach(invariant -> invariant.check(this, findings));
+    return findings;
   }
 
   /**
@@ -55,9 +63,7 @@ public final class Evidence {
           || evidence.endMs > faults.endMs() + Epochs.LONGEST_CLAIM_MS) {
         return evidence;
       }
-      Findings findings = new Findings();
-      new LateNotLost().check(evidence, findings);
-      if (findings.violations().isEmpty()) {
+      if (evidence.check(List.of(Invariant.ofLostReports())).broken().isEmpty()) {
         return evidence;
       }
       cluster.timeline.runUntil(evidence.endMs + Epochs.LENGTH_MS);
@@ -67,24 +73,22 @@ public final class Evidence {
   /** Every epoch of every acknowledged query whose deadline passed within the run. */
   List<Expected> expected() {
     List<Expected> expected = new ArrayList<>();
-    long lastEpoch = Epochs.at(endMs - Epochs.DEADLINE_MS) - 1;
+    long lastEpoch = history.lastEpoch();
     for (Observations.Asked asked : seen.queries.values()) {
       PlannedQuery planned = asked.planned();
       for (long e = planned.firstEpoch(); e <= Math.min(lastEpoch, planned.lastEpoch()); e++) {
-        expected.add(new Expected(seen.in(e, asked), e, seen.revisions(planned.number(), e)));
+        expected.add(new Expected(asked, e, seen.revisions(planned.number(), e)));
       }
     }
     return expected;
   }
 
-  void forEachAnswer(BiConsumer<Expected, Answer> check) {
-    for (Expected expected : expected()) {
-      expected.revisions().forEach(revision -> check.accept(expected, revision.answer()));
-    }
+  Observations.Asked asked(Answer answer) {
+    return requireNonNull(seen.queries.get(answer.query()));
   }
 
-  Question.Truth truth(Expected expected, Answer answer) {
-    return truth(expected.asked().question(), CountedReports.of(answer));
+  boolean leaveAMajority(List<Fault> faults) {
+    return Faults.failures(faults) <= cluster.coordinators.size() / 2;
   }
 
   Question.Truth truth(Question question, CountedReports reports) {

@@ -1,6 +1,8 @@
 package org.highwater.lab.simulation.invariant;
 
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Floods;
 import org.highwater.lab.simulation.cluster.Question;
 import org.highwater.lab.simulation.world.Host;
@@ -21,9 +23,13 @@ final class FloodsAreNoticed implements Invariant {
         for (Host coordinator : run.cluster.coordinatorHosts()) {
           long waitMs =
               run.seen.noticedMs(coordinator, Floods.victimOf(expected.epoch())) - startMs;
-          findings.require(
+          findings.check(
+              Promise.NOTICE_COMES,
               waitMs <= WITHIN_MS,
-              () -> coordinator + " took " + waitMs + " ms for the flood of " + expected);
+              "%s took %d ms for the flood of %s",
+              coordinator,
+              waitMs,
+              expected);
         }
       }
     }

@@ -1,20 +1,33 @@
 package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.FivePromises;
 import org.highwater.lab.simulation.cluster.Scenario;
 
-/** One promise of the contract, checked against a finished run. */
+/**
+ * Checks of a finished simulation. {@link FivePromises} makes those that real processes get too.
+ * The classes of this package make those that need the simulation's insides.
+ */
 public interface Invariant {
   void check(Evidence run, Findings findings);
 
   /** Those that no fault may ever break. */
   static List<Invariant> ofTruth() {
-    return List.of(new Final(), new Accurate(), new CountedOnce());
+    return List.of(shared(FivePromises::checkTruth), new ReplicasAgree());
+  }
+
+  /** Those that hold however late the answers are. */
+  static List<Invariant> ofSavedAndTrueAnswers() {
+    return Stream.concat(
+            ofTruth().stream(), Stream.of(shared(FivePromises::checkSaved), new NothingDamaged()))
+        .toList();
   }
 
   static List<Invariant> ofLateReports() {
-    return List.of(new LateReportsRevised(), new LateNotLost());
+    return List.of(ofRevisionTimes(), ofLostReports());
   }
 
   static Invariant ofRevisionTimes() {
@@ -22,7 +35,17 @@ public interface Invariant {
   }
 
   static Invariant ofLostReports() {
-    return new LateNotLost();
+    return shared(promises -> promises.checkNotLost(promises.terms()::owedInTheEnd));
+  }
+
+  /** For a run that has been calm for long enough to send every backlog. */
+  static Invariant ofReportsGivenUp() {
+    return (run, findings) -> {
+      SimulatedTerms terms = new SimulatedTerms(run);
+      FivePromises promises = new FivePromises(run.history, terms, findings);
+      promises.checkSaved();
+      promises.checkNotLost(terms::owedAfterEveryBacklog);
+    };
   }
 
   /** Those of every run, and those that only this scenario puts to the test. */
@@ -35,17 +58,15 @@ public interface Invariant {
 
   static List<Invariant> all() {
     return List.of(
-        new Saved(),
-        new OnTime(),
-        new Final(),
-        new Accurate(),
-        new CountedOnce(),
-        new OkInsideEnvelope(),
-        new WithinBudgets(),
+        shared(FivePromises::checkAll),
+        new ReplicasAgree(),
         new PlanArrives(),
-        new HealthySwitchesContribute(),
         new LateReportsRevised(),
-        new LateNotLost(),
         new NothingDamaged());
+  }
+
+  private static Invariant shared(Consumer<FivePromises> checks) {
+    return (run, findings) ->
+        checks.accept(new FivePromises(run.history, new SimulatedTerms(run), findings));
   }
 }

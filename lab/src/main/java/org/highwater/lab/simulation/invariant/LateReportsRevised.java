@@ -4,11 +4,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Uplinks;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.world.Host;
-import org.highwater.lab.simulation.world.Timeline;
 
 /**
  * A report that arrives up to 30 s after the close is in a revision within 10 s, or within 10 s of
@@ -36,14 +37,13 @@ final class LateReportsRevised implements Invariant {
       for (Evidence.Expected expected : byEpoch.getOrDefault(arrival.epoch(), List.of())) {
         // A switch that had not heard of a query has no report for it.
         if (arrival.planVersion() >= expected.asked().planned().addedVersion()) {
-          findings.require(
+          findings.check(
+              Promise.LATE_REPORTS,
               includes(expected, arrival.from(), dueMs),
-              () ->
-                  expected
-                      + " lacks "
-                      + arrival.from()
-                      + ", in at "
-                      + Timeline.label(arrival.atMs()));
+              "%s lacks %s, which arrived %d ms after the close",
+              expected,
+              arrival.from(),
+              arrival.atMs() - closeMs);
         }
       }
     }
@@ -52,7 +52,7 @@ final class LateReportsRevised implements Invariant {
   /** Nothing can be published without a majority, so the time begins again when that is back. */
   private static long dueMs(Evidence run, long fromMs) {
     List<Fault> faults = run.faults.during(fromMs, fromMs + WITHIN_MS);
-    if (Faults.failures(faults) <= run.cluster.coordinators.size() / 2) {
+    if (run.leaveAMajority(faults)) {
       return fromMs + WITHIN_MS;
     }
     long endMs =

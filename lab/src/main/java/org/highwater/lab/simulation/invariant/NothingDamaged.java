@@ -2,6 +2,8 @@ package org.highwater.lab.simulation.invariant;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 
 /** Honest nodes never refuse each other, or find each other's reports unreadable. */
 final class NothingDamaged implements Invariant {
@@ -12,9 +14,11 @@ final class NothingDamaged implements Invariant {
   public void check(Evidence run, Findings findings) {
     for (MeterRegistry metrics : run.seen.metrics) {
       for (String alarm : ALARMS) {
-        findings.require(
+        findings.check(
+            Promise.UNDAMAGED,
             metrics.find(alarm).counters().stream().allMatch(counter -> counter.count() == 0),
-            () -> alarm + " is not 0");
+            "%s is not 0",
+            alarm);
       }
     }
   }

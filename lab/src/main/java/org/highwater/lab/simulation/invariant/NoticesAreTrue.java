@@ -1,5 +1,7 @@
 package org.highwater.lab.simulation.invariant;
 
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.oracle.CountedReports;
 import org.highwater.lab.simulation.cluster.Floods;
 import org.highwater.lab.simulation.cluster.Observations;
@@ -17,8 +19,12 @@ final class NoticesAreTrue implements Invariant {
                   CountedReports.of(noticed.notice().epoch(), run.cluster.enrolled()))
               .values()
               .get(Question.keyOf(noticed.notice().key()));
-      findings.require(
-          Floods.PASS_MARK < lower && lower <= value, () -> noticed + " is truly " + value);
+      findings.check(
+          Promise.NOTICE_TRUE,
+          Floods.PASS_MARK < lower && lower <= value,
+          "%s is truly %d",
+          noticed,
+          value);
     }
   }
 }

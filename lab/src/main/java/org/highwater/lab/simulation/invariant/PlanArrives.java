@@ -2,6 +2,8 @@ package org.highwater.lab.simulation.invariant;
 
 import java.util.List;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.cluster.Uplinks;
 import org.highwater.lab.simulation.fault.Fault;
 import org.highwater.lab.simulation.fault.Faults;
@@ -16,9 +18,12 @@ final class PlanArrives implements Invariant {
       List<Fault> faults = run.faults.during(Math.min(savedMs, startMs), startMs);
       for (Uplinks.Arrival arrival : run.seen.uplinks.arrivals) {
         if (arrival.epoch() == expected.epoch() && !Faults.impair(faults, arrival.from())) {
-          findings.require(
+          findings.check(
+              Promise.NEW_QUERY,
               arrival.planVersion() >= expected.asked().planned().addedVersion(),
-              () -> expected + " was not in the plan of " + arrival.from());
+              "%s was not in the plan of %s",
+              expected,
+              arrival.from());
         }
       }
     }

@@ -1,2 +1,2 @@
-/** What must hold in every simulation, one class for each. */
+/** Judges a finished simulation, with the lab's checker and with what only a simulation sees. */
 package org.highwater.lab.simulation.invariant;

@@ -6,10 +6,11 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.highwater.core.answer.Answer;
 import org.highwater.core.time.Epochs;
+import org.highwater.lab.check.Findings;
+import org.highwater.lab.check.Promise;
 import org.highwater.lab.simulation.fault.FaultKind;
 import org.highwater.lab.simulation.fault.Faults;
 import org.highwater.lab.simulation.invariant.Evidence;
-import org.highwater.lab.simulation.invariant.Findings;
 import org.highwater.lab.simulation.invariant.Invariant;
 import org.highwater.lab.simulation.world.Host;
 import org.highwater.lab.simulation.world.Timeline;
@@ -123,9 +124,8 @@ class LostReportsTest {
   }
 
   private void assertThatEveryAnswerIsTrue() {
-    Findings findings = new Findings();
-    Invariant.ofTruth().forEach(each -> each.check(new Evidence(cluster, faults), findings));
-    assertThat(findings.checks()).isPositive();
+    Findings findings = new Evidence(cluster, faults).check(Invariant.ofTruth());
+    assertThat(findings.checked()).containsKey(Promise.BOUND);
     assertThat(findings.violations()).isEmpty();
   }
 }
