@@ -10,6 +10,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import org.highwater.core.revocation.Revocation;
@@ -67,14 +68,15 @@ final class Api {
         Ask.SHOW_NAME, coordinator, "", null, request(coordinator, "/v1/devices/0"), Api::parse);
   }
 
-  private Call change(
-      Ask ask, String coordinator, String method, String path, String key, JsonNode body)
+  /** Any other change, with its idempotency key. No token's secret is kept in the record. */
+  Call change(
+      Ask ask, String coordinator, String method, String path, String key, @Nullable JsonNode body)
       throws InterruptedException {
     HttpRequest.Builder request =
         request(coordinator, path)
             .header("Content-Type", "application/json")
             .header("Idempotency-Key", key)
-            .method(method, HttpRequest.BodyPublishers.ofString(body.toString()));
+            .method(method, HttpRequest.BodyPublishers.ofString(Objects.toString(body, "")));
     return call(ask, coordinator, key, body, request, Api::parse);
   }
 
@@ -100,7 +102,58 @@ final class Api {
         name.toString(),
         null,
         request(coordinator, "/v1/queries/" + name),
-        text -> RecordFiles.JSON.getNodeFactory().numberNode(recording.keep(text.strip())));
+        this::keep);
+  }
+
+  void latest(String coordinator, String id) throws InterruptedException {
+    HttpRequest.Builder request = request(coordinator, "/v1/queries/" + id + "/answers/latest");
+    call(Ask.LATEST, coordinator, id, null, request, this::keep);
+  }
+
+  void history(String coordinator, String id, long fromEpoch) throws InterruptedException {
+    String path = "/v1/queries/" + id + "/answers?top=1&from_epoch=" + fromEpoch;
+    JsonNode from = RecordFiles.JSON.getNodeFactory().numberNode(fromEpoch);
+    call(Ask.HISTORY, coordinator, id, from, request(coordinator, path), Api::trimHistory);
+  }
+
+  /** Any other read. */
+  Call get(Ask ask, String coordinator, String path) throws InterruptedException {
+    return call(ask, coordinator, "", null, request(coordinator, path), Api::parse);
+  }
+
+  /** Asks whether a query would fit. */
+  Call explain(Ask ask, String coordinator, String subject, JsonNode query)
+      throws InterruptedException {
+    HttpRequest.Builder request =
+        request(coordinator, "/v1/queries/explain")
+            .POST(HttpRequest.BodyPublishers.ofString(query.toString()));
+    return call(ask, coordinator, subject, query, request, Api::parse);
+  }
+
+  /** Reads the status, and notes which coordinator's clock has been set off by how much. */
+  void showClocks(String coordinator, String skewed, long offsetMs) throws InterruptedException {
+    JsonNode offset = RecordFiles.JSON.getNodeFactory().numberNode(offsetMs);
+    call(
+        Ask.SHOW_CLOCKS,
+        coordinator,
+        skewed,
+        offset,
+        request(coordinator, "/v1/status"),
+        Api::parse);
+  }
+
+  /** Reads with a token that was issued during the run, and submits the query if there is one. */
+  void useToken(String coordinator, JsonNode token, @Nullable JsonNode query)
+      throws InterruptedException {
+    String id = token.path("id").asText();
+    String bearer = "Bearer " + token.path("token").asText();
+    HttpRequest.Builder read = request(coordinator, "/v1/me").setHeader("Authorization", bearer);
+    if (query != null) {
+      HttpRequest.Builder write =
+          post(coordinator, query.toString()).setHeader("Authorization", bearer);
+      call(Ask.WRITE_WITH_TOKEN, coordinator, id, query, write, Api::parse);
+    }
+    call(Ask.READ_WITH_TOKEN, coordinator, id, null, read, Api::parse);
   }
 
   void devices(String coordinator) throws InterruptedException {
@@ -176,8 +229,28 @@ final class Api {
     } catch (IOException noReply) {
       call = new Call(ask, coordinator, subject, sent, sentMs, System.currentTimeMillis(), 0, null);
     }
-    recording.add(call);
+    recording.add(withoutSecret(call));
     return call;
+  }
+
+  private static Call withoutSecret(Call call) {
+    if (call.ask() != Ask.ISSUE_TOKEN || call.status() != 201) {
+      return call;
+    }
+    ObjectNode reply = call.requiredReply().<ObjectNode>deepCopy().without("token");
+    return new Call(
+        call.ask(),
+        call.coordinator(),
+        call.subject(),
+        call.request(),
+        call.sentMs(),
+        call.receivedMs(),
+        201,
+        reply);
+  }
+
+  private JsonNode keep(String answer) {
+    return RecordFiles.JSON.getNodeFactory().numberNode(recording.keep(answer.strip()));
   }
 
   private HttpRequest.Builder post(String coordinator, String body) {
@@ -202,6 +275,12 @@ final class Api {
           .retain("id", "name", "first_epoch", "last_epoch", "envelope", "version", "from_epoch");
     }
     return list;
+  }
+
+  private static JsonNode trimHistory(String text) {
+    JsonNode history = parse(text);
+    history.path("answers").forEach(answer -> ((ObjectNode) answer).retain("epoch"));
+    return history;
   }
 
   private static JsonNode peaks(String text) {

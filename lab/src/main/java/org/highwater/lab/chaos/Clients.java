@@ -21,7 +21,10 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.attack.Attacker;
 import org.highwater.lab.history.AnswerName;
+import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Load;
+import org.highwater.lab.history.Entry.Sighting;
+import org.highwater.lab.history.Fault;
 import org.highwater.lab.history.RecordFiles;
 import org.highwater.lab.history.Recording;
 import org.highwater.lab.history.Run;
@@ -33,7 +36,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Everyone who uses the cluster while it is being broken, with all that they send and get recorded.
  * Each coordinator has a reader that never leaves it, and is asked for what was just read
- * elsewhere. One more reader keeps changing coordinator, and one keeps ceasing to read.
+ * elsewhere. Two more readers keep changing coordinator, one of which follows only one query.
+ * Another keeps ceasing to read.
  */
 public final class Clients implements AutoCloseable {
   private static final Duration LIMIT = Duration.ofSeconds(90);
@@ -44,6 +48,12 @@ public final class Clients implements AutoCloseable {
   /** Long enough for the last epoch's deadline, and a revision. */
   private static final long LAST_WAIT_MS = 5_000;
 
+  /** After the last close, every report of the last fault is due within this time. */
+  private static final long LATE_REPORTS_WAIT_MS = Epochs.LATE_REPORT_MS;
+
+  /** A switch that a fault named this recently may have a right to be missing. */
+  private static final long RECENT_FAULT_MS = 120_000;
+
   private final Target target;
   private final Workload workload;
   private final boolean live;
@@ -51,6 +61,7 @@ public final class Clients implements AutoCloseable {
   private final Recording recording;
   private final Api api;
   private final Operators operators;
+  private final Administrator administrator;
   private final long startMs = System.currentTimeMillis();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> loops = new ArrayList<>();
@@ -84,6 +95,7 @@ public final class Clients implements AutoCloseable {
             target.coordinators(),
             new StandardMix(workload, queries),
             DeviceSet.copyOf(exported));
+    this.administrator = new Administrator(target, api, operators, recording);
   }
 
   /** Returns when the mix has been submitted. */
@@ -107,7 +119,20 @@ public final class Clients implements AutoCloseable {
                 new Load(
                     System.currentTimeMillis(),
                     ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage())));
+    String watched = administrator.start();
+    roam(new StreamReader(Sighting.ONLY + watched, target, recording, Epochs.at(startMs), _ -> {}));
+    for (String coordinator : target.coordinators()) {
+      repeat(700, () -> administrator.read(coordinator));
+    }
     operators.submitAll(LIMIT);
+    repeat(
+        0,
+        () -> {
+          Thread.sleep(Administrator.ROUND_MS);
+          if (!finishing) {
+            operators.unlessBusy(administrator::makeChanges);
+          }
+        });
     if (attacker != null) {
       repeat(0, attacker::round);
     }
@@ -128,14 +153,28 @@ public final class Clients implements AutoCloseable {
   /** Cancels every query, and reads the whole history once more from every coordinator. */
   public void finish(long seed) throws IOException, InterruptedException {
     finishing = true;
+    Future<?> removal =
+        threads.submit(
+            () -> {
+              administrator.removeRule();
+              return null;
+            });
     long lastEpoch =
         Math.min(operators.cancelAll(LIMIT), Epochs.at(System.currentTimeMillis()) + 4);
     Thread.sleep(
         Math.max(0, Epochs.closeMs(lastEpoch) + LAST_WAIT_MS - System.currentTimeMillis()));
+    awaitLateReports(Epochs.closeMs(lastEpoch) + LATE_REPORTS_WAIT_MS);
+    while (!removal.isDone()
+        && System.currentTimeMillis() < Epochs.closeMs(lastEpoch) + LIMIT.toMillis()) {
+      Thread.sleep(100);
+    }
+    rethrowIfEnded(removal);
     long endMs = System.currentTimeMillis();
     long events = readers.stream().mapToLong(StreamReader::events).max().orElseThrow();
     for (String coordinator : target.coordinators()) {
       api.list(coordinator);
+      api.get(Ask.AUDIT, coordinator, "/v1/audit?limit=10000");
+      administrator.explainLargestFilter(coordinator);
       // A coordinator that is gone for good shows in the faults, or as a failed recovery.
       if (api.isReady(coordinator)) {
         StreamReader reader = reader(coordinator + "-again");
@@ -161,8 +200,25 @@ public final class Clients implements AutoCloseable {
             attacker != null));
   }
 
+  /**
+   * The checker cannot demand a revision that was not yet due at the end. So the record goes on for
+   * as long as an answer lacks a switch that nothing happened to.
+   */
+  private void awaitLateReports(long limitMs) throws IOException, InterruptedException {
+    DeviceSet healthy = DeviceSet.parse("0-" + (workload.switches() - 1));
+    for (Fault fault : files.readFaults()) {
+      if (fault.endMs() > System.currentTimeMillis() - RECENT_FAULT_MS) {
+        healthy = healthy.minus(fault.switchIds());
+      }
+    }
+    while (recording.lacksAnyOf(healthy) && System.currentTimeMillis() < limitMs) {
+      Thread.sleep(250);
+    }
+  }
+
   @Override
   public void close() throws IOException {
+    administrator.close();
     captures.forEach(InterfaceCapture::close);
     threads.shutdownNow();
     try {

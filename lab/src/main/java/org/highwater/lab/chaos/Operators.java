@@ -1,5 +1,6 @@
 package org.highwater.lab.chaos;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import org.highwater.core.answer.DeviceSet;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.query.Query;
 import org.highwater.core.revocation.Revocation;
+import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.mix.StandardMix;
 
@@ -36,7 +38,7 @@ final class Operators {
       {"key": ["src_ip", "src_port"], "measure": {"distinct": ["dst_ip", "dst_port"]},
        "threshold": {"absolute": 20}, "epsilon": 0.001}""";
 
-  private static final String CHEAP =
+  static final String CHEAP =
       """
       {"name": "lost", "key": ["proto"], "measure": "packets", "threshold": {"share": 0.5}, "epsilon": 0.5}""";
 
@@ -58,7 +60,7 @@ final class Operators {
     Call send(String coordinator) throws InterruptedException;
   }
 
-  private interface Errand {
+  interface Errand {
     void run() throws InterruptedException;
   }
 
@@ -85,11 +87,28 @@ final class Operators {
           () -> {
             seat(arrival);
             if (greedy) {
-              submit((ObjectNode) Api.parse(GREEDY));
+              askForTooMuch();
             }
             free.release();
             return null;
           });
+    }
+  }
+
+  private void askForTooMuch() throws InterruptedException {
+    Call reply = send((ObjectNode) Api.parse(GREEDY));
+    for (JsonNode form : reply.requiredReply().path("offer")) {
+      if (form.has("query")) {
+        api.explain(Ask.EXPLAIN_OFFER, reply.coordinator(), reply.subject(), form.get("query"));
+      }
+    }
+  }
+
+  /** Runs the errand as one of the clients, unless all are busy or held. */
+  void unlessBusy(Errand errand) throws InterruptedException {
+    if (free.tryAcquire()) {
+      errand.run();
+      free.release();
     }
   }
 
@@ -129,6 +148,8 @@ final class Operators {
   /** Returns the last epoch that any query has. */
   long cancelAll(Duration limit) throws InterruptedException {
     if (free.tryAcquire(CLIENTS, limit.toMillis(), TimeUnit.MILLISECONDS)) {
+      // No other client can take the offered room now, so this offer must fit.
+      runAll(List.of(this::askForTooMuch), limit);
       runAll(standing.stream().<Errand>map(id -> () -> cancel(id)).toList(), limit);
     }
     return lastEpoch.get();
@@ -152,16 +173,25 @@ final class Operators {
   }
 
   private Optional<String> submit(ObjectNode query) throws InterruptedException {
-    query.put(
-        "name",
-        query.path("name").asText("greedy") + "." + prefix + "." + serial.incrementAndGet());
+    return Optional.of(send(query)).filter(call -> call.status() == 201).map(Operators::idOf);
+  }
+
+  /** Returns the reply. A query that is admitted stands until the end. */
+  Call send(ObjectNode query) throws InterruptedException {
+    query.put("name", newKey(query.path("name").asText("greedy")));
     Call call = retryUntilDefinite(coordinator -> api.submit(coordinator, query));
-    if (call.status() != 201) {
-      return Optional.empty();
+    if (call.status() == 201) {
+      standing.add(idOf(call));
     }
-    String id = call.requiredReply().path("id").asText();
-    standing.add(id);
-    return Optional.of(id);
+    return call;
+  }
+
+  String newKey(String purpose) {
+    return purpose + "." + prefix + "." + serial.incrementAndGet();
+  }
+
+  static String idOf(Call call) {
+    return call.requiredReply().path("id").asText();
   }
 
   private void cancel(String id) throws InterruptedException {
@@ -170,15 +200,12 @@ final class Operators {
     lastEpoch.accumulateAndGet(call.requiredReply().path("last_epoch").asLong(), Math::max);
   }
 
-  private Call retryUntilDefinite(Request request) throws InterruptedException {
+  Call retryUntilDefinite(Request request) throws InterruptedException {
     int next = ThreadLocalRandom.current().nextInt(coordinators.size());
     while (true) {
       Call call = request.send(coordinators.get(next++ % coordinators.size()));
       if (call.status() != 0 && call.status() < 500) {
-        // A refusal is not repeated: it may rightly be admitted a moment later.
-        if (call.status() < 300) {
-          request.send(coordinators.get(next % coordinators.size()));
-        }
+        request.send(coordinators.get(next % coordinators.size()));
         return call;
       }
       Thread.sleep(100);

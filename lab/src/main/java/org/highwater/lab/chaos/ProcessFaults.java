@@ -94,6 +94,10 @@ final class ProcessFaults {
             setClock(stage, victim, offsetMs);
             stage.awaitRecovery();
             Thread.sleep(SKEWED_MS);
+            if (stage.coordinators().contains(victim)) {
+              String other = stage.others(stage.coordinators(), victims).getFirst();
+              stage.clients.api().showClocks(other, victim, offsetMs);
+            }
             setClock(stage, victim, 0);
           });
     } else {

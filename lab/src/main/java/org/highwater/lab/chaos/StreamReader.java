@@ -68,7 +68,7 @@ final class StreamReader {
     try {
       URI uri =
           requireNonNull(target.apis().get(coordinator))
-              .resolve("/v1/answers/stream?from_epoch=" + fromEpoch);
+              .resolve("/v1/answers/stream?from_epoch=" + fromEpoch + narrowing());
       connection = (HttpURLConnection) uri.toURL().openConnection();
       if (open(connection, coordinator)) {
         read(connection.getInputStream(), coordinator, goOn);
@@ -82,6 +82,10 @@ final class StreamReader {
       }
     }
     Thread.sleep(50);
+  }
+
+  private String narrowing() {
+    return name.startsWith(Sighting.ONLY) ? "&query=" + name.substring(Sighting.ONLY.length()) : "";
   }
 
   interface KeepReading {

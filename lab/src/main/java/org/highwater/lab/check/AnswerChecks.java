@@ -1,7 +1,6 @@
 package org.highwater.lab.check;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -9,13 +8,12 @@ import java.util.Set;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.AnswerName;
 import org.highwater.lab.history.Entry.Ask;
-import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Sighting;
 import org.highwater.lab.history.History;
 import org.highwater.lab.history.PublishedAnswer;
 import org.highwater.lab.history.SavedLists;
 
-/** Checks every reading of an answer against every other: that it exists, and stays as it was. */
+/** Checks when and from which cluster answers were read, and every stream against every other. */
 final class AnswerChecks {
   private final History history;
   private final Findings findings;
@@ -30,7 +28,6 @@ final class AnswerChecks {
     history.answers().forEach(this::checkTime);
     checkListVersions();
     checkClusters();
-    checkReads();
     checkStreams();
   }
 
@@ -90,35 +87,6 @@ final class AnswerChecks {
             });
   }
 
-  private void checkReads() {
-    Map<String, PublishedAnswer> byPath = new HashMap<>();
-    history.texts.forEach((name, texts) -> byPath.put(name.toString(), texts.get(0)));
-    for (Call read : history.calls(Ask.READ)) {
-      PublishedAnswer known = byPath.get(read.subject());
-      if (known != null
-          && known.firstReadMs <= read.sentMs()
-          && read.receivedMs() < known.closeMs() + QueryChecks.RETENTION_MS) {
-        findings.check(
-            Promise.NO_FALSE_404,
-            read.status() != 404
-                && (read.status() != 410
-                    || history.forcedStarts.mayBeLost(known, read.receivedMs())),
-            "%s said %d for %s at %d, %d ms after it was read elsewhere",
-            read.coordinator(),
-            read.status(),
-            read.subject(),
-            read.sentMs(),
-            read.sentMs() - known.firstReadMs);
-        findings.check(
-            Promise.FINAL,
-            read.status() != 200 || read.requiredReply().asLong() == known.digest,
-            "%s gave another text for %s",
-            read.coordinator(),
-            read.subject());
-      }
-    }
-  }
-
   /**
    * All readers began at the same epoch, and an id resumes on any coordinator. So each must have
    * read the same events in the same order, up to those that came as the clients stopped.
@@ -130,24 +98,26 @@ final class AnswerChecks {
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of());
     Set<Long> digests = new HashSet<>();
-    int owed = 0;
-    for (int i = 0; i < longest.size(); i++) {
-      Sighting seen = longest.get(i);
+    for (Sighting seen : longest) {
       findings.check(
           Promise.STREAM,
           digests.add(seen.digest()),
           "%s repeats %s",
           seen.reader(),
           describe(seen));
-      PublishedAnswer answer = history.answer(seen.digest());
-      if (answer != null && answer.firstReadMs < history.run.endMs() - Epochs.DEADLINE_MS) {
-        owed = i + 1;
-      }
     }
     for (String reader : history.attempts(Ask.FOLLOW).keySet()) {
       checkStream(
-          reader, withoutLost(history.streams.getOrDefault(reader, List.of())), longest, owed);
+          reader,
+          withoutLost(history.streams.getOrDefault(reader, List.of())),
+          longest.stream().filter(seen -> isFollowedBy(reader, seen)).toList());
     }
+  }
+
+  private boolean isFollowedBy(String reader, Sighting seen) {
+    PublishedAnswer answer = history.answer(seen.digest());
+    return !reader.startsWith(Sighting.ONLY)
+        || (answer != null && reader.equals(Sighting.ONLY + answer.name.query()));
   }
 
   /** A reader that was behind at a forced start never gets these. */
@@ -161,19 +131,27 @@ final class AnswerChecks {
         .toList();
   }
 
-  private void checkStream(String reader, List<Sighting> stream, List<Sighting> longest, int owed) {
+  private void checkStream(String reader, List<Sighting> stream, List<Sighting> longest) {
+    int owed = 0;
+    for (int i = 0; i < longest.size(); i++) {
+      PublishedAnswer answer = history.answer(longest.get(i).digest());
+      if (answer != null && answer.firstReadMs < history.endMs - Epochs.DEADLINE_MS) {
+        owed = i + 1;
+      }
+    }
     for (int i = 0; i < stream.size(); i++) {
       Sighting seen = stream.get(i);
-      Sighting other = longest.get(i);
-      if (seen.digest() != other.digest() || !seen.eventId().equals(other.eventId())) {
+      Sighting other = i < longest.size() ? longest.get(i) : null;
+      if (other == null
+          || seen.digest() != other.digest()
+          || !seen.eventId().equals(other.eventId())) {
         findings.check(
             Promise.STREAM,
             false,
-            "%s read %s where %s read %s",
+            "%s read %s where the longest stream has %s",
             reader,
             describe(seen),
-            other.reader(),
-            describe(other));
+            other == null ? "no more" : describe(other));
         return;
       }
     }

@@ -28,9 +28,11 @@ public final class Checker {
         new FivePromises(
             history, new RecordedTerms(history, conditions, envelopes, oracleEpochs), findings);
     promises.checkAll();
-    new QueryChecks(history, findings).run();
-    new ChangeChecks(history, findings).run();
+    new QueryChecks(history, conditions, findings).run();
+    new ChangeChecks(history, conditions, findings).run();
     new AnswerChecks(history, findings).run();
+    new ReadChecks(history, findings).run();
+    new AlertChecks(history, findings).run();
     List<EpochChecks.Outcome> outcomes = new EpochChecks(history, conditions, promises).run();
     new ServiceChecks(history, conditions, findings).run();
     new MajorityChecks(history, conditions, findings).run();

@@ -111,10 +111,13 @@ final class EnvelopeChecks {
             largest.put(
                 new VersionName(id, 1),
                 new Known(query.first().envelope(), query.acknowledgedMs())));
-    for (Call list : history.calls(Ask.LIST)) {
-      if (list.status() != 200) {
-        continue;
-      }
+    for (Call edit : history.replied(Ask.EDIT)) {
+      JsonNode saved = edit.requiredReply();
+      largest.putIfAbsent(
+          new VersionName(saved.path("id").asText(), saved.path("version").asInt()),
+          new Known(History.envelopeOf(saved), edit.receivedMs()));
+    }
+    for (Call list : history.replied(Ask.LIST)) {
       for (JsonNode query : list.requiredReply().path("queries")) {
         String id = query.path("id").asText();
         if (!history.queries.containsKey(id) || !query.has("envelope")) {

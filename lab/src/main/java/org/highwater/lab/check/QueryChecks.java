@@ -9,13 +9,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.AcknowledgedQuery;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.History;
 
-/** Checks submissions, cancels and lists against each other. */
+/** Checks submissions, offers, edits, cancels and lists against each other. */
 final class QueryChecks {
   /**
    * From the guarantees. The checker keeps its own copy, so that a change to the product cannot
@@ -27,9 +28,11 @@ final class QueryChecks {
   static final long RETENTION_MS = 3_600_000;
 
   private final History history;
+  private final Conditions conditions;
   private final Findings findings;
 
-  QueryChecks(History history, Findings findings) {
+  QueryChecks(History history, Conditions conditions, Findings findings) {
+    this.conditions = conditions;
     this.history = history;
     this.findings = findings;
   }
@@ -46,7 +49,11 @@ final class QueryChecks {
                 refused.add(name);
               }
             });
-    history.queries.values().forEach(this::checkFirstEpoch);
+    for (AcknowledgedQuery query : history.queries.values()) {
+      checkFirstEpoch(query.id(), query.firstEpoch(), query.requestedMs(), query.acknowledgedMs());
+    }
+    history.attempts(Ask.EDIT).values().forEach(this::checkEdit);
+    history.replied(Ask.EXPLAIN_OFFER).forEach(this::checkOffer);
     history.attempts(Ask.CANCEL).forEach(this::checkCancel);
     for (Call list : history.calls(Ask.LIST)) {
       if (list.status() == 200) {
@@ -64,14 +71,19 @@ final class QueryChecks {
         id,
         history.queries.get(id).name(),
         saved.subject());
+    checkSameOutcome(saved, attempts);
+  }
+
+  /** A refusal is final too, so no request may have both outcomes. */
+  private void checkSameOutcome(Call saved, List<Call> attempts) {
     for (Call retry : attempts) {
-      if (retry != saved && (retry.status() == 201 || retry.status() == 422)) {
+      if (retry != saved && (retry.status() == saved.status() || retry.status() == 422)) {
         findings.check(
             Promise.IDEMPOTENT,
             retry.requiredReply().equals(saved.reply()),
-            "%s was %s at %s, but %s said %d %s",
+            "%s got %s at %s, but %s said %d %s",
             saved.subject(),
-            id,
+            saved.reply(),
             saved.coordinator(),
             retry.coordinator(),
             retry.status(),
@@ -80,16 +92,70 @@ final class QueryChecks {
     }
   }
 
-  private void checkFirstEpoch(AcknowledgedQuery query) {
-    long startMs = Epochs.startMs(query.firstEpoch());
+  private void checkEdit(List<Call> attempts) {
+    Call saved = History.firstReply(attempts, 200).orElse(null);
+    if (saved == null) {
+      return;
+    }
+    JsonNode reply = saved.requiredReply();
+    checkSameOutcome(saved, attempts);
+    long fromEpoch = reply.path("from_epoch").asLong();
+    checkFirstEpoch(saved.subject(), fromEpoch, attempts.get(0).sentMs(), saved.receivedMs());
+    for (Call list : history.replied(Ask.LIST)) {
+      for (JsonNode listed : list.requiredReply().path("queries")) {
+        if (list.sentMs() > saved.receivedMs() && listed.path("id").equals(reply.path("id"))) {
+          findings.check(
+              Promise.QUERY_KEPT,
+              listed.path("version").asInt() >= reply.path("version").asInt(),
+              "%s listed %s at %d, after version %s",
+              list.coordinator(),
+              listed,
+              list.sentMs(),
+              reply.path("version"));
+        }
+      }
+    }
+  }
+
+  /** Another client may have taken the room, and each epoch brings new traffic. */
+  private void checkOffer(Call explained) {
+    long refusedMs =
+        history.calls(Ask.SUBMIT).stream()
+            .filter(call -> call.subject().equals(explained.subject()))
+            .mapToLong(Call::sentMs)
+            .min()
+            .orElseThrow();
+    long epoch = Epochs.at(refusedMs);
+    boolean wasRoomTaken =
+        Stream.of(Ask.SUBMIT, Ask.EDIT)
+            .flatMap(ask -> history.calls(ask).stream())
+            .filter(call -> call.status() != 422)
+            .anyMatch(
+                call -> call.sentMs() <= explained.receivedMs() && call.receivedMs() > refusedMs);
+    if (!wasRoomTaken
+        && epoch == Epochs.at(explained.receivedMs())
+        && !conditions.isStormy(epoch)) {
+      findings.check(
+          Promise.OFFER,
+          explained.requiredReply().path("verdict").asText().equals("fits"),
+          "%s: %s offered %s, and then said %s",
+          conditions.describe(epoch),
+          explained.coordinator(),
+          explained.request(),
+          explained.reply());
+    }
+  }
+
+  private void checkFirstEpoch(String what, long epoch, long requestedMs, long acknowledgedMs) {
+    long startMs = Epochs.startMs(epoch);
     findings.check(
         Promise.FIRST_EPOCH,
-        startMs >= query.requestedMs() && startMs <= query.acknowledgedMs() + FIRST_EPOCH_WITHIN_MS,
+        startMs >= requestedMs && startMs <= acknowledgedMs + FIRST_EPOCH_WITHIN_MS,
         "%s starts at %d; it was asked for at %d and acknowledged at %d",
-        query.id(),
+        what,
         startMs,
-        query.requestedMs(),
-        query.acknowledgedMs());
+        requestedMs,
+        acknowledgedMs);
   }
 
   private void checkCancel(String id, List<Call> attempts) {

@@ -107,8 +107,7 @@ final class RecordedTerms implements Terms {
 
   @Override
   public List<Usage> usages() {
-    return history.calls(Ask.DEVICES).stream()
-        .filter(call -> call.status() == 200)
+    return history.replied(Ask.DEVICES).stream()
         .map(
             call ->
                 new Usage(

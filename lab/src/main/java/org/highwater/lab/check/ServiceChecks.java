@@ -1,5 +1,7 @@
 package org.highwater.lab.check;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -34,6 +36,12 @@ final class ServiceChecks {
       history.calls(ask).stream().filter(call -> call.status() != 0).forEach(this::checkReply);
     }
     history.calls(Ask.SUBMIT).forEach(this::checkExplained);
+    history.replied(Ask.SHOW_CLOCKS).forEach(this::checkClock);
+    for (Call largest : history.replied(Ask.EXPLAIN_LARGEST)) {
+      JsonNode reply = largest.requiredReply();
+      boolean fits = reply.path("verdict").asText().equals("fits");
+      findings.check(Promise.LIMITS, fits, "%s", reply.path("detail"));
+    }
     history.uplinks.forEach(this::checkUplink);
     for (Crash crash : history.crashes) {
       findings.check(Promise.RECOVERY, false, "%s had ended at %d", crash.process(), crash.atMs());
@@ -95,6 +103,22 @@ final class ServiceChecks {
           call.status(),
           call.reply());
     }
+  }
+
+  private void checkClock(Call call) {
+    long offsetMs = requireNonNull(call.request()).asLong();
+    JsonNode shown = call.requiredReply().path("coordinators");
+    findings.check(
+        Promise.CLOCK_SHOWN,
+        shown
+            .valueStream()
+            .filter(each -> each.path("name").asText().equals(call.subject()))
+            .anyMatch(each -> Math.abs(each.path("clock_offset_ms").asLong() - offsetMs) < 500),
+        "%s was off by %d ms, and %s showed %s",
+        call.subject(),
+        offsetMs,
+        call.coordinator(),
+        shown);
   }
 
   /** Switches that share a process share its interface, so only their sum can be checked. */

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(Entry.Sighting.class),
   @JsonSubTypes.Type(Entry.Heartbeat.class),
   @JsonSubTypes.Type(Entry.Body.class),
+  @JsonSubTypes.Type(Entry.Delivery.class),
   @JsonSubTypes.Type(Entry.Crash.class),
   @JsonSubTypes.Type(Entry.ForcedStart.class),
   @JsonSubTypes.Type(Entry.Attack.class),
@@ -26,10 +27,15 @@ public sealed interface Entry {
   /** What a request was for, and the statuses that the contract allows it besides 503. */
   enum Ask {
     SUBMIT(201, 422),
+    REUSE_KEY(409),
+    EXPLAIN_OFFER(200),
+    EDIT(200, 422),
     CANCEL(200, 404),
     REVOKE(200),
     LIST(200),
     READ(200, 404, 410),
+    LATEST(200, 404, 410),
+    HISTORY(200),
     FOLLOW(200),
     DEVICES(200),
     READY(200),
@@ -37,6 +43,17 @@ public sealed interface Entry {
     SHOW_LIST(200),
     NAME_SWITCH(200),
     SHOW_NAME(200),
+    PUT_DESTINATION(200),
+    ADD_RULE(201),
+    REMOVE_RULE(200),
+    RULES(200),
+    ISSUE_TOKEN(201),
+    REVOKE_TOKEN(200),
+    READ_WITH_TOKEN(200, 401),
+    WRITE_WITH_TOKEN(201, 401, 422),
+    AUDIT(200),
+    SHOW_CLOCKS(200),
+    EXPLAIN_LARGEST(200),
     MALFORMED(400),
     NO_TOKEN(401);
 
@@ -55,9 +72,9 @@ public sealed interface Entry {
   /**
    * A request and its reply.
    *
-   * @param subject a submission's name, which is its idempotency key too; a cancelled query's id;
-   *     the {@link AnswerName} that was read; or the reader that follows a stream; or another
-   *     change's idempotency key
+   * @param subject a submission's name, which is its idempotency key too; another change's
+   *     idempotency key; the id of the query or token that is cancelled, read or used; the {@link
+   *     AnswerName} that was read; or the reader that follows a stream
    * @param request a submission's query, or a change's body
    * @param status 0 if no reply came
    * @param reply for an answer, its digest; for a list, only the fields that are checked
@@ -85,7 +102,13 @@ public sealed interface Entry {
    *     and whose waits are measured, has that coordinator's name
    */
   record Sighting(String reader, String coordinator, long atMs, String eventId, long digest)
-      implements Entry {}
+      implements Entry {
+    /** Begins the name of a reader that follows one query, whose id comes next. */
+    public static final String ONLY = "only-";
+  }
+
+  /** One alert of a request that the clients' webhook received. */
+  record Delivery(long atMs, JsonNode alert) implements Entry {}
 
   /** A comment line, as the reader that stays with this coordinator saw it. */
   record Heartbeat(String coordinator, long atMs) implements Entry {}

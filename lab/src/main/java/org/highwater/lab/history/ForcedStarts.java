@@ -26,6 +26,10 @@ public final class ForcedStarts {
     this.faults = faults.stream().filter(fault -> fault.kind().equals("forced-start")).toList();
   }
 
+  public boolean isEmpty() {
+    return all.isEmpty();
+  }
+
   /** The cluster that was running then; empty if there has only been one. */
   public Optional<String> clusterAt(long atMs) {
     return all.stream()

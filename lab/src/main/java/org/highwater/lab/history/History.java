@@ -3,6 +3,7 @@ package org.highwater.lab.history;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,13 +21,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.highwater.core.json.QueryJson;
 import org.highwater.core.plan.Envelope;
-import org.highwater.core.query.Query;
 import org.highwater.core.time.Epochs;
 import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
 import org.highwater.lab.history.Entry.Crash;
+import org.highwater.lab.history.Entry.Delivery;
 import org.highwater.lab.history.Entry.ForcedStart;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Load;
@@ -41,6 +42,7 @@ public final class History extends AnswerHistory {
   public final ForcedStarts forcedStarts;
   public final Map<String, List<Sighting>> streams = new TreeMap<>();
   public final Map<String, NavigableSet<Long>> heartbeats = new HashMap<>();
+  public final List<Delivery> deliveries = new ArrayList<>();
   public final List<Crash> crashes = new ArrayList<>();
   public final List<Attack> attacks = new ArrayList<>();
   public final List<Uplink> uplinks = new ArrayList<>();
@@ -48,10 +50,13 @@ public final class History extends AnswerHistory {
   public final List<String> unreadable = new ArrayList<>();
 
   /** By query and number, how each version after the first was first shown. */
-  private final Map<String, Map<Integer, JsonNode>> laterVersions = new HashMap<>();
+  private final Map<String, Map<Integer, Change>> laterVersions = new HashMap<>();
 
   private final Map<Long, PublishedAnswer> byDigest = new HashMap<>();
   private final Map<Ask, List<Call>> calls = new EnumMap<>(Ask.class);
+
+  /** A reply that shows a version, and the fields that its request changed. */
+  private record Change(JsonNode shown, JsonNode fields) {}
 
   public History(RecordFiles files) throws IOException {
     this(files, files.readRun());
@@ -71,6 +76,11 @@ public final class History extends AnswerHistory {
   /** In the order in which they were sent. */
   public List<Call> calls(Ask ask) {
     return calls.getOrDefault(ask, List.of());
+  }
+
+  /** Those that succeeded, in the order in which they were sent. */
+  public List<Call> replied(Ask ask) {
+    return calls(ask).stream().filter(call -> call.status() / 100 == 2).toList();
   }
 
   public Map<String, List<Call>> attempts(Ask ask) {
@@ -131,6 +141,8 @@ public final class History extends AnswerHistory {
       heartbeats.computeIfAbsent(beat.coordinator(), none -> new TreeSet<>()).add(beat.atMs());
     } else if (entry instanceof Body body) {
       take(body);
+    } else if (entry instanceof Delivery delivery) {
+      deliveries.add(delivery);
     } else if (entry instanceof Crash crash) {
       crashes.add(crash);
     } else if (entry instanceof ForcedStart start) {
@@ -170,16 +182,13 @@ public final class History extends AnswerHistory {
   }
 
   private void findQueries() {
-    for (Call list : calls(Ask.LIST)) {
-      if (list.status() == 200) {
-        for (JsonNode query : list.requiredReply().path("queries")) {
-          if (query.path("version").asInt() > 1) {
-            laterVersions
-                .computeIfAbsent(query.path("id").asText(), none -> new TreeMap<>())
-                .putIfAbsent(query.path("version").asInt(), query);
-          }
-        }
-      }
+    for (Call edit : replied(Ask.EDIT)) {
+      noteVersion(edit.requiredReply(), requireNonNull(edit.request()));
+    }
+    for (Call list : replied(Ask.LIST)) {
+      list.requiredReply()
+          .path("queries")
+          .forEach(query -> noteVersion(query, RecordFiles.JSON.createObjectNode()));
     }
     Map<String, List<Call>> cancels = attempts(Ask.CANCEL);
     for (List<Call> attempts : attempts(Ask.SUBMIT).values()) {
@@ -206,20 +215,36 @@ public final class History extends AnswerHistory {
     }
   }
 
-  /** A version that the leader made by itself asks what the one before it asked. */
+  /** A version that the leader made by itself changes no field. */
+  private void noteVersion(JsonNode shown, JsonNode fields) {
+    int number = shown.path("version").asInt();
+    if (number > 1) {
+      laterVersions
+          .computeIfAbsent(shown.path("id").asText(), none -> new TreeMap<>())
+          .putIfAbsent(number, new Change(shown, fields));
+    }
+  }
+
+  /** Each asks what the client sent, with the threshold and epsilon that it left to admission. */
   private List<AcknowledgedQuery.Version> versionsOf(Call submission, JsonNode saved) {
-    Query query = QueryJson.parse(requireNonNull(submission.request()));
+    ObjectNode asked = requireNonNull(submission.request()).deepCopy();
+    for (String field : List.of("threshold", "epsilon")) {
+      asked.putIfAbsent(field, saved.path(field));
+    }
     List<AcknowledgedQuery.Version> versions = new ArrayList<>();
     versions.add(
         new AcknowledgedQuery.Version(
-            1, saved.path("first_epoch").asLong(), query, envelopeOf(saved)));
+            1, saved.path("first_epoch").asLong(), QueryJson.parse(asked), envelopeOf(saved)));
     laterVersions
         .getOrDefault(saved.path("id").asText(), Map.of())
         .forEach(
-            (number, shown) ->
-                versions.add(
-                    new AcknowledgedQuery.Version(
-                        number, shown.path("from_epoch").asLong(), query, envelopeOf(shown))));
+            (number, change) -> {
+              asked.setAll((ObjectNode) change.fields());
+              long fromEpoch = change.shown().path("from_epoch").asLong();
+              versions.add(
+                  new AcknowledgedQuery.Version(
+                      number, fromEpoch, QueryJson.parse(asked), envelopeOf(change.shown())));
+            });
     return versions;
   }
 }

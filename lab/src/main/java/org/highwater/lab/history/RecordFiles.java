@@ -48,7 +48,7 @@ public record RecordFiles(Path directory) {
     return JSON.readValue(directory.resolve("run.json").toFile(), Run.class);
   }
 
-  List<Fault> readFaults() throws IOException {
+  public List<Fault> readFaults() throws IOException {
     if (Files.notExists(faults())) {
       return List.of();
     }

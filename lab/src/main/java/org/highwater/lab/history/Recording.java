@@ -3,6 +3,7 @@ package org.highwater.lab.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.zip.GZIPOutputStream;
+import org.highwater.core.answer.DeviceSet;
 import org.highwater.lab.history.Entry.Body;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,10 @@ import org.jspecify.annotations.Nullable;
 public final class Recording implements AutoCloseable {
   private final BlockingQueue<Optional<Entry>> queue = new LinkedBlockingQueue<>();
   private final Map<Long, AnswerName> names = new ConcurrentHashMap<>();
+
+  /** By the name of its revision 0, the switches that each answer's newest revision lacks. */
+  private final Map<AnswerName, String> missing = new ConcurrentHashMap<>();
+
   private final Future<?> written;
 
   public Recording(RecordFiles files) throws IOException {
@@ -52,13 +58,23 @@ public final class Recording implements AutoCloseable {
         digest,
         unseen -> {
           add(new Body(digest, answer));
-          return name(answer);
+          JsonNode head = head(answer);
+          AnswerName name = AnswerName.of(head);
+          missing.put(name.withRevision(0), head.path("missing").asText());
+          return name;
         });
     return digest;
   }
 
   public @Nullable AnswerName nameOf(long digest) {
     return names.get(digest);
+  }
+
+  /** Whether the newest revision of any answer lacks one of these switches. */
+  public boolean lacksAnyOf(DeviceSet switches) {
+    return missing.values().stream()
+        .distinct()
+        .anyMatch(ids -> !DeviceSet.parse(ids).intersect(switches).isEmpty());
   }
 
   @Override
@@ -83,15 +99,15 @@ public final class Recording implements AutoCloseable {
     return null;
   }
 
-  /** Stops reading once it has the name, since this runs while a client is being timed. */
-  private static AnswerName name(String answer) {
+  /** Stops reading once it has these fields, since this runs while a client is being timed. */
+  private static JsonNode head(String answer) {
     ObjectNode head = RecordFiles.JSON.createObjectNode();
     try (JsonParser parser = RecordFiles.JSON.createParser(answer)) {
       parser.nextToken();
-      while (head.size() < 3 && parser.nextFieldName() != null) {
+      while (head.size() < 4 && parser.nextFieldName() != null) {
         String field = parser.currentName();
         parser.nextToken();
-        if (List.of("query", "epoch", "revision").contains(field)) {
+        if (List.of("query", "epoch", "revision", "missing").contains(field)) {
           head.put(field, parser.getText());
         }
         parser.skipChildren();
@@ -99,7 +115,7 @@ public final class Recording implements AutoCloseable {
     } catch (IOException malformed) {
       // The checker reports it, from the text that is kept.
     }
-    return AnswerName.of(head);
+    return head;
   }
 
   private static long digest(String text) {

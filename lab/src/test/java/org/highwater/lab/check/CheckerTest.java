@@ -15,6 +15,7 @@ import org.highwater.lab.history.Entry.Ask;
 import org.highwater.lab.history.Entry.Attack;
 import org.highwater.lab.history.Entry.Body;
 import org.highwater.lab.history.Entry.Call;
+import org.highwater.lab.history.Entry.Delivery;
 import org.highwater.lab.history.Entry.ForcedStart;
 import org.highwater.lab.history.Entry.Heartbeat;
 import org.highwater.lab.history.Entry.Sighting;
@@ -45,6 +46,8 @@ class CheckerTest {
   private static final String PARTIAL =
       ANSWER.replace("'0-1', 'missing': ''", "'0', 'missing': '1'");
 
+  private static final String SECOND_VERSION = ANSWER.replace("'status'", "'version': 2, 'status'");
+
   @TempDir Path directory;
 
   private final List<Entry> entries = new ArrayList<>();
@@ -58,7 +61,7 @@ class CheckerTest {
     call(Ask.CANCEL, "a", "q-1", CLOSE_MS - 1_000, 200, "{'last_epoch': 1000}");
     for (String coordinator : COORDINATORS) {
       call(Ask.FOLLOW, coordinator, coordinator, CLOSE_MS - 9_000, 200, "{}");
-      for (long atMs = CLOSE_MS - 5_000; atMs < CLOSE_MS; atMs += 250) {
+      for (long atMs = CLOSE_MS - 5_000; atMs < CLOSE_MS + 10_000; atMs += 250) {
         entries.add(new Heartbeat(coordinator, atMs));
       }
     }
@@ -197,7 +200,7 @@ class CheckerTest {
 
   @Test
   void aVersionThatTheLeaderMadeMayHaveASmallerEnvelopeWhichThenMayNotShrink() throws IOException {
-    publish(1, ANSWER.replace("'status'", "'version': 2, 'status'"), 100, 100, 100);
+    publish(1, SECOND_VERSION, 100, 100, 100);
     String list =
         "{'queries': [{'id': 'q-1', 'name': 'n', 'first_epoch': 1000, 'version': 2,"
             + " 'from_epoch': 1000, 'envelope': {'total': %s, 'busiest_switch': 0.1}}]}";
@@ -435,6 +438,254 @@ class CheckerTest {
             Promise.REVOCATION,
             Promise.SAMPLES);
     assertThat(broken.get(Promise.REVOCATION)).hasSize(2);
+  }
+
+  @Test
+  void aRefusalThatARetryTurnsIntoAnAdmissionIsCaught() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.SUBMIT, "b", "n", CLOSE_MS - 8_100, 422, "{'status': 422, 'budget': 'counters'}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.IDEMPOTENT);
+  }
+
+  @Test
+  void aKeyThatIsAcceptedWithAnotherBodyIsCaught() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.REUSE_KEY, "b", "n", CLOSE_MS, 201, SAVED);
+    assertThat(check().broken()).containsOnlyKeys(Promise.REPLIES);
+  }
+
+  @Test
+  void anOfferMustFitUnlessAnotherQueryTookItsRoom() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    String refusal = "{'status': 422, 'budget': 'counters'}";
+    call(Ask.SUBMIT, "b", "greedy", CLOSE_MS - 7_000, 422, refusal);
+    call(Ask.EXPLAIN_OFFER, "b", "greedy", CLOSE_MS - 6_900, 200, "{'verdict': 'does_not_fit'}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.OFFER);
+
+    call(Ask.SUBMIT, "a", "n", CLOSE_MS - 6_950, 201, SAVED);
+    assertThat(check().broken()).isEmpty();
+  }
+
+  @Test
+  void anAnswerForTheVersionBeforeAnEditIsCaught() throws IOException {
+    edit(CLOSE_MS - 7_000, 2, EPOCH);
+    publish(1, ANSWER, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.VERSION);
+  }
+
+  @Test
+  void anAnswerForAnEditThatHasNotBegunIsCaught() throws IOException {
+    edit(CLOSE_MS - 3_000, 2, EPOCH + 1);
+    publish(1, SECOND_VERSION, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.VERSION);
+  }
+
+  @Test
+  void anAnswerIsHeldToWhatItsEditAsked() throws IOException {
+    edit(CLOSE_MS - 7_000, 2, EPOCH);
+    publish(1, SECOND_VERSION.replace("'epsilon': 0,", "'epsilon': 0.08,"), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.FORM);
+  }
+
+  @Test
+  void anAnswerIsHeldToTheEpsilonThatAdmissionChose() throws IOException {
+    entries.removeIf(entry -> entry instanceof Call call && call.ask() == Ask.SUBMIT);
+    String open = "{'name': 'n', 'key': ['proto'], 'measure': 'bytes'}";
+    String chosen = "{'threshold': {'share': 0.1}, 'epsilon': 0.05, " + SAVED.substring(1);
+    long sentMs = CLOSE_MS - 8_000;
+    entries.add(new Call(Ask.SUBMIT, "a", "n", json(open), sentMs, sentMs + 1, 201, json(chosen)));
+    publish(1, ANSWER.replace("'epsilon': 0,", "'epsilon': 0.08,"), 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.FORM);
+  }
+
+  @Test
+  void anEditThatBeginsBeforeItsRequestIsCaught() throws IOException {
+    edit(CLOSE_MS - 3_000, 2, EPOCH);
+    publish(1, SECOND_VERSION, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.FIRST_EPOCH);
+  }
+
+  @Test
+  void aRetriedEditThatMakesAnotherVersionIsCaught() throws IOException {
+    edit(CLOSE_MS - 7_000, 2, EPOCH);
+    edit(CLOSE_MS - 4_000, 3, EPOCH + 1);
+    publish(1, SECOND_VERSION, 100, 100, 100);
+    assertThat(check().broken()).containsOnlyKeys(Promise.IDEMPOTENT);
+  }
+
+  @Test
+  void aListThatHasLostAnEditIsCaught() throws IOException {
+    edit(CLOSE_MS - 7_000, 2, EPOCH);
+    publish(1, SECOND_VERSION, 100, 100, 100);
+    assertThat(check().broken()).isEmpty();
+
+    String list = "{'queries': [{'id': 'q-1', 'name': 'n', 'first_epoch': 1000, 'version': 1}]}";
+    call(Ask.LIST, "b", "", CLOSE_MS - 6_000, 200, list);
+    assertThat(check().broken()).containsOnlyKeys(Promise.QUERY_KEPT);
+  }
+
+  private void edit(long sentMs, int version, long fromEpoch) {
+    JsonNode saved =
+        json(
+            "{'id': 'q-1', 'version': %d, 'from_epoch': %d, 'envelope': {'total': 1}}"
+                .formatted(version, fromEpoch));
+    JsonNode fields = json("{'epsilon': 0.05}");
+    entries.add(new Call(Ask.EDIT, "a", "edit", fields, sentMs, sentMs + 1, 200, saved));
+  }
+
+  @Test
+  void aLatestThatPassesOverARevisionIsCaught() throws IOException {
+    faults.add(new Fault(1, "pause", CLOSE_MS - 900, CLOSE_MS + 400, null, "1", null));
+    publish(1, PARTIAL, 100, 100, 100);
+    publish(2, ANSWER.replace("'revision': 0", "'revision': 1"), 900, 900, 900);
+    call(Ask.LATEST, "a", "q-1", CLOSE_MS + 800, 200, "1");
+    assertThat(check().broken()).isEmpty();
+
+    call(Ask.LATEST, "a", "q-1", CLOSE_MS + 1_000, 200, "1");
+    assertThat(check().broken()).containsOnlyKeys(Promise.LATEST);
+  }
+
+  @Test
+  void aLatestThatPassesOverAWholeNewerAnswerIsCaught() throws IOException {
+    answerThreeEpochs(false, false, false);
+    call(Ask.LATEST, "a", "q-1", CLOSE_MS + 6_000, 200, "1");
+    assertThat(check().broken()).containsOnlyKeys(Promise.LATEST);
+  }
+
+  @Test
+  void aHistoryThatLacksAnAnswerIsCaught() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    JsonNode empty = json("{'answers': [], 'next_epoch': null}");
+    long sentMs = CLOSE_MS + 200;
+    entries.add(new Call(Ask.HISTORY, "b", "q-1", json("999"), sentMs, sentMs + 1, 200, empty));
+    assertThat(check().broken()).containsOnlyKeys(Promise.HISTORY);
+  }
+
+  @Test
+  void aStreamOfOneQueryMustHaveItsAnswersAndNoOthers() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.FOLLOW, "a", "only-q-2", CLOSE_MS, 200, "{}");
+    assertThat(check().broken()).isEmpty();
+
+    call(Ask.FOLLOW, "a", "only-q-1", CLOSE_MS, 200, "{}");
+    entries.add(new Sighting("only-q-2", "a", CLOSE_MS + 100, "1", 1));
+    assertThat(check().broken().get(Promise.STREAM)).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "READ_WITH_TOKEN, -100, 401",
+    "WRITE_WITH_TOKEN, 10, 201",
+    "READ_WITH_TOKEN, 1100, 200"
+  })
+  void aTokenThatIsRefusedBeforeItsRevocationOrServedAfterItIsCaught(
+      Ask use, long afterMs, int status) throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.REVOKE_TOKEN, "a", "key", CLOSE_MS, 200, "{'id': 't-2'}");
+    call(use, "b", "t-2", CLOSE_MS + afterMs, status, "{'status': " + status + "}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.TOKENS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"q-1, q-1 again", "q-12, q-12"})
+  void auditLogsThatDifferOrLackAQueryAreCaught(String one, String other) throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.AUDIT, "a", "", endMs, 200, "{'entries': [{'subject': '" + one + "'}]}");
+    call(Ask.AUDIT, "b", "", endMs, 200, "{'entries': [{'subject': '" + other + "'}]}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.AUDIT);
+  }
+
+  @Test
+  void aWrongClockThatTheStatusHidesIsCaught() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    JsonNode status = json("{'coordinators': [{'name': 'b', 'clock_offset_ms': 0}]}");
+    entries.add(new Call(Ask.SHOW_CLOCKS, "a", "b", json("10000"), endMs, endMs, 200, status));
+    assertThat(check().broken()).containsOnlyKeys(Promise.CLOCK_SHOWN);
+  }
+
+  @Test
+  void aFilterWithinTheStatedLimitThatDoesNotFitIsCaught() throws IOException {
+    publish(1, ANSWER, 100, 100, 100);
+    call(Ask.EXPLAIN_LARGEST, "a", "", endMs, 200, "{'verdict': 'does_not_fit'}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.LIMITS);
+  }
+
+  @Test
+  void aListThatHasLostAnAlertRuleIsCaught() throws IOException {
+    answerThreeEpochs(false, false, false);
+    call(Ask.RULES, "b", "", CLOSE_MS, 200, "{'rules': []}");
+    assertThat(check().broken()).containsOnlyKeys(Promise.RULE_KEPT);
+  }
+
+  @Test
+  void alertsThatFollowTheAnswersPassThoughOneIsRepeated() throws IOException {
+    answerThreeEpochs(true, true, false);
+    deliver("x", "firing", 5_200);
+    deliver("x", "resolved", 10_200);
+    deliver("x", "firing", 10_300);
+    assertThat(brokenByAlerts()).isEmpty();
+  }
+
+  @Test
+  void aListedKeyThatNeverFiresIsCaught() throws IOException {
+    answerThreeEpochs(true, true, false);
+    assertThat(brokenByAlerts()).containsOnly(Promise.ALERT_FIRES);
+  }
+
+  @Test
+  void anAlertThatTheAnswersDoNotSupportIsCaught() throws IOException {
+    answerThreeEpochs(true, false, false);
+    deliver("x", "firing", 5_200);
+    deliver("x", "resolved", 10_200);
+    assertThat(brokenByAlerts()).containsOnly(Promise.ALERT_TRUE);
+  }
+
+  @Test
+  void anAlertThatEndsWhileItsKeyIsListedIsCaught() throws IOException {
+    answerThreeEpochs(true, true, true);
+    deliver("x", "firing", 5_200);
+    deliver("x", "resolved", 10_200);
+    assertThat(brokenByAlerts()).containsOnly(Promise.ALERT_TRUE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"x firing", "x resolved x firing", "x firing y firing x resolved y resolved"})
+  void alertsThatNeverEndOrComeOutOfTurnAreCaught(String events) throws IOException {
+    answerThreeEpochs(true, true, false);
+    String[] words = events.split(" ", -1);
+    for (int i = 0; i < words.length; i += 2) {
+      deliver(words[i], words[i + 1], 10_200 + i);
+    }
+    assertThat(brokenByAlerts()).containsOnly(Promise.ALERT_ORDER);
+  }
+
+  /** The query has an alert rule, and each of its answers lists the key 6 or nothing. */
+  private void answerThreeEpochs(boolean... listsKey) {
+    entries.removeIf(entry -> entry instanceof Call call && call.ask() == Ask.CANCEL);
+    call(Ask.CANCEL, "a", "q-1", CLOSE_MS + 9_000, 200, "{'last_epoch': 1002}");
+    String rule = "{'id': 'a-1', 'query': 'q-1', 'for_epochs': 2}";
+    call(Ask.ADD_RULE, "a", "rule", CLOSE_MS - 7_000, 201, rule);
+    for (int i = 0; i < listsKey.length; i++) {
+      long waitMs = 100 + (long) i * Epochs.LENGTH_MS;
+      String keys = listsKey[i] ? "[{'key': [6], 'estimate': 0, 'lower': 0, 'upper': 0}]" : "[]";
+      String answer =
+          ANSWER
+              .replace("5005100", Long.toString(CLOSE_MS + waitMs))
+              .replace("': 1000", "': " + (EPOCH + i))
+              .replace("[]", keys);
+      publish(i + 1, answer, waitMs, waitMs, waitMs);
+    }
+  }
+
+  private void deliver(String incident, String state, long afterCloseMs) {
+    String alert =
+        "{'id': '%1$s-%2$s', 'incident': '%1$s', 'state': '%2$s', 'cluster': 'one',"
+            + " 'since_epoch': 1000, 'key': {'proto': '6'}}";
+    entries.add(new Delivery(CLOSE_MS + afterCloseMs, json(alert.formatted(incident, state))));
+  }
+
+  private List<Promise> brokenByAlerts() throws IOException {
+    return check().broken().keySet().stream().filter(p -> p.name().startsWith("ALERT")).toList();
   }
 
   private void attack(Attack.Kind kind, String outcome) {
